@@ -1,0 +1,58 @@
+package io.homeward.common;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A scheduler on a Netty event loop, so that socket I/O and protocol logic share one thread. */
+public record EventLoopScheduler(EventLoop eventLoop, Duration wallClockOffset)
+    implements Scheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis() + wallClockOffset.toMillis();
+  }
+
+  @Override
+  public boolean isCurrentThread() {
+    return eventLoop.inEventLoop();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    Future<?> timer =
+        eventLoop.schedule(() -> runLogged(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public Cancellable scheduleRepeatedly(Duration period, Runnable task) {
+    long periodNanos = period.toNanos();
+    Future<?> timer =
+        eventLoop.scheduleWithFixedDelay(
+            () -> runLogged(task), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | AssertionError e) {
+      LOG.error("Scheduled task failed", e);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.homeward.common;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * One thread with a clock. State that belongs to a scheduler needs no locks. Protocol logic takes
+ * its scheduler as a parameter, so that a seeded simulation can run it. Tasks must not block.
+ */
+public interface Scheduler extends Executor {
+  /** Returns a monotonic time that is comparable only within this process. */
+  long getNanoTime();
+
+  /** Returns the wall clock, for timestamps that users see. Safety never depends on it. */
+  long getEpochMillis();
+
+  /** Returns whether the caller runs on this scheduler's thread. */
+  boolean isCurrentThread();
+
+  /** Runs {@code task} once after {@code delay}. */
+  Cancellable schedule(Duration delay, Runnable task);
+
+  /** Runs {@code task} repeatedly, with {@code period} between runs. An exception is logged. */
+  Cancellable scheduleRepeatedly(Duration period, Runnable task);
+
+  /** Runs {@code task} at once on this scheduler's thread, and queues it from any other thread. */
+  default void dispatch(Runnable task) {
+    if (isCurrentThread()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+}

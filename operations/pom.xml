@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.homeward</groupId>
+    <artifactId>homeward</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>homeward-operations</artifactId>
+  <description>Admin API, status, fsck and the web console</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-replication</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-s3</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,4 @@
+package io.homeward.rpc;
+
+/** Where a node listens for calls. Node ids are positive and never reused. */
+public record Peer(int nodeId, String region, String host, int port) {}

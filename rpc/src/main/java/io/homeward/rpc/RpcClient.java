@@ -1,0 +1,31 @@
+package io.homeward.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Scheduler;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls other nodes, and this node without a socket. Any thread may call; every future completes on
+ * {@link #getScheduler()}, after the call has returned. A failure is an {@link RpcException}. The
+ * client never retries, and never cancels a handler.
+ */
+public interface RpcClient {
+  Scheduler getScheduler();
+
+  /** Takes ownership of the request's payload. The caller owns the response's payload. */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callWithPayload(
+      int nodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options);
+
+  default <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int nodeId, RpcMethod<Q, R> method, Q request, CallOptions options) {
+    return callWithPayload(nodeId, method, Envelope.of(request), options)
+        .thenApply(
+            response -> {
+              response.payload().release();
+              return response.message();
+            });
+  }
+
+  /** Keeps the connections to {@code nodeId} open, so that no call waits for a handshake. */
+  void keepConnected(int nodeId, TrafficClass trafficClass);
+}

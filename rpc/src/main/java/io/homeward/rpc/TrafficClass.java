@@ -1,0 +1,18 @@
+package io.homeward.rpc;
+
+/**
+ * Selects the connections of a call, so that small messages never queue behind large ones. Between
+ * regions, the paced classes keep the link's queue short; within a region nothing is paced.
+ */
+public enum TrafficClass {
+  /** Small and urgent: commits, lookups, heartbeats. Never paced. */
+  CONTROL,
+  /** Consensus messages, which keep their order between two nodes. Never paced. */
+  CONSENSUS,
+  /** Bytes of an upload that a client waits for. Calls keep their order. Never paced. */
+  WRITE,
+  /** Bytes or listings that a reader waits for. Paced, ahead of {@link #BULK}. */
+  READ,
+  /** Background copies. Paced, with a guaranteed share beside {@link #READ}. */
+  BULK
+}
