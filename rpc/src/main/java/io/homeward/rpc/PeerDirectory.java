@@ -1,9 +1,18 @@
 package io.homeward.rpc;
 
+import java.util.List;
 import java.util.Optional;
 
 /** Resolves node ids. Any thread may call it. */
 @FunctionalInterface
 public interface PeerDirectory {
   Optional<Peer> findPeer(int nodeId);
+
+  /**
+   * Returns the nodes of {@code region}, from which the coordinator of its paced traffic is chosen.
+   * With an empty list each node paces its own traffic.
+   */
+  default List<Peer> listPeers(String region) {
+    return List.of();
+  }
 }

@@ -11,6 +11,8 @@ public enum TrafficClass {
   CONSENSUS,
   /** Bytes of an upload that a client waits for. Calls keep their order. Never paced. */
   WRITE,
+  /** Like {@link #WRITE}, for small uploads, which must not queue behind large chunks. */
+  SMALL_WRITE,
   /** Bytes or listings that a reader waits for. Paced, ahead of {@link #BULK}. */
   READ,
   /** Background copies. Paced, with a guaranteed share beside {@link #READ}. */

@@ -1,0 +1,240 @@
+package io.homeward.testkit;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcException;
+import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * An in-memory network in virtual time that can delay, reorder, lose and duplicate messages. By
+ * default every message between two nodes takes 1 ms and arrives in order.
+ */
+public final class SimulatedNetwork {
+  /** One request or response on its way. */
+  public record Message(
+      int sourceNodeId, int targetNodeId, String methodName, boolean isRequest, MessageLite body) {}
+
+  private record Direction(int sourceNodeId, int targetNodeId) {}
+
+  private record Registration<Q, R>(Scheduler scheduler, RpcServer.PayloadHandler<Q, R> handler) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<Integer, Endpoint> endpoints = new HashMap<>();
+  private final Set<Direction> blockedDirections = new HashSet<>();
+  private BiFunction<Integer, Integer, Duration> getDelay = (_, _) -> Duration.ofMillis(1);
+  private Predicate<Message> dropFilter = _ -> false;
+  private double lossProbability;
+  private double duplicateProbability;
+  private Duration maxJitter = Duration.ZERO;
+
+  /** {@code scheduler} carries the messages, so it must not be one that is stopped or paused. */
+  public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /** Connects a process as {@code nodeId}, in place of any earlier process with that id. */
+  public Endpoint addNode(int nodeId, Scheduler nodeScheduler) {
+    var endpoint = new Endpoint(nodeId, nodeScheduler);
+    endpoints.put(nodeId, endpoint);
+    return endpoint;
+  }
+
+  /** Disconnects a process: it sends nothing more, and calls to it fail. */
+  public void removeNode(int nodeId) {
+    endpoints.remove(nodeId);
+  }
+
+  /** Sets the one-way delay as a function of source and target node id. */
+  public void setDelay(BiFunction<Integer, Integer, Duration> getDelay) {
+    this.getDelay = getDelay;
+  }
+
+  /** Sets random faults for all messages between nodes. Jitter reorders messages. */
+  public void setFaults(double lossProbability, double duplicateProbability, Duration maxJitter) {
+    this.lossProbability = lossProbability;
+    this.duplicateProbability = duplicateProbability;
+    this.maxJitter = maxJitter;
+  }
+
+  /** Shows each message to {@code dropFilter} as it is sent, and drops it on true. */
+  public void setDropFilter(Predicate<Message> dropFilter) {
+    this.dropFilter = dropFilter;
+  }
+
+  /** Silently drops messages in one direction. */
+  public void block(int sourceNodeId, int targetNodeId) {
+    blockedDirections.add(new Direction(sourceNodeId, targetNodeId));
+  }
+
+  /** Ends every {@link #block}. */
+  public void heal() {
+    blockedDirections.clear();
+  }
+
+  private void transmit(Message message, Runnable delivery) {
+    if (dropFilter.test(message)) {
+      return;
+    }
+    if (message.sourceNodeId() == message.targetNodeId()) {
+      scheduler.execute(delivery);
+      return;
+    }
+    if (blockedDirections.contains(new Direction(message.sourceNodeId(), message.targetNodeId()))
+        || random.nextDouble() < lossProbability) {
+      return;
+    }
+    Duration delay = getDelay.apply(message.sourceNodeId(), message.targetNodeId());
+    int copyCount = random.nextDouble() < duplicateProbability ? 2 : 1;
+    for (int i = 0; i < copyCount; i++) {
+      scheduler.schedule(delay.plusNanos(random.nextLong(maxJitter.toNanos() + 1)), delivery);
+    }
+  }
+
+  private static byte[] consumePayload(Envelope<?> envelope) {
+    byte[] bytes = ByteBufUtil.getBytes(envelope.payload());
+    envelope.payload().release();
+    return bytes;
+  }
+
+  /** The client and server of one process. */
+  public final class Endpoint implements RpcClient, RpcServer {
+    private final int nodeId;
+    private final Scheduler nodeScheduler;
+    private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+
+    private Endpoint(int nodeId, Scheduler nodeScheduler) {
+      this.nodeId = nodeId;
+      this.nodeScheduler = nodeScheduler;
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+      return nodeScheduler;
+    }
+
+    @Override
+    public void keepConnected(int targetNodeId, TrafficClass trafficClass) {
+      // This network has no connections to open.
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void registerWithPayload(
+        RpcMethod<Q, R> method, Scheduler handlerScheduler, PayloadHandler<Q, R> handler) {
+      if (registrations.put(method.id(), new Registration<>(handlerScheduler, handler)) != null) {
+        throw new IllegalStateException("Method id=" + method.id() + " is already registered");
+      }
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite>
+        CompletableFuture<Envelope<R>> callWithPayload(
+            int targetNodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
+      var result = new CompletableFuture<Envelope<R>>();
+      byte[] payload = consumePayload(request);
+      if (!isConnected() || !endpoints.containsKey(targetNodeId)) {
+        fail(result, Reason.NOT_SENT, "nodeId=" + targetNodeId + " is unreachable");
+        return result;
+      }
+      Cancellable timer =
+          nodeScheduler.schedule(
+              options.timeout(), () -> fail(result, Reason.TIMEOUT, method.name()));
+      result.whenComplete((_, _) -> timer.cancel());
+      transmit(
+          new Message(nodeId, targetNodeId, method.name(), true, request.message()),
+          () -> {
+            Endpoint target = endpoints.get(targetNodeId);
+            if (target == null) {
+              fail(result, Reason.CONNECTION_LOST, "nodeId=" + targetNodeId + " has stopped");
+            } else {
+              target.serve(this, method, request.message(), payload, result);
+            }
+          });
+      return result;
+    }
+
+    @SuppressWarnings("unchecked") // A method's id determines its message types.
+    private <Q extends MessageLite, R extends MessageLite> void serve(
+        Endpoint caller,
+        RpcMethod<Q, R> method,
+        Q request,
+        byte[] payload,
+        CompletableFuture<Envelope<R>> result) {
+      var registration = (Registration<Q, R>) registrations.get(method.id());
+      if (registration == null) {
+        caller.fail(result, Reason.REMOTE_ERROR, "no handler for " + method.name());
+        return;
+      }
+      CompletableFuture.supplyAsync(
+              () ->
+                  registration
+                      .handler()
+                      .handle(
+                          caller.nodeId, new Envelope<>(request, Unpooled.copiedBuffer(payload))),
+              registration.scheduler())
+          .thenCompose(response -> response)
+          .whenComplete(
+              (response, failure) -> {
+                if (failure == null) {
+                  respond(caller, method, response, result);
+                } else if (Futures.unwrap(failure) instanceof AssertionError violation) {
+                  scheduler.execute(
+                      () -> {
+                        throw violation;
+                      });
+                } else {
+                  transmit(
+                      new Message(nodeId, caller.nodeId, method.name(), false, request),
+                      () ->
+                          caller.fail(
+                              result, Reason.REMOTE_ERROR, Futures.unwrap(failure).toString()));
+                }
+              });
+    }
+
+    private <R extends MessageLite> void respond(
+        Endpoint caller,
+        RpcMethod<?, R> method,
+        Envelope<R> response,
+        CompletableFuture<Envelope<R>> result) {
+      byte[] payload = consumePayload(response);
+      if (isConnected()) {
+        transmit(
+            new Message(nodeId, caller.nodeId, method.name(), false, response.message()),
+            () ->
+                caller.nodeScheduler.execute(
+                    () ->
+                        result.complete(
+                            new Envelope<>(response.message(), Unpooled.copiedBuffer(payload)))));
+      }
+    }
+
+    private boolean isConnected() {
+      return equals(endpoints.get(nodeId));
+    }
+
+    private void fail(CompletableFuture<?> result, Reason reason, String message) {
+      nodeScheduler.execute(() -> result.completeExceptionally(new RpcException(reason, message)));
+    }
+  }
+}

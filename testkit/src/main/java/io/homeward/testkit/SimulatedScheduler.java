@@ -1,0 +1,172 @@
+package io.homeward.testkit;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scheduler in virtual time, driven by the test's thread. Tasks run in order of due time, then of
+ * submission. An exception in a task reaches the test.
+ */
+public final class SimulatedScheduler implements Scheduler {
+  private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
+
+  private final Timeline timeline;
+  private final Duration clockOffset;
+  private long pausedUntilNanos;
+  private boolean isStopped;
+
+  public SimulatedScheduler() {
+    this(new Timeline(), Duration.ZERO);
+  }
+
+  private SimulatedScheduler(Timeline timeline, Duration clockOffset) {
+    this.timeline = timeline;
+    this.clockOffset = clockOffset;
+  }
+
+  /**
+   * Returns the scheduler of one simulated process, on the same timeline. Both of its clocks are
+   * ahead by {@code clockOffset}, and it can be paused or stopped by itself.
+   */
+  public SimulatedScheduler createProcess(Duration clockOffset) {
+    return new SimulatedScheduler(timeline, clockOffset);
+  }
+
+  /** Discards all present and future tasks of this scheduler, as a crash does. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  /** Postpones this scheduler's tasks for {@code duration}, as SIGSTOP does. */
+  public void pause(Duration duration) {
+    pausedUntilNanos = timeline.nowNanos + duration.toNanos();
+  }
+
+  /** Runs the timeline's next task. Returns false if there is none. */
+  public boolean runNextTask() {
+    Task task = timeline.tasks.poll();
+    if (task == null) {
+      return false;
+    }
+    timeline.nowNanos = Math.max(timeline.nowNanos, task.dueNanos);
+    Runnable action = task.action;
+    if (action == null || task.owner.isStopped) {
+      return true;
+    }
+    if (task.owner.pausedUntilNanos > timeline.nowNanos) {
+      timeline.add(task, task.owner.pausedUntilNanos);
+    } else {
+      action.run();
+    }
+    return true;
+  }
+
+  /** Runs every task that is due within {@code duration}, and advances the clock by as much. */
+  public void runFor(Duration duration) {
+    long endNanos = timeline.nowNanos + duration.toNanos();
+    while (hasTaskDueBy(endNanos)) {
+      runNextTask();
+    }
+    timeline.nowNanos = endNanos;
+  }
+
+  /** Runs tasks until {@code condition} holds. Fails if it does not within {@code timeout}. */
+  public void runUntil(BooleanSupplier condition, Duration timeout) {
+    long endNanos = timeline.nowNanos + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (!hasTaskDueBy(endNanos)) {
+        throw new AssertionError("Condition did not hold within timeout=" + timeout);
+      }
+      runNextTask();
+    }
+  }
+
+  /** Runs tasks until {@code future} ends, and returns or throws as its {@code join} does. */
+  public <T> T await(CompletableFuture<T> future) {
+    runUntil(future::isDone, DEFAULT_TIMEOUT);
+    return future.join();
+  }
+
+  private boolean hasTaskDueBy(long nanos) {
+    Task next = timeline.tasks.peek();
+    return next != null && next.dueNanos <= nanos;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return timeline.nowNanos + clockOffset.toNanos();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return START_EPOCH_MILLIS + getNanoTime() / 1_000_000;
+  }
+
+  @Override
+  public boolean isCurrentThread() {
+    return true;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    schedule(Duration.ZERO, action);
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable action) {
+    var task = new Task(this);
+    task.action = action;
+    timeline.add(task, timeline.nowNanos + Math.max(0, delay.toNanos()));
+    return task;
+  }
+
+  @Override
+  public Cancellable scheduleRepeatedly(Duration period, Runnable action) {
+    var task = new Task(this);
+    task.action =
+        () -> {
+          timeline.add(task, timeline.nowNanos + period.toNanos());
+          action.run();
+        };
+    timeline.add(task, timeline.nowNanos + period.toNanos());
+    return task;
+  }
+
+  private static final class Timeline {
+    final PriorityQueue<Task> tasks =
+        new PriorityQueue<>(
+            Comparator.<Task>comparingLong(task -> task.dueNanos)
+                .thenComparingLong(task -> task.sequence));
+    long nowNanos;
+    long nextSequence;
+
+    void add(Task task, long dueNanos) {
+      task.dueNanos = dueNanos;
+      task.sequence = nextSequence++;
+      tasks.add(task);
+    }
+  }
+
+  private static final class Task implements Cancellable {
+    final SimulatedScheduler owner;
+    @Nullable Runnable action;
+    long dueNanos;
+    long sequence;
+
+    Task(SimulatedScheduler owner) {
+      this.owner = owner;
+    }
+
+    @Override
+    public void cancel() {
+      action = null;
+    }
+  }
+}
