@@ -1,0 +1,28 @@
+package io.homeward.cluster;
+
+import io.homeward.protocol.cluster.Bucket;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes the buckets in the cluster map. After a success, this node's {@link ClusterView} has the
+ * change. Any thread may call. Futures complete on any thread, and fail with a {@link
+ * ClusterException}.
+ */
+public interface BucketClient {
+  /** Creates a bucket. An empty {@code homeRegion} selects the map's default. */
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion);
+
+  /** Deletes an empty bucket, or fails with {@code BUCKET_NOT_EMPTY}. */
+  CompletableFuture<Void> deleteBucket(String name);
+
+  CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled);
+
+  /** Replaces the CORS document. An empty string removes it. */
+  CompletableFuture<Void> setCors(String name, String corsXml);
+
+  /**
+   * Replaces the policy document. An empty string removes it. Like a key revocation, it raises the
+   * shards' minimum map version.
+   */
+  CompletableFuture<Void> setPolicy(String name, String policyJson);
+}

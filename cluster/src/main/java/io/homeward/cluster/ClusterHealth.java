@@ -1,0 +1,24 @@
+package io.homeward.cluster;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/**
+ * The health of all nodes: about 1 s old within this region and 2 s old for other regions. Any
+ * thread may call, and no call waits.
+ */
+public interface ClusterHealth {
+  NodeHealth getHealth(int nodeId);
+
+  /** Returns whether reports from {@code region} arrive. This node's region is reachable. */
+  boolean isRegionReachable(String region);
+
+  /** Returns the last measured round trip from this node's region to {@code region}. */
+  Optional<Duration> findRoundTripTime(String region);
+
+  /** Invokes {@code listener} with the id of a node whose liveness or boot id has changed. */
+  Cancellable addListener(Scheduler scheduler, IntConsumer listener);
+}

@@ -1,0 +1,175 @@
+package io.homeward.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Region;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.rpc.Peer;
+import io.homeward.rpc.PeerDirectory;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One immutable version of the cluster map, indexed for lookups. Lists keep the map's order. */
+public final class ClusterSnapshot implements PeerDirectory {
+  /** The consensus group that holds the map. A shard's group has the shard's id. */
+  public static final int MAP_GROUP_ID = 0;
+
+  private final ClusterMap map;
+  private final ImmutableMap<Integer, Node> nodesById;
+  private final List<Node> nodes;
+  private final ImmutableListMultimap<String, Node> nodesByRegion;
+  private final ImmutableMap<Integer, Shard> shardsById;
+  private final ImmutableListMultimap<String, Shard> shardsByRegion;
+  private final ImmutableMap<String, Bucket> bucketsByName;
+  private final ImmutableMap<Long, Bucket> bucketsById;
+  private final ImmutableMap<String, AccessKey> accessKeysById;
+
+  public ClusterSnapshot(ClusterMap map) {
+    this.map = map;
+    nodesById = Maps.uniqueIndex(map.getNodesList(), Node::getId);
+    nodes =
+        map.getNodesList().stream()
+            .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
+            .collect(toImmutableList());
+    nodesByRegion = Multimaps.index(nodes, Node::getRegion);
+    shardsById = Maps.uniqueIndex(map.getShardsList(), Shard::getId);
+    shardsByRegion = Multimaps.index(map.getShardsList(), Shard::getHomeRegion);
+    bucketsByName = Maps.uniqueIndex(map.getBucketsList(), Bucket::getName);
+    bucketsById = Maps.uniqueIndex(map.getBucketsList(), Bucket::getId);
+    accessKeysById = Maps.uniqueIndex(map.getAccessKeysList(), AccessKey::getId);
+  }
+
+  /** Returns the nodes that must run a replica of a group: its voters, then its leaving nodes. */
+  public static List<Integer> getHostNodeIds(GroupPlacement placement) {
+    return Stream.concat(
+            placement.getVoterNodeIdsList().stream(), placement.getLeavingNodeIdsList().stream())
+        .toList();
+  }
+
+  /** Returns the failure domain of {@code node}. A node without one forms its own. */
+  public static String getFailureDomain(Node node) {
+    return node.getFailureDomain().isEmpty() ? node.getName() : node.getFailureDomain();
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public long getVersion() {
+    return map.getVersion();
+  }
+
+  public Optional<Region> findRegion(String name) {
+    return map.getRegionsList().stream().filter(region -> region.getName().equals(name)).findAny();
+  }
+
+  /** Returns the regions that have nodes. */
+  public List<String> getRegionNames() {
+    return nodesByRegion.keySet().asList();
+  }
+
+  /** Returns the regions that have shards, and so can be a bucket's home. */
+  public List<String> getHomeRegionNames() {
+    return shardsByRegion.keySet().asList();
+  }
+
+  /** Finds a node in any state. */
+  public Optional<Node> findNode(int nodeId) {
+    return Optional.ofNullable(nodesById.get(nodeId));
+  }
+
+  /** Finds a node that is not removed. */
+  public Optional<Node> findNode(String name) {
+    return nodes.stream().filter(node -> node.getName().equals(name)).findAny();
+  }
+
+  /** Returns a node in any state, or throws if this version of the map does not have it. */
+  public Node getNode(int nodeId) {
+    Node node = nodesById.get(nodeId);
+    checkArgument(node != null, "nodeId=%s is not in map version %s", nodeId, getVersion());
+    return node;
+  }
+
+  /** Returns the nodes that are not removed. */
+  public List<Node> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the nodes of {@code region} that are not removed. */
+  public List<Node> getNodes(String region) {
+    return nodesByRegion.get(region);
+  }
+
+  /** Returns the nodes that may receive new work: neither decommissioning nor removed. */
+  public List<Node> getActiveNodes(String region, Role role) {
+    return getNodes(region).stream()
+        .filter(node -> node.getState() == NodeState.NODE_STATE_ACTIVE)
+        .filter(node -> node.getRolesList().contains(role))
+        .toList();
+  }
+
+  @Override
+  public Optional<Peer> findPeer(int nodeId) {
+    return findNode(nodeId)
+        .map(node -> new Peer(nodeId, node.getRegion(), node.getHost(), node.getPort()));
+  }
+
+  public List<Shard> getShards() {
+    return map.getShardsList();
+  }
+
+  /** Returns the shards of {@code homeRegion} in hash order. */
+  public List<Shard> getShards(String homeRegion) {
+    return shardsByRegion.get(homeRegion);
+  }
+
+  public Optional<Shard> findShard(int shardId) {
+    return Optional.ofNullable(shardsById.get(shardId));
+  }
+
+  /** Returns the shard of {@code homeRegion} that covers the unsigned {@code keyHash}. */
+  public Shard getShardForHash(String homeRegion, int keyHash) {
+    for (Shard shard : getShards(homeRegion)) {
+      if (Integer.compareUnsigned(keyHash, shard.getLastHash()) <= 0) {
+        return shard;
+      }
+    }
+    throw new IllegalArgumentException("homeRegion=%s has no shards".formatted(homeRegion));
+  }
+
+  /** Finds the placement of the map group or of a shard. */
+  public Optional<GroupPlacement> findPlacement(int groupId) {
+    return groupId == MAP_GROUP_ID
+        ? Optional.of(map.getMapPlacement())
+        : findShard(groupId).map(Shard::getPlacement);
+  }
+
+  public List<Bucket> getBuckets() {
+    return map.getBucketsList();
+  }
+
+  public Optional<Bucket> findBucket(String name) {
+    return Optional.ofNullable(bucketsByName.get(name));
+  }
+
+  public Optional<Bucket> findBucket(long bucketId) {
+    return Optional.ofNullable(bucketsById.get(bucketId));
+  }
+
+  public Optional<AccessKey> findAccessKey(String accessKeyId) {
+    return Optional.ofNullable(accessKeysById.get(accessKeyId));
+  }
+}

@@ -1,0 +1,74 @@
+package io.homeward.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Region;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.cluster.Shard;
+import java.util.Comparator;
+import java.util.List;
+
+/** Builds version 1 of a cluster's map. Equal arguments give equal maps on every node. */
+public final class InitialMap {
+  public static final int FORMAT_VERSION = 1;
+  public static final int MAX_SHARDS_PER_REGION = 64;
+
+  private InitialMap() {}
+
+  /**
+   * Gives every region with index nodes {@code shardCount} shards, and places the map group in
+   * {@code defaultHomeRegion}. Buckets may be added to the result; their ids must be positive.
+   */
+  public static ClusterMap create(
+      String clusterId,
+      List<Node> nodes,
+      String defaultHomeRegion,
+      int shardCount,
+      List<AccessKey> accessKeys) {
+    checkArgument(
+        shardCount >= 1 && shardCount <= MAX_SHARDS_PER_REGION,
+        "shardCount=%s must be from 1 to %s",
+        shardCount,
+        MAX_SHARDS_PER_REGION);
+    List<Node> sortedNodes = nodes.stream().sorted(Comparator.comparingInt(Node::getId)).toList();
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setClusterId(clusterId)
+            .setVersion(1)
+            .setDefaultHomeRegion(defaultHomeRegion)
+            .addAllNodes(sortedNodes)
+            .addAllAccessKeys(accessKeys);
+    for (String region : sortedNodes.stream().map(Node::getRegion).distinct().toList()) {
+      map.addRegions(Region.newBuilder().setName(region));
+      if (!getIndexNodes(map, region).isEmpty()) {
+        addShards(map, region, shardCount);
+      }
+    }
+    List<Node> mapCandidates = getIndexNodes(map, defaultHomeRegion);
+    checkArgument(
+        !mapCandidates.isEmpty(), "defaultHomeRegion=%s has no index nodes", defaultHomeRegion);
+    return map.setMapPlacement(GroupPlacements.choosePlacement(map, mapCandidates)).build();
+  }
+
+  /** Makes {@code region} a home region. */
+  static void addShards(ClusterMap.Builder map, String region, int shardCount) {
+    int lastShardId = map.getShardsList().stream().mapToInt(Shard::getId).max().orElse(0);
+    for (int index = 0; index < shardCount; index++) {
+      map.addShards(
+          Shard.newBuilder()
+              .setId(lastShardId + index + 1)
+              .setHomeRegion(region)
+              .setFirstHash((int) (((long) index << Integer.SIZE) / shardCount))
+              .setLastHash((int) (((index + 1L) << Integer.SIZE) / shardCount - 1))
+              .setPlacement(GroupPlacements.choosePlacement(map, getIndexNodes(map, region))));
+    }
+  }
+
+  static List<Node> getIndexNodes(ClusterMap.Builder map, String region) {
+    return new ClusterSnapshot(map.build()).getActiveNodes(region, Role.ROLE_INDEX);
+  }
+}

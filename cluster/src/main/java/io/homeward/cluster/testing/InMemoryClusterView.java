@@ -1,0 +1,43 @@
+package io.homeward.cluster.testing;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.Listeners;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.ClusterMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A view that a test changes directly. Several simulated nodes may share one. */
+public final class InMemoryClusterView implements ClusterView {
+  private final Listeners<ClusterSnapshot> listeners = new Listeners<>();
+  private volatile ClusterSnapshot snapshot;
+
+  public InMemoryClusterView(ClusterMap map) {
+    snapshot = new ClusterSnapshot(map);
+  }
+
+  /** Applies {@code change} and increments the version. */
+  public synchronized void update(Consumer<ClusterMap.Builder> change) {
+    ClusterMap.Builder map = snapshot.getMap().toBuilder().setVersion(snapshot.getVersion() + 1);
+    change.accept(map);
+    snapshot = new ClusterSnapshot(map.build());
+    listeners.publish(snapshot);
+  }
+
+  @Override
+  public ClusterSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public Cancellable addListener(Scheduler scheduler, Consumer<ClusterSnapshot> listener) {
+    return listeners.add(scheduler, listener);
+  }
+
+  @Override
+  public CompletableFuture<ClusterSnapshot> refresh() {
+    return CompletableFuture.completedFuture(snapshot);
+  }
+}
