@@ -1,0 +1,55 @@
+package io.homeward.storage;
+
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Layout;
+import io.homeward.protocol.storage.Placement;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.WritePurpose;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes new replicas of an extent. It runs in the targets' region, best on one of the targets:
+ * each byte is pulled once, verified, and distributed from there. A copier belongs to one
+ * scheduler.
+ *
+ * <p>A future completes when every target has synced, and fails with a {@link StorageException}.
+ * Cancelling it stops the copy. Targets need fresh replica ids for every attempt; the caller
+ * deletes what a failed attempt leaves. All copies share one bounded window of bytes in flight,
+ * oldest first with maintenance ahead, so running many at once is cheap.
+ */
+public interface ExtentCopier {
+  /**
+   * Copies {@code liveRanges} (ascending, disjoint, not empty) into a new placement.
+   *
+   * @param layout {@link Placements#REPLICATED} or {@link Placements#createRelocatedLayout}
+   * @param targets for a coded layout, one per code index
+   * @return the placement to swap in, with its packing
+   */
+  CompletableFuture<Placement> copyExtent(
+      ExtentLocation source,
+      List<ByteRange> liveRanges,
+      Layout layout,
+      List<Replica> targets,
+      WritePurpose purpose);
+
+  /**
+   * Writes only {@code targets}, as further replicas of the source's placement: full copies, or the
+   * code indexes that they name. It reads a source replica of the same code index where one is
+   * intact, and reconstructs otherwise.
+   *
+   * @param liveEndOffset the logical end of the last live range; ignored if there is a packing
+   */
+  CompletableFuture<Void> rebuildReplicas(
+      ExtentLocation source, long liveEndOffset, List<Replica> targets, WritePurpose purpose);
+
+  /**
+   * Like {@link #rebuildReplicas} for an open extent: copies the longest prefix that the reachable
+   * replicas hold.
+   *
+   * @return the prefix's logical length, for {@code Replica.prefix_length}. If it is 0, no target
+   *     was written.
+   */
+  CompletableFuture<Long> copyOpenPrefix(ExtentLocation source, List<Replica> targets);
+}

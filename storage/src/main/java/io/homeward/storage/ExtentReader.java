@@ -1,0 +1,28 @@
+package io.homeward.storage;
+
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads verified extent bytes from the nearest copy, with failover, hedging and reconstruction.
+ * Another region's bytes come through this region's cache. A reader belongs to one scheduler.
+ */
+public interface ExtentReader {
+  /** Looks an extent up in the index, when it has no known location or no copy there answered. */
+  @FunctionalInterface
+  interface LocationResolver {
+    /** Fails if the extent no longer exists or the index is unreachable. */
+    CompletableFuture<ExtentLocation> resolveLocation(long extentId);
+  }
+
+  /**
+   * Returns the bytes of {@code fragments}, back to back. Nothing is read before the first call.
+   */
+  ExtentStream openStream(
+      List<Fragment> fragments,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver);
+}

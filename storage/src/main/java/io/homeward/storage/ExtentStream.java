@@ -1,0 +1,20 @@
+package io.homeward.storage;
+
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+
+/** Bytes that are read ahead of their consumer by a bounded amount. Use it on its scheduler. */
+public interface ExtentStream extends AutoCloseable {
+  /** Returns whether {@link #readNext} has more bytes to return. */
+  boolean hasNext();
+
+  /**
+   * Returns the next chunk, of 1 byte to 1 MiB, which the caller releases. One call may be
+   * outstanding. It fails with a {@link StorageException} if no good copy is reachable.
+   */
+  CompletableFuture<ByteBuf> readNext();
+
+  /** Frees what was read ahead, and fails an outstanding call. Required after a failure too. */
+  @Override
+  void close();
+}

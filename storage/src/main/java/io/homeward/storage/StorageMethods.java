@@ -1,0 +1,45 @@
+package io.homeward.storage;
+
+import io.homeward.protocol.storage.AppendRequest;
+import io.homeward.protocol.storage.AppendResponse;
+import io.homeward.protocol.storage.CacheReadRequest;
+import io.homeward.protocol.storage.DeleteReplicasRequest;
+import io.homeward.protocol.storage.DeleteReplicasResponse;
+import io.homeward.protocol.storage.InspectReplicasRequest;
+import io.homeward.protocol.storage.InspectReplicasResponse;
+import io.homeward.protocol.storage.ListReplicasRequest;
+import io.homeward.protocol.storage.ListReplicasResponse;
+import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.protocol.storage.SealRequest;
+import io.homeward.protocol.storage.SealResponse;
+import io.homeward.rpc.RpcMethod;
+
+/** The remote operations of the storage role. */
+public final class StorageMethods {
+  /** The most bytes that one read may request. */
+  public static final int MAX_READ_BYTES = 8 << 20;
+
+  public static final RpcMethod<AppendRequest, AppendResponse> APPEND =
+      new RpcMethod<>(300, "storage.append", AppendRequest.parser(), AppendResponse.parser());
+  public static final RpcMethod<SealRequest, SealResponse> SEAL =
+      new RpcMethod<>(301, "storage.seal", SealRequest.parser(), SealResponse.parser());
+  public static final RpcMethod<ReadRequest, ReadResponse> READ =
+      new RpcMethod<>(302, "storage.read", ReadRequest.parser(), ReadResponse.parser());
+  public static final RpcMethod<CacheReadRequest, ReadResponse> READ_CACHED =
+      new RpcMethod<>(303, "storage.read_cached", CacheReadRequest.parser(), ReadResponse.parser());
+  public static final RpcMethod<DeleteReplicasRequest, DeleteReplicasResponse> DELETE =
+      new RpcMethod<>(
+          304, "storage.delete", DeleteReplicasRequest.parser(), DeleteReplicasResponse.parser());
+  public static final RpcMethod<ListReplicasRequest, ListReplicasResponse> LIST =
+      new RpcMethod<>(
+          305, "storage.list", ListReplicasRequest.parser(), ListReplicasResponse.parser());
+  public static final RpcMethod<InspectReplicasRequest, InspectReplicasResponse> INSPECT =
+      new RpcMethod<>(
+          306,
+          "storage.inspect",
+          InspectReplicasRequest.parser(),
+          InspectReplicasResponse.parser());
+
+  private StorageMethods() {}
+}

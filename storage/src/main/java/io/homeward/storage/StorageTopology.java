@@ -1,0 +1,17 @@
+package io.homeward.storage;
+
+import java.util.List;
+
+/** What readers need to know about the cluster. Any thread may call it. */
+public interface StorageTopology {
+  int getLocalNodeId();
+
+  /** Returns whether {@code nodeId} is in this node's region. */
+  boolean isInLocalRegion(int nodeId);
+
+  /** Returns false for a node that is believed to be down. Readers try it last. */
+  boolean isLive(int nodeId);
+
+  /** Returns the storage nodes of this node's region, which share its read cache. */
+  List<Integer> listCacheNodes();
+}

@@ -1,0 +1,62 @@
+package io.homeward.storage.coding;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Computes linear combinations of buffers over GF(2^8), in tiles that stay in the L1 cache. */
+final class GaloisKernel {
+  private static final int TILE_SIZE = 8 << 10;
+  private static final byte[][] PRODUCTS = createProductTables();
+  private static final boolean IS_VECTORIZED = isVectorApiCompiled();
+
+  private GaloisKernel() {}
+
+  /** Sets {@code output} to the sum of {@code coefficients[i] * inputs[i]}. */
+  static void combine(int[] coefficients, List<ByteBuffer> inputs, ByteBuffer output) {
+    combine(coefficients, inputs, output, IS_VECTORIZED);
+  }
+
+  static void combine(
+      int[] coefficients, List<ByteBuffer> inputs, ByteBuffer output, boolean isVectorized) {
+    int totalLength = output.remaining();
+    byte[] source = new byte[Math.min(TILE_SIZE, totalLength)];
+    byte[] sum = new byte[source.length];
+    for (int offset = 0; offset < totalLength; offset += TILE_SIZE) {
+      int length = Math.min(TILE_SIZE, totalLength - offset);
+      Arrays.fill(sum, (byte) 0);
+      for (int i = 0; i < coefficients.length; i++) {
+        ByteBuffer input = inputs.get(i);
+        input.get(input.position() + offset, source, 0, length);
+        byte[] products = PRODUCTS[coefficients[i]];
+        int done =
+            isVectorized ? VectorKernel.addProducts(coefficients[i], source, sum, length) : 0;
+        for (int j = done; j < length; j++) {
+          sum[j] ^= products[source[j] & 0xff];
+        }
+      }
+      output.put(output.position() + offset, sum, 0, length);
+    }
+  }
+
+  private static byte[][] createProductTables() {
+    byte[][] tables = new byte[256][256];
+    for (int coefficient = 0; coefficient < 256; coefficient++) {
+      for (int value = 0; value < 256; value++) {
+        tables[coefficient][value] = (byte) GaloisField.multiply(coefficient, value);
+      }
+    }
+    return tables;
+  }
+
+  /** Only C2 compiles the Vector API to vector instructions; elsewhere a table is far faster. */
+  private static boolean isVectorApiCompiled() {
+    return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+        && ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("TieredStopAtLevel")
+            .getValue()
+            .equals("4");
+  }
+}

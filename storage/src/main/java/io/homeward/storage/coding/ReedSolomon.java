@@ -1,0 +1,49 @@
+package io.homeward.storage.coding;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A systematic Reed-Solomon code over GF(2^8): any {@code dataCount} of its buffers determine all
+ * others. Parity row {@code i} has the Cauchy coefficients {@code 1 / (i xor j)}, as in Intel
+ * ISA-L. The coefficients are part of the stored format.
+ */
+public record ReedSolomon(int dataCount, int parityCount) {
+  public ReedSolomon {
+    if (dataCount < 1 || parityCount < 0 || dataCount + parityCount > 256) {
+      throw new IllegalArgumentException(
+          "dataCount=%d must be positive, and with parityCount=%d at most 256"
+              .formatted(dataCount, parityCount));
+    }
+  }
+
+  /**
+   * Fills {@code output} with the buffer of code index {@code outputIndex}.
+   *
+   * @param inputIndexes the {@code dataCount} distinct code indexes of {@code inputs}
+   * @param inputs buffers with as many bytes remaining as {@code output}. No position changes.
+   */
+  public void computeBuffer(
+      int[] inputIndexes, List<ByteBuffer> inputs, int outputIndex, ByteBuffer output) {
+    GaloisKernel.combine(solveCoefficients(inputIndexes, outputIndex), inputs, output);
+  }
+
+  /** Expresses the generator row of {@code outputIndex} in the rows of {@code inputIndexes}. */
+  private int[] solveCoefficients(int[] inputIndexes, int outputIndex) {
+    int[][] equations = new int[dataCount][dataCount + 1];
+    for (int column = 0; column < dataCount; column++) {
+      for (int input = 0; input < dataCount; input++) {
+        equations[column][input] = getCoefficient(inputIndexes[input], column);
+      }
+      equations[column][dataCount] = getCoefficient(outputIndex, column);
+    }
+    return GaloisField.solve(equations);
+  }
+
+  private int getCoefficient(int codeIndex, int column) {
+    if (codeIndex < dataCount) {
+      return codeIndex == column ? 1 : 0;
+    }
+    return GaloisField.invert(codeIndex ^ column);
+  }
+}

@@ -1,0 +1,57 @@
+package io.homeward.storage.coding;
+
+import io.homeward.protocol.storage.Layout;
+import io.homeward.storage.Placements;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Converts between an extent's bytes and the bytes of its replicas. */
+public final class StripeEncoder {
+  private StripeEncoder() {}
+
+  /**
+   * Returns the bytes of each code index for {@code data}, which starts at a stripe boundary and is
+   * padded with zeros to whole stripes. Takes ownership of {@code data}.
+   */
+  public static List<ByteBuf> encode(Layout layout, ByteBuf data) {
+    if (!Placements.isCoded(layout)) {
+      return List.of(data);
+    }
+    int dataCount = layout.getDataCount();
+    int length = (int) Placements.getReplicaLength(layout, data.readableBytes());
+    List<ByteBuf> buffers = new ArrayList<>();
+    for (int i = 0; i < dataCount; i++) {
+      buffers.add(ByteBufAllocator.DEFAULT.directBuffer(length, length));
+    }
+    for (int cell = 0; data.isReadable(); cell++) {
+      int cellLength = Math.min(layout.getCellSize(), data.readableBytes());
+      buffers.get(cell % dataCount).writeBytes(data, cellLength);
+    }
+    data.release();
+    buffers.forEach(buffer -> buffer.writeZero(length - buffer.writerIndex()));
+    int[] dataIndexes = IntStream.range(0, dataCount).toArray();
+    List<ByteBuf> dataBuffers = List.copyOf(buffers);
+    for (int i = 0; i < layout.getParityCount(); i++) {
+      buffers.add(computeBuffer(layout, dataIndexes, dataBuffers, dataCount + i));
+    }
+    return buffers;
+  }
+
+  /**
+   * Returns the bytes of code index {@code outputIndex}, from the same range of {@code data_count}
+   * other code indexes. The caller keeps ownership of {@code inputs}.
+   */
+  public static ByteBuf computeBuffer(
+      Layout layout, int[] inputIndexes, List<ByteBuf> inputs, int outputIndex) {
+    int length = inputs.getFirst().readableBytes();
+    ByteBuf output = ByteBufAllocator.DEFAULT.directBuffer(length, length).writerIndex(length);
+    List<ByteBuffer> views = inputs.stream().map(ByteBuf::nioBuffer).toList();
+    new ReedSolomon(layout.getDataCount(), layout.getParityCount())
+        .computeBuffer(inputIndexes, views, outputIndex, output.nioBuffer());
+    return output;
+  }
+}

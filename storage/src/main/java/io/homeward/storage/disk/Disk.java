@@ -1,0 +1,51 @@
+package io.homeward.storage.disk;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One flat directory. Calls come from one scheduler, and futures complete on it, after the call has
+ * returned. Operations in flight are unordered. Only {@link FileWriter#write} with a synced mode
+ * makes anything durable. A failure is an {@code IOException}: {@code NoSuchFileException} for a
+ * missing file and {@link DiskFullException} for a full device.
+ */
+public interface Disk {
+  /** The alignment of positions, lengths and buffers of direct writes. */
+  int ALIGNMENT = 4096;
+
+  /** When a write completes. */
+  enum WriteMode {
+    /** Once it is in the page cache. */
+    UNSYNCED,
+    /** Once it and the file's name are durable. */
+    SYNCED,
+    /** The same, bypassing the page cache where the file system can. */
+    SYNCED_DIRECT
+  }
+
+  /** A file that is open for writing, with one operation in flight at most. */
+  interface FileWriter {
+    /** Takes ownership of {@code data}. */
+    CompletableFuture<Void> write(long position, ByteBuf data);
+
+    /** Truncates the file to {@code size}, closes it and renames it to {@code finalName}. */
+    CompletableFuture<Void> finish(long size, String finalName);
+  }
+
+  CompletableFuture<List<String>> listFiles();
+
+  CompletableFuture<Long> getFileSize(String name);
+
+  /** Returns the free space of the device, which other programs may share. */
+  CompletableFuture<Long> getUsableBytes();
+
+  /** Returns a writer that opens or creates the file on its first operation. */
+  FileWriter openWriter(String name, WriteMode mode);
+
+  /** Returns {@code length} bytes, or fewer at the end of the file. The caller releases them. */
+  CompletableFuture<ByteBuf> read(String name, long position, int length);
+
+  /** Deletes the file if it exists. */
+  CompletableFuture<Void> delete(String name);
+}

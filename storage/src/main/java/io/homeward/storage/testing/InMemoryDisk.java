@@ -1,0 +1,233 @@
+package io.homeward.storage.testing;
+
+import io.homeward.common.Scheduler;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.DiskFullException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A disk for tests and simulations. It can lose power, fill up, fail syncs and flip bits. */
+public final class InMemoryDisk implements Disk {
+  private static final int SECTOR_SIZE = 512;
+
+  private static final class StoredFile {
+    private byte[] bytes = new byte[0];
+    private int size;
+
+    void write(int position, byte[] data, int offset, int length) {
+      if (position + length > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(position + length, 2 * bytes.length));
+      }
+      System.arraycopy(data, offset, bytes, position, length);
+      size = Math.max(size, position + length);
+    }
+
+    StoredFile copy() {
+      var copy = new StoredFile();
+      copy.write(0, bytes, 0, size);
+      return copy;
+    }
+  }
+
+  private record PendingWrite(String name, int position, ByteBuf data) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<String, StoredFile> files = new TreeMap<>();
+
+  /** The names that survive a power loss: renames and deletions are never synced. */
+  private final Map<String, StoredFile> durableFiles = new TreeMap<>();
+
+  private final List<PendingWrite> pendingWrites = new ArrayList<>();
+  private Duration latency = Duration.ofMillis(1);
+  private long deviceSize = Long.MAX_VALUE;
+  private boolean isFailingWrites;
+  private boolean hasPower = true;
+  private int syncCount;
+
+  public InMemoryDisk(Scheduler scheduler, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /**
+   * Stops this disk for good, and returns what a restarted node finds. Each sector of a write in
+   * flight may or may not have arrived, and unsynced files, renames and deletions may be undone.
+   */
+  public InMemoryDisk losePower(Scheduler newScheduler) {
+    hasPower = false;
+    for (PendingWrite write : pendingWrites) {
+      StoredFile file = files.computeIfAbsent(write.name(), _ -> new StoredFile());
+      byte[] data = ByteBufUtil.getBytes(write.data());
+      write.data().release();
+      for (int offset = 0; offset < data.length; offset += SECTOR_SIZE) {
+        if (random.nextBoolean()) {
+          int length = Math.min(SECTOR_SIZE, data.length - offset);
+          file.write(write.position() + offset, data, offset, length);
+        }
+      }
+    }
+    pendingWrites.clear();
+    return copyFiles(random.nextBoolean() ? files : durableFiles, newScheduler);
+  }
+
+  /** Returns an independent disk with the present contents, as a backup would hold them. */
+  public InMemoryDisk takeSnapshot(Scheduler newScheduler) {
+    return copyFiles(files, newScheduler);
+  }
+
+  private InMemoryDisk copyFiles(Map<String, StoredFile> source, Scheduler newScheduler) {
+    var copy = new InMemoryDisk(newScheduler, random);
+    source.forEach((name, file) -> copy.files.put(name, file.copy()));
+    copy.durableFiles.putAll(copy.files);
+    return copy;
+  }
+
+  public void setLatency(Duration latency) {
+    this.latency = latency;
+  }
+
+  public void setDeviceSize(long deviceSize) {
+    this.deviceSize = deviceSize;
+  }
+
+  public void setFailingWrites(boolean isFailingWrites) {
+    this.isFailingWrites = isFailingWrites;
+  }
+
+  public int getSyncCount() {
+    return syncCount;
+  }
+
+  public List<String> getFileNames() {
+    return List.copyOf(files.keySet());
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(file -> file.size).sum();
+  }
+
+  /** Inverts one bit of the byte at {@code position}, modulo the file's size. */
+  public void flipBit(String name, long position) {
+    StoredFile file = files.get(name);
+    if (file != null && file.size > 0) {
+      file.bytes[(int) (position % file.size)] ^= (byte) (1 << random.nextInt(8));
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listFiles() {
+    return runLater(this::getFileNames);
+  }
+
+  @Override
+  public CompletableFuture<Long> getFileSize(String name) {
+    return runLater(() -> (long) getFile(name).size);
+  }
+
+  @Override
+  public CompletableFuture<Long> getUsableBytes() {
+    return runLater(() -> deviceSize - getUsedBytes());
+  }
+
+  @Override
+  public FileWriter openWriter(String name, WriteMode mode) {
+    return new FileWriter() {
+      @Override
+      public CompletableFuture<Void> write(long position, ByteBuf data) {
+        var write = new PendingWrite(name, Math.toIntExact(position), data);
+        pendingWrites.add(write);
+        return runLater(() -> applyWrite(write, mode));
+      }
+
+      @Override
+      public CompletableFuture<Void> finish(long size, String finalName) {
+        return runLater(
+            () -> {
+              StoredFile file = files.computeIfAbsent(name, _ -> new StoredFile());
+              file.size = (int) Math.min(file.size, size);
+              files.remove(name);
+              files.put(finalName, file);
+              return null;
+            });
+      }
+    };
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal writes may be pending at once.
+  private @Nullable Void applyWrite(PendingWrite write, WriteMode mode) throws IOException {
+    pendingWrites.removeIf(pending -> pending == write);
+    byte[] data = ByteBufUtil.getBytes(write.data());
+    write.data().release();
+    if (isFailingWrites) {
+      throw new IOException("Input/output error on file=" + write.name());
+    }
+    if (deviceSize != Long.MAX_VALUE && getUsedBytes() + data.length > deviceSize) {
+      throw new DiskFullException(write.name());
+    }
+    StoredFile file = files.computeIfAbsent(write.name(), _ -> new StoredFile());
+    file.write(write.position(), data, 0, data.length);
+    if (mode != WriteMode.UNSYNCED) {
+      syncCount++;
+      if (!durableFiles.containsKey(write.name())) {
+        // The first sync of a file syncs the whole directory.
+        durableFiles.clear();
+        durableFiles.putAll(files);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(String name, long position, int length) {
+    return runLater(
+        () -> {
+          StoredFile file = getFile(name);
+          int start = (int) Math.min(position, file.size);
+          int end = (int) Math.min(position + length, file.size);
+          return Unpooled.wrappedBuffer(Arrays.copyOfRange(file.bytes, start, end));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String name) {
+    return runLater(() -> files.remove(name)).thenApply(_ -> null);
+  }
+
+  private StoredFile getFile(String name) throws NoSuchFileException {
+    StoredFile file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private <T> CompletableFuture<T> runLater(Callable<@Nullable T> operation) {
+    var result = new CompletableFuture<T>();
+    scheduler.schedule(
+        latency.plusNanos(random.nextLong(latency.toNanos() / 2 + 1)),
+        () -> {
+          if (hasPower) {
+            try {
+              result.complete(operation.call());
+            } catch (Exception e) {
+              result.completeExceptionally(e);
+            }
+          }
+        });
+    return result;
+  }
+}
