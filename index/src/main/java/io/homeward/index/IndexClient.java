@@ -1,0 +1,73 @@
+package io.homeward.index;
+
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.rpc.Envelope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A gateway's access to the object index. It routes, retries and deduplicates, and gives each write
+ * a deadline. Call it only on its scheduler, where its futures complete too. Each future ends
+ * within about 4 s, and fails with an {@link IndexException}.
+ *
+ * <p>Every write names a session of the bucket's home region. One session uses only one client.
+ */
+public interface IndexClient {
+  /** Makes {@code put} the key's current version, and returns its info as the index stored it. */
+  PendingWrite<ObjectInfo> putObject(long sessionId, BucketRef bucket, PutObject put);
+
+  /**
+   * Deletes up to 1,000 keys and returns a status for each, in order. A missing key is OK, unless
+   * its delete has a condition. A shard's failure is the status of that shard's keys.
+   */
+  CompletableFuture<List<IndexStatus>> deleteObjects(
+      long sessionId, BucketRef bucket, List<DeleteObject> objects);
+
+  /** Returns {@code upload} with its id and its time of creation. */
+  CompletableFuture<UploadInfo> createUpload(long sessionId, BucketRef bucket, UploadInfo upload);
+
+  /** Adds or replaces a part, and returns its info as the index stored it. */
+  PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put);
+
+  /**
+   * Makes the named parts the key's current version, and returns its info without metadata. A
+   * repeated completion with the same parts returns the same info and changes nothing.
+   */
+  CompletableFuture<ObjectInfo> completeUpload(
+      long sessionId, BucketRef bucket, String key, UploadCompletion completion);
+
+  CompletableFuture<Void> abortUpload(
+      long sessionId, BucketRef bucket, String key, String uploadId);
+
+  /** Stops resolving the writes of a session that has ended. They resolve as {@code UNKNOWN}. */
+  void endSession(long sessionId);
+
+  /**
+   * Reads a key's current version, or fails with {@code NO_SUCH_KEY}. The payload holds the first
+   * bytes of the selected range, verified, and may be empty. The caller releases it.
+   */
+  CompletableFuture<Envelope<LookupResult>> lookUpObject(BucketRef bucket, LookupRequest request);
+
+  /** With {@code max_part_count} 0, this returns only the upload's info. */
+  CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request);
+
+  CompletableFuture<ListPage> listObjects(BucketRef bucket, ListQuery query);
+
+  CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query);
+
+  /** Returns whether every shard of {@code homeRegion} has had a leader in the last seconds. */
+  boolean isReachable(String homeRegion);
+}
