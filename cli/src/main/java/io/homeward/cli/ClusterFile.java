@@ -1,0 +1,73 @@
+package io.homeward.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.homeward.server.PrivateFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code cluster.json}: what a client needs to reach a cluster. */
+public record ClusterFile(
+    String accessKey,
+    String secretKey,
+    String bucket,
+    String homeRegion,
+    Map<String, Region> regions,
+    List<Node> nodes) {
+  public static final String NAME = "cluster.json";
+
+  /** The name of the authority's certificate, which lies beside {@code cluster.json}. */
+  public static final String CA_CERTIFICATE_NAME = "ca.crt";
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /** A region with its gateways' endpoints. */
+  public record Region(double homeRttMs, List<URI> endpoints) {}
+
+  /** A node. Only a running node of a local cluster has a pid, and only a gateway an endpoint. */
+  public record Node(
+      int id,
+      String name,
+      String region,
+      List<String> roles,
+      @Nullable Long pid,
+      @Nullable URI endpoint,
+      URI adminEndpoint,
+      String dataDirectory) {}
+
+  public static ClusterFile read(Path directory) throws IOException {
+    Path file = directory.resolve(NAME);
+    if (!Files.exists(file)) {
+      throw new IOException(
+          "%s does not exist; start a cluster with `homeward dev`, or name its directory with --dir"
+              .formatted(file));
+    }
+    return MAPPER.readValue(file.toFile(), ClusterFile.class);
+  }
+
+  public void write(Path directory) throws IOException {
+    PrivateFiles.write(
+        directory.resolve(NAME),
+        MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+  }
+
+  /** Returns all admin endpoints, those of the home region first. */
+  public List<URI> listAdminEndpoints() {
+    return nodes.stream()
+        .sorted(Comparator.comparing(node -> !node.region().equals(homeRegion)))
+        .map(Node::adminEndpoint)
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return "ClusterFile" + nodes;
+  }
+}

@@ -1,0 +1,64 @@
+package io.homeward.cli;
+
+import io.homeward.common.Futures;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line. A command reports a failure by throwing an exception. */
+@Command(
+    name = "homeward",
+    description = "An S3-compatible object store that acknowledges uploads from nearby storage.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = HomewardCommand.VersionProvider.class,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class HomewardCommand {
+  private HomewardCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser. Commands print to its writers, which a caller may replace. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new HomewardCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        // An object key may begin with "@".
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              command
+                  .getErr()
+                  .println(command.getCommandSpec().qualifiedName() + ": " + describe(failure));
+              if (System.getenv("HOMEWARD_DEBUG") != null) {
+                failure.printStackTrace(command.getErr());
+              }
+              command.getErr().flush();
+              return CommandLine.ExitCode.SOFTWARE;
+            });
+  }
+
+  private static String describe(Throwable failure) {
+    return switch (Futures.unwrap(failure)) {
+      case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
+      case NoSuchFileException e -> e.getFile() + " does not exist";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case Throwable e -> e.getMessage() == null ? e.toString() : e.getMessage();
+    };
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "homeward " + HomewardCommand.class.getPackage().getImplementationVersion()
+      };
+    }
+  }
+}

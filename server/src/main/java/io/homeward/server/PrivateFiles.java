@@ -1,0 +1,27 @@
+package io.homeward.server;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Writes small files that only their owner can read. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Replaces {@code file} atomically and durably, creating its parent directories. */
+  public static void write(Path file, String content) throws IOException {
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    Files.createDirectories(directory);
+    // A temporary file is created with mode 0600.
+    Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
+    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    try (var channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}
