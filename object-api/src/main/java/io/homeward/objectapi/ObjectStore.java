@@ -1,0 +1,119 @@
+package io.homeward.objectapi;
+
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.object.ChecksumAlgorithm;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.protocol.object.WriteCondition;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The operations behind the S3 protocol. The caller has validated and authorized each request.
+ *
+ * <p>An instance belongs to one event loop: it is called on that thread, and completes its futures
+ * on that thread. Futures fail with {@link ObjectStoreException}, and every one of them ends.
+ */
+public interface ObjectStore {
+  /**
+   * Returns the access key, or empty if a linearizable read of the cluster map does not have it.
+   * For a known key the future is already complete.
+   */
+  CompletableFuture<Optional<AccessKey>> findAccessKey(String accessKeyId);
+
+  /**
+   * Returns the bucket, or fails with {@code NO_SUCH_BUCKET} after a linearizable read of the
+   * cluster map. For a known bucket the future is already complete.
+   */
+  CompletableFuture<Bucket> findBucket(String name);
+
+  /** Returns all buckets, from a linearizable read of the cluster map. */
+  CompletableFuture<List<Bucket>> listBuckets();
+
+  /** Creates a bucket. An empty {@code homeRegion} selects the cluster's default. */
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion);
+
+  CompletableFuture<Void> deleteBucket(Bucket bucket);
+
+  /** Replaces the CORS document. An empty one removes it. */
+  CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml);
+
+  /** Replaces the policy document. An empty one removes it. */
+  CompletableFuture<Void> setBucketPolicy(Bucket bucket, String policyJson);
+
+  /**
+   * Admits the upload of an object before its body is read. The future may be delayed to pace
+   * uploads, or fail with {@code SLOW_DOWN}.
+   *
+   * @param maxSize the size of the body; only for a browser form is it a slightly higher bound
+   */
+  CompletableFuture<UploadSink<ObjectInfo>> beginObject(
+      BucketAccess access,
+      String key,
+      long maxSize,
+      ObjectMetadata metadata,
+      WriteCondition condition);
+
+  /** Like {@link #beginObject}, for a part. The upload id may be checked as late as the commit. */
+  CompletableFuture<UploadSink<PartInfo>> beginPart(
+      BucketAccess access, String key, String uploadId, int partNumber, long size);
+
+  /**
+   * Looks up the current version. The caller must close the reader.
+   *
+   * @param prefetch whether the caller expects to read, so that bytes may come with the lookup
+   */
+  CompletableFuture<ObjectReader> openObject(
+      BucketAccess access, String key, ByteSelection selection, boolean prefetch);
+
+  /** Deletes the key. A missing key is a success, unless {@code condition} names an ETag. */
+  CompletableFuture<Void> deleteObject(BucketAccess access, String key, WriteCondition condition);
+
+  /**
+   * Copies the selected bytes of {@code source}, an unread reader from this store that the caller
+   * closes afterwards. The store computes the MD5 and the checksum, with {@link ContentDigester}.
+   */
+  CompletableFuture<ObjectInfo> copyObject(
+      ObjectReader source,
+      BucketAccess access,
+      String key,
+      ObjectMetadata metadata,
+      ChecksumAlgorithm checksumAlgorithm,
+      WriteCondition condition);
+
+  /** Like {@link #copyObject}, into a part. */
+  CompletableFuture<PartInfo> copyPart(
+      ObjectReader source,
+      BucketAccess access,
+      String key,
+      String uploadId,
+      int partNumber,
+      ChecksumAlgorithm checksumAlgorithm);
+
+  /** Lists objects. {@code max_entry_count} is at least 1. */
+  CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query);
+
+  /** Lists multipart uploads. {@code max_entry_count} is at least 1. */
+  CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query);
+
+  /** Starts a multipart upload, and returns {@code upload} with its id and time. */
+  CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload);
+
+  /** Lists at most {@code maxPartCount} (at least 1) parts after {@code afterPartNumber}. */
+  CompletableFuture<PartPage> listParts(
+      BucketAccess access, String key, String uploadId, int afterPartNumber, int maxPartCount);
+
+  /** Completes a multipart upload. A repetition returns the same result and changes nothing. */
+  CompletableFuture<ObjectInfo> completeUpload(
+      BucketAccess access, String key, UploadCompletion completion);
+
+  CompletableFuture<Void> abortUpload(BucketAccess access, String key, String uploadId);
+}

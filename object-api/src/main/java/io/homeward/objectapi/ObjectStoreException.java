@@ -1,0 +1,46 @@
+package io.homeward.objectapi;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failed operation. The message reaches the client. It has no stack trace. */
+public final class ObjectStoreException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  /** The cause. Unless stated otherwise, nothing was changed and a retry would fail again. */
+  public enum Reason {
+    NO_SUCH_BUCKET,
+    NO_SUCH_KEY,
+    NO_SUCH_UPLOAD,
+    BUCKET_EXISTS,
+    BUCKET_NOT_EMPTY,
+    /** The region has no index nodes, or does not exist. */
+    INVALID_HOME_REGION,
+    PRECONDITION_FAILED,
+    INVALID_PART,
+    INVALID_PART_ORDER,
+    PART_TOO_SMALL,
+    CHECKSUM_MISMATCH,
+    INVALID_REQUEST,
+    /** The access key was revoked, or the policy changed, after the request was authorized. */
+    ACCESS_WITHDRAWN,
+    /** Disks or buffers are full. Retryable. */
+    SLOW_DOWN,
+    /** A node or region did not answer. Retryable. A write may have taken effect. */
+    UNAVAILABLE
+  }
+
+  private final Reason reason;
+
+  public ObjectStoreException(Reason reason, String message) {
+    this(reason, message, null);
+  }
+
+  public ObjectStoreException(Reason reason, String message, @Nullable Throwable cause) {
+    super(message, cause, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+}
