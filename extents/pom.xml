@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
-      <artifactId>homeward-cluster</artifactId>
+      <artifactId>homeward-storage</artifactId>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>

@@ -1,0 +1,193 @@
+package io.homeward.extents;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Futures;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.CatalogResponse.Status;
+import io.homeward.protocol.extents.ExtentIdList;
+import io.homeward.protocol.extents.ExtentSpec;
+import io.homeward.protocol.extents.FragmentList;
+import io.homeward.protocol.extents.OpenSession;
+import io.homeward.protocol.extents.RegisterExtents;
+import io.homeward.protocol.extents.ReplicaKeyList;
+import io.homeward.protocol.extents.UpdateExtents;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaKey;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Sessions and extent rows, as gateways and shards use them. It belongs to its router's scheduler.
+ * A call fails like the router's if the shard is unreachable, and may be repeated. A call on a
+ * session fails with {@link SessionExpiredException} once that has expired.
+ */
+public final class ExtentCatalogClient {
+  /** How often a writer renews its session. Safety rests on fences, not on this interval. */
+  public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  private final ShardRouter router;
+  private final ClusterView clusterView;
+  private final RandomGenerator random;
+
+  public ExtentCatalogClient(ShardRouter router, ClusterView clusterView, RandomGenerator random) {
+    this.router = router;
+    this.clusterView = clusterView;
+    this.random = random;
+  }
+
+  /**
+   * Returns a new session id, and expires the slot's earlier sessions.
+   *
+   * @param slot from {@link SessionIds#createSlot}
+   */
+  public CompletableFuture<Long> openSession(String homeRegion, int slot) {
+    var open = OpenSession.newBuilder().setSlot(slot).setOpenToken(random.nextLong());
+    return callSessionShard(
+            homeRegion,
+            SessionIds.create(slot, 0),
+            CatalogRequest.newBuilder().setOpenSession(open))
+        .thenApply(CatalogResponse::getSessionId);
+  }
+
+  /** Extends the session's lease, without a log entry. */
+  public CompletableFuture<Void> renewSession(String homeRegion, long sessionId) {
+    var request = CatalogRequest.newBuilder().setRenewSessionId(sessionId);
+    return callSessionShard(homeRegion, sessionId, request).thenApply(_ -> null);
+  }
+
+  /** Expires the session at once. Recovery seals and settles the extents that it leaves. */
+  public CompletableFuture<Void> closeSession(String homeRegion, long sessionId) {
+    var request = CatalogRequest.newBuilder().setCloseSessionId(sessionId);
+    return callSessionShard(homeRegion, sessionId, request).thenApply(_ -> null);
+  }
+
+  /** Records open extents before anything is written to them; returns them in the same order. */
+  public CompletableFuture<List<ExtentLocation>> registerExtents(
+      String homeRegion, long sessionId, List<ExtentSpec> extents) {
+    var register =
+        RegisterExtents.newBuilder()
+            .setSessionId(sessionId)
+            .addAllExtents(extents)
+            .setToken(random.nextLong());
+    return callSessionShard(
+            homeRegion, sessionId, CatalogRequest.newBuilder().setRegisterExtents(register))
+        .thenApply(CatalogResponse::getLocationsList);
+  }
+
+  /** Seals, releases and settles in one step. */
+  public CompletableFuture<Void> updateExtents(String homeRegion, UpdateExtents update) {
+    var request = CatalogRequest.newBuilder().setUpdateExtents(update);
+    return callSessionShard(homeRegion, update.getSessionId(), request).thenApply(_ -> null);
+  }
+
+  /**
+   * Moves the extent to the front of the queue, and waits up to 1 s for it. Returns whether it is
+   * now home or has no live bytes; the caller repeats the call until then. Only a sealed extent
+   * moves.
+   */
+  public CompletableFuture<Boolean> relocateHome(long extentId) {
+    var request = CatalogRequest.newBuilder().setRelocateHomeExtentId(extentId).build();
+    return router
+        .callCatalog(ExtentIds.getShardId(extentId), request)
+        .thenApply(response -> response.getStatus() == Status.STATUS_OK);
+  }
+
+  /** Releases ranges that no row refers to any longer. They stay readable for a grace period. */
+  public CompletableFuture<Void> releaseRanges(List<Fragment> fragments) {
+    return callPerShard(
+            fragments,
+            Fragment::getExtentId,
+            group -> CatalogRequest.newBuilder().setReleaseRanges(toFragmentList(group)))
+        .thenApply(_ -> null);
+  }
+
+  /** Returns current locations, in any order and without the extents that no longer exist. */
+  public CompletableFuture<List<ExtentLocation>> locateExtents(Collection<Long> extentIds) {
+    return callPerShard(
+            extentIds.stream().distinct().toList(),
+            Long::longValue,
+            group ->
+                CatalogRequest.newBuilder()
+                    .setLocateExtents(ExtentIdList.newBuilder().addAllExtentIds(group)))
+        .thenApply(
+            responses ->
+                responses.stream().flatMap(each -> each.getLocationsList().stream()).toList());
+  }
+
+  /**
+   * Returns whether every fragment would survive the loss of two more nodes. Those that would not
+   * are repaired at once, so the caller may ask again shortly.
+   */
+  public CompletableFuture<Boolean> isRedundant(List<Fragment> fragments) {
+    return callPerShard(
+            fragments,
+            Fragment::getExtentId,
+            group -> CatalogRequest.newBuilder().setCheckRedundancy(toFragmentList(group)))
+        .thenApply(
+            responses -> responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK));
+  }
+
+  /** Reports replicas that are missing, short or corrupt, so that they are replaced. */
+  public CompletableFuture<Void> reportDamage(List<ReplicaKey> keys) {
+    return callPerShard(
+            keys,
+            ReplicaKey::getExtentId,
+            group ->
+                CatalogRequest.newBuilder()
+                    .setReportDamage(ReplicaKeyList.newBuilder().addAllKeys(group)))
+        .thenApply(_ -> null);
+  }
+
+  private static FragmentList toFragmentList(List<Fragment> fragments) {
+    return FragmentList.newBuilder().addAllFragments(fragments).build();
+  }
+
+  private CompletableFuture<CatalogResponse> callSessionShard(
+      String homeRegion, long sessionId, CatalogRequest.Builder request) {
+    int shardId =
+        SessionIds.getShardId(clusterView.getSnapshot(), homeRegion, SessionIds.getSlot(sessionId));
+    return router
+        .callCatalog(shardId, request.build())
+        .thenApply(
+            response -> {
+              if (response.getStatus() == Status.STATUS_SESSION_EXPIRED) {
+                throw new SessionExpiredException(sessionId);
+              }
+              if (response.getStatus() != Status.STATUS_OK) {
+                throw new IllegalArgumentException("The catalog rejected request=" + request);
+              }
+              return response;
+            });
+  }
+
+  private <T> CompletableFuture<List<CatalogResponse>> callPerShard(
+      List<T> items,
+      ToLongFunction<T> getExtentId,
+      Function<List<T>, CatalogRequest.Builder> createRequest) {
+    var itemsByShardId =
+        items.stream()
+            .collect(
+                groupingBy(
+                    item -> ExtentIds.getShardId(getExtentId.applyAsLong(item)),
+                    TreeMap::new,
+                    toList()));
+    return Futures.collectAll(
+        itemsByShardId.entrySet().stream()
+            .map(
+                group ->
+                    router.callCatalog(
+                        group.getKey(), createRequest.apply(group.getValue()).build()))
+            .toList());
+  }
+}

@@ -1,0 +1,23 @@
+package io.homeward.extents;
+
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.storage.ByteRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reaches the leader of any shard. A router belongs to one scheduler, on which its futures
+ * complete. It retries across leader changes, and fails after a few seconds without an answer; the
+ * operation may then still take effect.
+ */
+public interface ShardRouter {
+  /** Passes an idempotent request to the shard's {@code CatalogLeader}. It may wait there 1 s. */
+  CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request);
+
+  /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */
+  CompletableFuture<Void> fenceSession(int shardId, long sessionId);
+
+  /** Returns all of the shard's owner rows for the extent, by linearizable reads. */
+  CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId);
+}
