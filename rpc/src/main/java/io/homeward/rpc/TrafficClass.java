@@ -16,5 +16,9 @@ public enum TrafficClass {
   /** Bytes or listings that a reader waits for. Paced, ahead of {@link #BULK}. */
   READ,
   /** Background copies. Paced, with a guaranteed share beside {@link #READ}. */
-  BULK
+  BULK;
+
+  boolean isPaced() {
+    return this == READ || this == BULK;
+  }
 }

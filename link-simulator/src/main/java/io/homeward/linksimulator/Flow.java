@@ -1,0 +1,99 @@
+package io.homeward.linksimulator;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+
+/** One direction of one connection: reads {@code source}, and writes {@code target} via a link. */
+final class Flow extends ChannelInboundHandlerAdapter {
+  private static final int MAX_BUFFERED_BYTES = 64 << 10;
+
+  private final Channel source;
+  private final Channel target;
+  private final LinkQueue link;
+  private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
+  private int bufferedBytes;
+
+  private Flow(Channel source, Channel target, LinkQueue link) {
+    this.source = source;
+    this.target = target;
+    this.link = link;
+  }
+
+  /** Starts to forward {@code firstBytes} and all later bytes of {@code source}. */
+  static void start(Channel source, Channel target, LinkQueue link, ByteBuf firstBytes) {
+    var flow = new Flow(source, target, link);
+    target
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelWritabilityChanged(ChannelHandlerContext context) {
+                flow.updateReading();
+              }
+            });
+    source.pipeline().addLast(flow);
+    flow.enqueue(firstBytes);
+    source.closeFuture().addListener(_ -> source.eventLoop().execute(flow::enqueueEnd));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    enqueue((ByteBuf) message);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  boolean hasSegment() {
+    return !buffers.isEmpty();
+  }
+
+  ByteBuf takeSegment(int maxBytes) {
+    ByteBuf head = buffers.element();
+    ByteBuf segment =
+        head.readableBytes() <= maxBytes ? buffers.remove() : head.readRetainedSlice(maxBytes);
+    bufferedBytes -= segment.readableBytes();
+    updateReading();
+    return segment;
+  }
+
+  void deliver(ByteBuf segment) {
+    if (segment.isReadable()) {
+      target.write(segment);
+    } else {
+      target.writeAndFlush(segment).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  void flush() {
+    target.flush();
+  }
+
+  private void enqueue(ByteBuf bytes) {
+    if (bytes.isReadable()) {
+      buffers.add(bytes);
+      bufferedBytes += bytes.readableBytes();
+      link.offer(this);
+    } else {
+      bytes.release();
+    }
+    updateReading();
+  }
+
+  private void enqueueEnd() {
+    buffers.add(Unpooled.EMPTY_BUFFER);
+    link.offer(this);
+  }
+
+  private void updateReading() {
+    boolean isTargetReady = target.isWritable() || !target.isOpen();
+    source.config().setAutoRead(bufferedBytes < MAX_BUFFERED_BYTES && isTargetReady);
+  }
+}

@@ -1,0 +1,159 @@
+package io.homeward.linksimulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.homeward.common.EventLoops;
+import io.homeward.common.Scheduler;
+import io.homeward.linksimulator.LinkTable.Direction;
+import io.homeward.rpc.LinkPreamble;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A loopback TCP proxy that stands for the links between the regions of a local cluster. Each
+ * connection starts with a {@link LinkPreamble}. One thread does all the work.
+ */
+public final class LinkSimulator implements AutoCloseable {
+  private static final int MAX_PREAMBLE_BYTES = 512;
+
+  /** Small, so that a full link pushes back on its senders at once. */
+  private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
+
+  private final LinkControl control;
+  private final EventLoops eventLoops = new EventLoops("link", 1);
+  private final Scheduler scheduler = eventLoops.getScheduler(0);
+  private final Map<String, LinkQueue> queues = new HashMap<>();
+  private final Channel listener;
+
+  /** Starts a simulator with the settings in {@code file}, which {@link LinkControl} writes. */
+  public LinkSimulator(Path file) {
+    control = new LinkControl(file);
+    scheduler.execute(this::reload);
+    listener =
+        new ServerBootstrap()
+            .group(eventLoops.getGroup())
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, 4096)
+            .childOption(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new PreambleDecoder());
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), control.read().port())
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  public static void main(String[] arguments) {
+    try (var simulator = new LinkSimulator(Path.of(arguments[0]))) {
+      simulator.listener.closeFuture().syncUninterruptibly();
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoops.close();
+  }
+
+  private void reload() {
+    for (Direction direction : control.read().directions()) {
+      queues
+          .computeIfAbsent(direction.getName(), _ -> new LinkQueue(scheduler, direction))
+          .configure(direction);
+    }
+  }
+
+  private void answerReload(Channel channel) throws IOException {
+    reload();
+    Map<String, Long> transferredBytes = new HashMap<>();
+    queues.forEach((name, queue) -> transferredBytes.put(name, queue.getTransferredBytes()));
+    channel
+        .writeAndFlush(Unpooled.wrappedBuffer(LinkControl.JSON.writeValueAsBytes(transferredBytes)))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private LinkQueue getQueue(String from, String to) {
+    LinkQueue queue = queues.get(Direction.formatName(from, to));
+    if (queue == null) {
+      throw new IllegalArgumentException("No link leads from '%s' to '%s'".formatted(from, to));
+    }
+    return queue;
+  }
+
+  private void connect(Channel client, LinkPreamble preamble, ByteBuf input) {
+    LinkQueue forward = getQueue(preamble.sourceRegion(), preamble.targetRegion());
+    LinkQueue backward = getQueue(preamble.targetRegion(), preamble.sourceRegion());
+    ByteBuf firstBytes = input.readRetainedSlice(input.readableBytes());
+    client.config().setAutoRead(false);
+    // The TCP handshake of a real connection takes one round trip.
+    scheduler.schedule(
+        forward.getDelay().plus(backward.getDelay()),
+        () -> {
+          ChannelFuture attempt =
+              new Bootstrap()
+                  .group(eventLoops.getGroup())
+                  .channel(EventLoops.getSocketChannelClass())
+                  .option(ChannelOption.AUTO_READ, false)
+                  .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+                  .handler(new ChannelInboundHandlerAdapter())
+                  .connect(InetAddress.getLoopbackAddress(), preamble.targetPort());
+          attempt.addListener(
+              _ -> {
+                if (attempt.isSuccess()) {
+                  Flow.start(client, attempt.channel(), forward, firstBytes);
+                  Flow.start(attempt.channel(), client, backward, Unpooled.EMPTY_BUFFER);
+                } else {
+                  firstBytes.release();
+                  client.close();
+                }
+              });
+        });
+  }
+
+  private final class PreambleDecoder extends ByteToMessageDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+        throws IOException {
+      int length = input.bytesBefore((byte) '\n');
+      if (length < 0) {
+        if (input.readableBytes() > MAX_PREAMBLE_BYTES) {
+          context.close();
+        }
+        return;
+      }
+      String line = input.readCharSequence(length, UTF_8).toString();
+      input.skipBytes(1);
+      if (line.equals(LinkControl.RELOAD_COMMAND)) {
+        answerReload(context.channel());
+      } else {
+        connect(context.channel(), LinkPreamble.parse(line), input);
+        context.pipeline().remove(this);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

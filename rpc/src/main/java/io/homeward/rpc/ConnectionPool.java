@@ -1,0 +1,106 @@
+package io.homeward.rpc;
+
+import io.homeward.common.EventLoopScheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one traffic class to one node. Between regions the pool grows with the calls
+ * in flight: one TCP window cannot fill a long link, and a lost packet stalls every call behind it.
+ */
+final class ConnectionPool {
+  private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_DISTANT_CONNECTIONS = 8;
+  private static final int CONTROL_CALLS_PER_CONNECTION = 6;
+
+  private final RpcNode node;
+  private final EventLoopScheduler scheduler;
+  private final int nodeId;
+  private final TrafficClass trafficClass;
+  private final List<OutboundConnection> connections = new ArrayList<>();
+  private int maxConnectionCount = 1;
+  private long reconnectNanos;
+  private boolean isKeptConnected;
+
+  ConnectionPool(
+      RpcNode node, EventLoopScheduler scheduler, int nodeId, TrafficClass trafficClass) {
+    this.node = node;
+    this.scheduler = scheduler;
+    this.nodeId = nodeId;
+    this.trafficClass = trafficClass;
+    this.reconnectNanos = scheduler.getNanoTime();
+  }
+
+  void startCall(PendingCall<?> call) {
+    OutboundConnection best = null;
+    boolean isConnecting = false;
+    for (OutboundConnection connection : connections) {
+      isConnecting |= !connection.isReady();
+      if (best == null || isBetter(connection, best)) {
+        best = connection;
+      }
+    }
+    if (best == null) {
+      best = openConnection();
+    } else if (connections.size() < maxConnectionCount
+        && (trafficClass.isPaced()
+            ? best.getCallCount() > connections.size()
+            : !isConnecting && best.getCallCount() >= CONTROL_CALLS_PER_CONNECTION)) {
+      openConnection();
+    }
+    if (best == null) {
+      call.failLater("the node is unknown or has just refused a connection");
+    } else {
+      best.startCall(call);
+    }
+  }
+
+  private static boolean isBetter(OutboundConnection first, OutboundConnection second) {
+    return first.isReady() != second.isReady()
+        ? first.isReady()
+        : first.getCallCount() < second.getCallCount();
+  }
+
+  void keepConnected() {
+    isKeptConnected = true;
+    if (connections.isEmpty()) {
+      openConnection();
+    }
+  }
+
+  /** Called once a second. */
+  void checkConnections() {
+    List.copyOf(connections).forEach(OutboundConnection::checkLiveness);
+    if (isKeptConnected) {
+      keepConnected();
+    }
+  }
+
+  void close() {
+    isKeptConnected = false;
+    List.copyOf(connections).forEach(connection -> connection.close("this node is stopping"));
+  }
+
+  private @Nullable OutboundConnection openConnection() {
+    Peer peer = node.getPeers().findPeer(nodeId).orElse(null);
+    if (peer == null || scheduler.getNanoTime() - reconnectNanos < 0) {
+      return null;
+    }
+    boolean mayReorder = trafficClass.isPaced() || trafficClass == TrafficClass.CONTROL;
+    boolean isDistant = !peer.region().equals(node.getOptions().region());
+    maxConnectionCount = mayReorder && isDistant ? MAX_DISTANT_CONNECTIONS : 1;
+    var connection = new OutboundConnection(node, peer, trafficClass, this::removeConnection);
+    connections.add(connection);
+    connection.connect(scheduler.eventLoop());
+    return connection;
+  }
+
+  private void removeConnection(OutboundConnection connection) {
+    connections.remove(connection);
+    if (!connection.isReady()) {
+      reconnectNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.homeward.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
+import io.homeward.common.Futures;
+import io.homeward.protocol.rpc.Hello;
+import io.homeward.rpc.tls.NodeTls;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the requests of one connection that another node opened. */
+final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+
+  private final RpcNode node;
+  private @Nullable FrameWriter writer;
+  private int sourceNodeId;
+
+  InboundConnection(RpcNode node) {
+    super(Frame.class, /* autoRelease= */ false);
+    this.node = node;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    if (writer != null && frame.type() == Frame.Type.REQUEST) {
+      serveRequest(context, writer, frame);
+      return;
+    }
+    frame.payload().release();
+    if (writer != null && frame.type() == Frame.Type.PING) {
+      writer.writeSignal(Frame.Type.PONG);
+    } else if (writer == null && frame.type() == Frame.Type.HELLO) {
+      acceptHello(context, frame.parse(Hello.parser()).message());
+    } else {
+      throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
+    }
+  }
+
+  private void acceptHello(ChannelHandlerContext context, Hello hello) {
+    if (hello.getProtocolVersion() != Frame.PROTOCOL_VERSION
+        || hello.getTargetNodeId() != node.getOptions().nodeId()
+        || !NodeTls.isPeerNode(context.pipeline().get(SslHandler.class), hello.getSourceNodeId())) {
+      throw new CorruptedFrameException(
+          "Refused protocolVersion=%d from sourceNodeId=%d for targetNodeId=%d"
+              .formatted(
+                  hello.getProtocolVersion(), hello.getSourceNodeId(), hello.getTargetNodeId()));
+    }
+    sourceNodeId = hello.getSourceNodeId();
+    writer =
+        node.createWriter(
+            context.channel(),
+            sourceNodeId,
+            hello.getSourceRegion(),
+            TrafficClass.valueOf(hello.getTrafficClass()));
+  }
+
+  private void serveRequest(ChannelHandlerContext context, FrameWriter output, Frame request) {
+    if (output.isFull()) {
+      request.payload().release();
+      throw new IllegalStateException("sourceNodeId=" + sourceNodeId + " reads no responses");
+    }
+    long callId = request.callId();
+    node.getHandlers()
+        .handleFrame(sourceNodeId, request)
+        .whenComplete(
+            (response, failure) -> {
+              if (context.executor().inEventLoop()) {
+                respond(output, callId, response, failure);
+              } else {
+                context.executor().execute(() -> respond(output, callId, response, failure));
+              }
+            });
+  }
+
+  private static void respond(
+      FrameWriter output,
+      long callId,
+      Envelope<? extends MessageLite> response,
+      @Nullable Throwable failure) {
+    if (failure != null) {
+      respondWithError(output, callId, Futures.unwrap(failure).toString());
+    } else if (Frame.getContentSize(response) > Envelope.MAX_SIZE_BYTES) {
+      String error = "Response size=" + Frame.getContentSize(response) + " exceeds the limit";
+      response.payload().release();
+      respondWithError(output, callId, error);
+    } else {
+      output.write(Frame.Type.RESPONSE, 0, callId, response);
+    }
+  }
+
+  private static void respondWithError(FrameWriter output, long callId, String error) {
+    output.write(Frame.Type.ERROR, 0, callId, Envelope.of(StringValue.of(error)));
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (writer != null) {
+      writer.requestGrants();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof RuntimeException || cause instanceof Error) {
+      LOG.warn(
+          "Closing connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+    }
+    context.close();
+  }
+}

@@ -1,0 +1,208 @@
+package io.homeward.rpc;
+
+import com.google.protobuf.StringValue;
+import io.homeward.common.EventLoops;
+import io.homeward.protocol.rpc.Hello;
+import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.tls.NodeTls;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to another node, and the calls that wait on it. Used only on its event loop. */
+final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  /** A new connection recovers sooner than one whose retransmission timer has backed off. */
+  private static final int MAX_SILENT_CHECKS = 6;
+
+  /** A paced connection may wait long for its turn on a slow link. */
+  private static final int MAX_SILENT_CHECKS_WHEN_PACED = 20;
+
+  private final RpcNode node;
+  private final Peer peer;
+  private final TrafficClass trafficClass;
+  private final Consumer<OutboundConnection> onClose;
+  private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
+  private @Nullable Channel channel;
+  private @Nullable FrameWriter writer;
+  private boolean isClosed;
+  private boolean isResponseDue;
+  private int silentCheckCount;
+
+  OutboundConnection(
+      RpcNode node, Peer peer, TrafficClass trafficClass, Consumer<OutboundConnection> onClose) {
+    super(Frame.class, /* autoRelease= */ false);
+    this.node = node;
+    this.peer = peer;
+    this.trafficClass = trafficClass;
+    this.onClose = onClose;
+  }
+
+  void connect(EventLoop eventLoop) {
+    RpcNodeOptions options = node.getOptions();
+    Optional<InetSocketAddress> simulator =
+        options.linkSimulator().filter(_ -> !peer.region().equals(options.region()));
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EventLoops.getSocketChannelClass())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(new FrameDecoder())
+            .connect(
+                simulator.orElseGet(
+                    () -> InetSocketAddress.createUnresolved(peer.host(), peer.port())));
+    Channel opened = attempt.channel();
+    channel = opened;
+    // A task, so that no call fails before the code that started it has returned.
+    opened.closeFuture().addListener(_ -> eventLoop.execute(() -> close("connection closed")));
+    attempt.addListener(
+        _ -> {
+          if (!attempt.isSuccess()) {
+            eventLoop.execute(() -> close(String.valueOf(attempt.cause().getMessage())));
+            return;
+          }
+          if (simulator.isPresent()) {
+            opened.writeAndFlush(
+                new LinkPreamble(options.region(), peer.region(), peer.port()).encode());
+          }
+          opened.pipeline().addLast(this);
+          opened.pipeline().addFirst(options.tls().createClientHandler(opened.alloc()));
+        });
+  }
+
+  boolean isReady() {
+    return writer != null;
+  }
+
+  int getCallCount() {
+    return calls.size();
+  }
+
+  void startCall(PendingCall<?> call) {
+    if (writer != null && writer.isFull()) {
+      call.failLater("the connection's send buffer is full");
+      return;
+    }
+    call.connection = this;
+    calls.put(call.id, call);
+    if (writer != null) {
+      sendRequest(writer, call);
+    }
+  }
+
+  void removeCall(PendingCall<?> call) {
+    calls.remove(call.id);
+  }
+
+  /** Pings a silent peer, and closes the connection if it stays silent. Called once a second. */
+  void checkLiveness() {
+    if (writer == null || (!isResponseDue && calls.isEmpty())) {
+      return;
+    }
+    silentCheckCount++;
+    if (silentCheckCount == 2) {
+      writer.writeSignal(Frame.Type.PING);
+    }
+    int limit = trafficClass.isPaced() ? MAX_SILENT_CHECKS_WHEN_PACED : MAX_SILENT_CHECKS;
+    if (silentCheckCount > limit) {
+      close("no bytes received for " + limit + " s");
+    }
+  }
+
+  void close(String cause) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    onClose.accept(this);
+    if (channel != null) {
+      channel.close();
+    }
+    for (PendingCall<?> call : List.copyOf(calls.values())) {
+      call.fail(Reason.CONNECTION_LOST, cause);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || isClosed) {
+      return;
+    }
+    if (!handshake.isSuccess()) {
+      close("TLS handshake failed: " + handshake.cause());
+    } else if (!NodeTls.isPeerNode(context.pipeline().get(SslHandler.class), peer.nodeId())) {
+      close("the certificate at that address belongs to another node");
+    } else {
+      FrameWriter output =
+          node.createWriter(context.channel(), peer.nodeId(), peer.region(), trafficClass);
+      writer = output;
+      output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello()));
+      List.copyOf(calls.values()).forEach(call -> sendRequest(output, call));
+    }
+  }
+
+  private Hello createHello() {
+    return Hello.newBuilder()
+        .setProtocolVersion(Frame.PROTOCOL_VERSION)
+        .setSourceNodeId(node.getOptions().nodeId())
+        .setSourceRegion(node.getOptions().region())
+        .setTargetNodeId(peer.nodeId())
+        .setTrafficClass(trafficClass.name())
+        .build();
+  }
+
+  private void sendRequest(FrameWriter output, PendingCall<?> call) {
+    isResponseDue = true;
+    output.write(Frame.Type.REQUEST, call.method.id(), call.id, call.takeRequest());
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    PendingCall<?> call = calls.get(frame.callId());
+    if (call == null) {
+      // A pong, or the response to a call that has timed out.
+      frame.payload().release();
+    } else if (frame.type() == Frame.Type.RESPONSE) {
+      call.complete(frame);
+    } else {
+      frame.payload().release();
+      if (frame.type() != Frame.Type.ERROR) {
+        throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
+      }
+      call.fail(Reason.REMOTE_ERROR, frame.parse(StringValue.parser()).message().getValue());
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    silentCheckCount = 0;
+    isResponseDue = false;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (writer != null) {
+      writer.requestGrants();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.executor().execute(() -> close(cause.toString()));
+  }
+}

@@ -1,0 +1,71 @@
+package io.homeward.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.rpc.RpcException.Reason;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A call from its start until its future completes. Used only on its client's event loop. */
+final class PendingCall<R extends MessageLite> {
+  final CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
+  final int nodeId;
+  final RpcMethod<?, R> method;
+  final long deadlineNanos;
+  private final NettyRpcClient client;
+
+  /** Null once the request has been handed to a connection or a local handler. */
+  private @Nullable Envelope<? extends MessageLite> unsentRequest;
+
+  long id;
+  @Nullable OutboundConnection connection;
+
+  PendingCall(
+      int nodeId,
+      RpcMethod<?, R> method,
+      Envelope<? extends MessageLite> request,
+      long deadlineNanos,
+      NettyRpcClient client) {
+    this.nodeId = nodeId;
+    this.method = method;
+    this.unsentRequest = request;
+    this.deadlineNanos = deadlineNanos;
+    this.client = client;
+  }
+
+  /** Passes on ownership of the request. */
+  Envelope<? extends MessageLite> takeRequest() {
+    Envelope<? extends MessageLite> request = Objects.requireNonNull(unsentRequest);
+    unsentRequest = null;
+    return request;
+  }
+
+  void complete(Frame response) {
+    complete(response.parse(method.responseParser()));
+  }
+
+  void complete(Envelope<R> response) {
+    client.forgetCall(this);
+    if (!result.complete(response)) {
+      response.payload().release();
+    }
+  }
+
+  /** Fails a call that cannot be sent, once the code that started it has returned. */
+  void failLater(String cause) {
+    client.getScheduler().execute(() -> fail(Reason.NOT_SENT, cause));
+  }
+
+  /** Fails the call, with {@link Reason#NOT_SENT} if its request is still here. */
+  void fail(Reason reason, String cause) {
+    client.forgetCall(this);
+    boolean isUnsent = unsentRequest != null;
+    if (isUnsent) {
+      takeRequest().payload().release();
+    }
+    result.completeExceptionally(
+        new RpcException(
+            isUnsent ? Reason.NOT_SENT : reason,
+            method.name() + " on nodeId=" + nodeId + ": " + cause));
+  }
+}

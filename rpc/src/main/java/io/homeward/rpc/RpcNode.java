@@ -1,0 +1,120 @@
+package io.homeward.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.EventLoops;
+import io.homeward.common.Scheduler;
+import io.homeward.rpc.pacing.LinkPacer;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's end of all calls between nodes, over TCP and mutual TLS. */
+public final class RpcNode implements RpcServer, AutoCloseable {
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final RpcNodeOptions options;
+  private final PeerDirectory peers;
+  private final EventLoops eventLoops;
+  private final HandlerRegistry handlers = new HandlerRegistry();
+  private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
+  private final ChannelGroup serverChannels;
+  private final LinkPacer pacer;
+
+  public RpcNode(
+      RpcNodeOptions options, PeerDirectory peers, EventLoops eventLoops, MeterRegistry metrics) {
+    this.options = options;
+    this.peers = peers;
+    this.eventLoops = eventLoops;
+    EventLoopScheduler pacingScheduler = eventLoops.getSchedulers().getLast();
+    serverChannels = new DefaultChannelGroup(pacingScheduler.eventLoop(), /* stayClosed= */ true);
+    pacer = new LinkPacer(options, peers, getClient(pacingScheduler), handlers, metrics);
+  }
+
+  /** Starts to listen, and returns the bound address. Must not run on an event loop. */
+  public InetSocketAddress start() {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops.getGroup())
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    serverChannels.add(channel);
+                    channel
+                        .pipeline()
+                        .addLast(
+                            options.tls().createServerHandler(channel.alloc()),
+                            new FrameDecoder(),
+                            new InboundConnection(RpcNode.this));
+                  }
+                })
+            .bind(options.listenAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "Cannot listen on %s: %s"
+              .formatted(options.listenAddress(), binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+    serverChannels.add(binding.channel());
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /** Returns the client whose connections and futures belong to {@code scheduler}. */
+  public RpcClient getClient(EventLoopScheduler scheduler) {
+    return clients.computeIfAbsent(scheduler, _ -> new NettyRpcClient(this, scheduler));
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerWithPayload(
+      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+    handlers.registerWithPayload(method, scheduler, handler);
+  }
+
+  /** Closes all connections. Must not run on an event loop. */
+  @Override
+  public void close() {
+    clients.values().forEach(NettyRpcClient::close);
+    serverChannels.close().awaitUninterruptibly(Duration.ofSeconds(2).toMillis());
+  }
+
+  RpcNodeOptions getOptions() {
+    return options;
+  }
+
+  PeerDirectory getPeers() {
+    return peers;
+  }
+
+  HandlerRegistry getHandlers() {
+    return handlers;
+  }
+
+  /** Prepares an authenticated connection, opened by either end, for its traffic. */
+  FrameWriter createWriter(
+      Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
+    boolean isDistant = !peerRegion.equals(options.region());
+    boolean isPaced = isDistant && trafficClass.isPaced();
+    SocketTuning.configure(channel, isDistant, isPaced);
+    return new FrameWriter(
+        channel,
+        isPaced
+            ? pacer.createBudget(peerRegion, peerNodeId, trafficClass == TrafficClass.READ)
+            : null);
+  }
+}
