@@ -1,0 +1,17 @@
+package io.homeward.consensus;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Scheduler;
+
+/** Runs one node's replicas of all groups. Any thread may call it. */
+public interface GroupHost {
+  /**
+   * Starts this node's replica of a group, and returns without waiting for disk or network. Whether
+   * its disk is current, old or empty, the replica finds the group, catches up and only then
+   * becomes a voter, provided that this node is a target voter.
+   *
+   * @param scheduler runs {@code stateMachine} and the returned group
+   */
+  <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
+      GroupOptions options, Scheduler scheduler, StateMachine<C, R> stateMachine);
+}

@@ -1,0 +1,37 @@
+package io.homeward.consensus;
+
+import java.util.List;
+
+/**
+ * One replica's view of its group. The leader's is authoritative.
+ *
+ * @param voterNodeIds the nodes that are voters now, in ascending order
+ * @param targetVoterNodeIds the nodes that should be, as last set by {@link
+ *     ReplicatedGroup#setVoters}
+ * @param unavailableNodeIds on the leader, the target voters that are unreachable or not yet
+ *     voting; in state {@link State#AWAITING_VOTERS}, the voters that have not answered
+ */
+public record GroupStatus(
+    State state,
+    Leadership leadership,
+    long appliedIndex,
+    List<Integer> voterNodeIds,
+    List<Integer> targetVoterNodeIds,
+    List<Integer> unavailableNodeIds) {
+
+  /** What the replica is doing. */
+  public enum State {
+    LEADER,
+    /** A voter that follows a leader or takes part in an election. */
+    FOLLOWER,
+    /** Not a voter: it is looking for the leader, catching up, or no longer a target voter. */
+    JOINING,
+    /**
+     * No leader can form. The group resumes by itself when every voter has answered, or else by
+     * {@link ReplicatedGroup#forceResume}.
+     */
+    AWAITING_VOTERS,
+    /** Stopped by a disk error or a state machine exception. */
+    FAILED
+  }
+}

@@ -1,0 +1,74 @@
+package io.homeward.consensus;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Cancellable;
+import io.homeward.consensus.store.KeyValueReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * This node's replica of a state machine with commands {@code C} and results {@code R}.
+ *
+ * <p>Call it only on the scheduler that it was opened with; futures and listeners run there too.
+ * Futures fail with {@link ConsensusException}. They need no timeout, because a leader without a
+ * quorum steps down and fails them.
+ */
+public interface ReplicatedGroup<C extends MessageLite, R> {
+  /**
+   * Replicates {@code command} from the leader, and completes once it is synced on a majority and
+   * applied here. Commands are applied in the order of these calls, and are batched internally.
+   */
+  CompletableFuture<R> propose(C command);
+
+  /**
+   * Runs {@code query} on the leader, on a state that includes every command that completed
+   * anywhere before this call. No command is applied while it runs. Concurrent reads share one
+   * round of heartbeats, and no clock is trusted.
+   */
+  <T> CompletableFuture<T> read(Function<KeyValueReader, T> query);
+
+  /**
+   * Returns the rows applied here, which are committed but may be arbitrarily stale, or empty
+   * before the store has opened. Do not keep the reader beyond the current scheduler task.
+   */
+  KeyValueReader getLocalState();
+
+  /** Unlike the other methods, any thread may call this one. */
+  Leadership getLeadership();
+
+  /** Calls {@code listener} after each change of {@link #getLeadership}. */
+  Cancellable addLeadershipListener(Consumer<Leadership> listener);
+
+  /** Returns the clock that stamps entries, if this replica leads. */
+  Optional<LeaderClock> readLeaderClock();
+
+  GroupStatus getStatus();
+
+  /**
+   * Sets the target voters on the leader, and completes once they are logged. Whichever replica
+   * leads then adds each new node after it has opened the group and caught up, and afterwards
+   * removes the others, one at a time. {@link #getStatus} shows the progress.
+   */
+  CompletableFuture<Void> setVoters(List<Integer> nodeIds);
+
+  /** Replaces the options' hints, for a replica that has to find a group whose voters changed. */
+  void updateOptions(GroupOptions options);
+
+  /** Asks the voter on {@code nodeId} to take over. Completes once the leader has asked. */
+  CompletableFuture<Void> transferLeadership(int nodeId);
+
+  /**
+   * Resumes a group that has no leader from the best log of the voters that answer, which must be a
+   * majority. <b>Commits that only absent voters hold are lost.</b> Call it on one replica.
+   */
+  CompletableFuture<Void> forceResume();
+
+  /** Stops the replica and keeps its data. */
+  CompletableFuture<Void> close();
+
+  /** Stops the replica and deletes its data. Call it only after its node has left the voters. */
+  CompletableFuture<Void> destroy();
+}

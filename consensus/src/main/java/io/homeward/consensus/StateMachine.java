@@ -1,0 +1,28 @@
+package io.homeward.consensus;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+
+/**
+ * The replicated logic of a group, with commands {@code C} and results {@code R}. Its rows and
+ * results are a pure function of the log. Every method runs on the group's scheduler, as do the
+ * group's reads, so fields that cache rows need no locks.
+ */
+public interface StateMachine<C extends MessageLite, R> {
+  Parser<C> getCommandParser();
+
+  /**
+   * Applies one committed command on every replica, and again after a restart if its changes had
+   * not reached the disk. Only the proposer receives the result. A refusal is a result: an
+   * exception stops the replica, and would do so on all of them.
+   */
+  R applyCommand(KeyValueBatch batch, EntryContext context, C command);
+
+  /** Rebuilds cached rows: before the first command, and whenever the store has been replaced. */
+  default void reloadState(KeyValueReader store) {}
+
+  /** Runs after one or more commands were written to the store, before their results complete. */
+  default void onApplied(KeyValueReader store) {}
+}
