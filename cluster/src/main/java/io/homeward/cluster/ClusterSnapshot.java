@@ -123,8 +123,16 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   @Override
   public Optional<Peer> findPeer(int nodeId) {
-    return findNode(nodeId)
-        .map(node -> new Peer(nodeId, node.getRegion(), node.getHost(), node.getPort()));
+    return findNode(nodeId).map(ClusterSnapshot::toPeer);
+  }
+
+  @Override
+  public List<Peer> listPeers(String region) {
+    return getNodes(region).stream().map(ClusterSnapshot::toPeer).toList();
+  }
+
+  private static Peer toPeer(Node node) {
+    return new Peer(node.getId(), node.getRegion(), node.getHost(), node.getPort());
   }
 
   public List<Shard> getShards() {

@@ -4,6 +4,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,5 +37,10 @@ public interface ClusterView extends PeerDirectory {
   @Override
   default Optional<Peer> findPeer(int nodeId) {
     return getSnapshot().findPeer(nodeId);
+  }
+
+  @Override
+  default List<Peer> listPeers(String region) {
+    return getSnapshot().listPeers(region);
   }
 }

@@ -1,0 +1,109 @@
+package io.homeward.cluster;
+
+import static io.homeward.cluster.MapEntries.require;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.map.MapUpdater;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.RegionState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/** Creates and configures buckets. */
+final class BucketService implements BucketClient {
+  private static final int MAX_BUCKET_COUNT = 10_000;
+
+  private final MapUpdater updater;
+  private final BucketDeleter deleter;
+  private final AccessEnforcer enforcer;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+
+  BucketService(
+      MapUpdater updater,
+      BucketDeleter deleter,
+      AccessEnforcer enforcer,
+      Scheduler scheduler,
+      RandomGenerator random) {
+    this.updater = updater;
+    this.deleter = deleter;
+    this.enforcer = enforcer;
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  @Override
+  public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+    return updater.updateMap(
+        map -> {
+          var snapshot = new ClusterSnapshot(map.build());
+          String home = homeRegion.isEmpty() ? map.getDefaultHomeRegion() : homeRegion;
+          require(
+              snapshot.getHomeRegionNames().contains(home)
+                  && snapshot.findRegion(home).orElseThrow().getState()
+                      == RegionState.REGION_STATE_ACTIVE,
+              Reason.INVALID_ARGUMENT,
+              "region=%s cannot be a bucket's home; the regions with an index are %s"
+                  .formatted(home, snapshot.getHomeRegionNames()));
+          require(
+              snapshot.findBucket(name).isEmpty(),
+              Reason.ALREADY_EXISTS,
+              "bucket=%s already exists".formatted(name));
+          require(
+              map.getBucketsCount() < MAX_BUCKET_COUNT,
+              Reason.LIMIT_EXCEEDED,
+              "A cluster holds at most %d buckets".formatted(MAX_BUCKET_COUNT));
+          // A counter could repeat an id after a forced resume of the map group.
+          Bucket bucket =
+              Bucket.newBuilder()
+                  .setId(random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE))
+                  .setName(name)
+                  .setHomeRegion(home)
+                  .setCreatedAtMillis(scheduler.getEpochMillis())
+                  .build();
+          map.addBuckets(bucket);
+          return bucket;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteBucket(String name) {
+    return deleter.deleteBucket(name);
+  }
+
+  @Override
+  public CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled) {
+    return updater
+        .updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> setCors(String name, String corsXml) {
+    return updater
+        .updateMap(map -> changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml)))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> setPolicy(String name, String policyJson) {
+    return updater
+        .updateMap(
+            map ->
+                changeBucket(map, name, bucket -> bucket.setPolicyJson(policyJson))
+                    .setRequiredVersion(map.getVersion()))
+        .thenCompose(_ -> enforcer.enforceRequiredVersion())
+        .thenAccept(_ -> {});
+  }
+
+  private static ClusterMap.Builder changeBucket(
+      ClusterMap.Builder map, String name, UnaryOperator<Bucket.Builder> change) {
+    int index =
+        MapEntries.getIndex(
+            map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
+    return map.setBuckets(index, change.apply(map.getBuckets(index).toBuilder()));
+  }
+}

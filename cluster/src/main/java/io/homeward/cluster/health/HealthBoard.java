@@ -1,0 +1,124 @@
+package io.homeward.cluster.health;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.Listeners;
+import io.homeward.cluster.NodeHealth;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.NodeReport;
+import io.homeward.protocol.cluster.RegionReport;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns region reports into the health that any thread can read. One thread writes. */
+public final class HealthBoard implements ClusterHealth {
+  static final Duration ROUND_PERIOD = Duration.ofMillis(500);
+
+  /** A node is down after this many silent rounds. */
+  static final int DOWN_ROUND_COUNT = 6;
+
+  private static final Logger LOG = LoggerFactory.getLogger(HealthBoard.class);
+
+  private record Entry(NodeHealth health, List<Integer> ledGroupIds) {}
+
+  private final String ownRegion;
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<String, RegionReport> reports = new ConcurrentHashMap<>();
+  private final Set<String> reachableRegions = ConcurrentHashMap.newKeySet();
+  private final Listeners<Integer> listeners = new Listeners<>();
+
+  public HealthBoard(String ownRegion) {
+    this.ownRegion = ownRegion;
+  }
+
+  @Override
+  public NodeHealth getHealth(int nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry == null ? NodeHealth.UNKNOWN : entry.health();
+  }
+
+  /** Returns the consensus groups that a live node led at its last heartbeat. */
+  public List<Integer> getLedGroupIds(int nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry == null || !entry.health().isAlive() ? List.of() : entry.ledGroupIds();
+  }
+
+  @Override
+  public boolean isRegionReachable(String region) {
+    return region.equals(ownRegion) || reachableRegions.contains(region);
+  }
+
+  @Override
+  public Optional<Duration> findRoundTripTime(String region) {
+    return Optional.ofNullable(reports.get(region))
+        .map(report -> Duration.ofNanos(report.getRoundTripMicros() * 1000));
+  }
+
+  @Override
+  public Cancellable addListener(Scheduler scheduler, IntConsumer listener) {
+    return listeners.add(scheduler, listener::accept);
+  }
+
+  void publishReport(RegionReport report) {
+    RegionReport previous = reports.put(report.getRegion(), report);
+    if (reachableRegions.add(report.getRegion()) && previous != null) {
+      LOG.info("region={} is reachable again", report.getRegion());
+    }
+    Set<Integer> nodeIds = new HashSet<>();
+    for (NodeReport node : report.getNodesList()) {
+      nodeIds.add(node.getNodeId());
+      publishNode(node, getLiveness(node, report.getIsIsolated()));
+    }
+    if (previous != null) {
+      previous.getNodesList().stream()
+          .filter(node -> !nodeIds.contains(node.getNodeId()))
+          .forEach(node -> publishNode(node, Liveness.UNKNOWN));
+    }
+  }
+
+  void publishUnreachable(String region) {
+    RegionReport last = reports.get(region);
+    if (reachableRegions.remove(region) && last != null) {
+      LOG.warn("region={} is unreachable", region);
+      last.getNodesList().forEach(node -> publishNode(node, Liveness.UNKNOWN));
+    }
+  }
+
+  /** The author's own entry is the only one without silence in an isolated report. */
+  private static Liveness getLiveness(NodeReport node, boolean isIsolated) {
+    if (node.getSilentRoundCount() >= DOWN_ROUND_COUNT) {
+      return isIsolated ? Liveness.UNKNOWN : Liveness.DOWN;
+    }
+    boolean isCurrent = !isIsolated || node.getSilentRoundCount() == 0;
+    return node.getBootId() != 0 && isCurrent ? Liveness.ALIVE : Liveness.UNKNOWN;
+  }
+
+  private void publishNode(NodeReport node, Liveness liveness) {
+    NodeHealth previous = getHealth(node.getNodeId());
+    var health =
+        new NodeHealth(
+            liveness,
+            node.getBootId(),
+            liveness == Liveness.DOWN
+                ? ROUND_PERIOD.multipliedBy(node.getSilentRoundCount())
+                : Duration.ZERO,
+            new DiskUsage(node.getCapacityBytes(), node.getFreeBytes(), node.getStoredBytes()));
+    entries.put(node.getNodeId(), new Entry(health, node.getLedGroupIdsList()));
+    if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {
+      if (previous.isAlive() && liveness == Liveness.DOWN) {
+        LOG.warn("nodeId={} is down", node.getNodeId());
+      }
+      listeners.publish(node.getNodeId());
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.homeward.cluster.health;
+
+import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.map.MapGossip;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.HeartbeatRequest;
+import io.homeward.protocol.cluster.HeartbeatResponse;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeReport;
+import io.homeward.protocol.cluster.RegionReport;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Exchanges health through hubs: the first two nodes of a region that answer. Every round a node
+ * reports to its hubs and receives their table, and every second round a hub fetches the table of
+ * each other region. A node therefore sends four calls per second whatever the cluster's size, and
+ * only a node's own region can declare it down. Runs on the client's scheduler.
+ */
+public final class Heartbeats {
+  private static final int HUB_COUNT = 2;
+  private static final CallOptions OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
+
+  private final Node self;
+  private final MapCopy copy;
+  private final MapGossip gossip;
+  private final RpcClient client;
+  private final Scheduler scheduler;
+  private final HealthBoard board;
+  private final RegionTable table;
+  private final Map<String, RemoteRegion> remoteRegions = new TreeMap<>();
+  private final Set<Integer> awaitedNodeIds = new HashSet<>();
+  private final Set<Integer> failedNodeIds = new HashSet<>();
+  private long round;
+
+  public Heartbeats(Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthBoard board) {
+    this.self = self;
+    this.copy = copy;
+    this.gossip = gossip;
+    this.client = client;
+    this.board = board;
+    scheduler = client.getScheduler();
+    table = new RegionTable(self.getRegion());
+  }
+
+  /** Starts the rounds. {@code ownReport} supplies the boot id, disk usage and led groups. */
+  public Cancellable start(RpcServer server, Supplier<NodeReport.Builder> ownReport) {
+    server.register(ClusterMethods.HEARTBEAT, scheduler, this::handleHeartbeat);
+    scheduler.execute(() -> runRound(ownReport.get()));
+    return scheduler.scheduleRepeatedly(HealthBoard.ROUND_PERIOD, () -> runRound(ownReport.get()));
+  }
+
+  private void runRound(NodeReport.Builder ownState) {
+    ClusterSnapshot snapshot = copy.getSnapshot();
+    List<Node> nodes = snapshot.getNodes(self.getRegion());
+    NodeReport ownReport = ownState.setNodeId(self.getId()).setSequence(++round).build();
+    table.startRound(nodes, ownReport);
+    board.publishReport(table.createReport());
+    remoteRegions.forEach(
+        (name, region) -> {
+          region.startRound();
+          if (!region.isReachable()) {
+            board.publishUnreachable(name);
+          }
+        });
+    if (reportToHubs(snapshot, ownReport)) {
+      fetchRemoteReports(snapshot);
+    }
+  }
+
+  /** Also probes the silent nodes that precede the hubs. Returns whether this node is a hub. */
+  private boolean reportToHubs(ClusterSnapshot snapshot, NodeReport ownReport) {
+    boolean lacksRemoteRegion = !snapshot.getRegionNames().stream().allMatch(board::isRegionReachable);
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder()
+            .setSender(ownReport)
+            .setMapVersion(snapshot.getVersion())
+            .setIncludesRemoteRegions(round % 2 == 0 || lacksRemoteRegion)
+            .build();
+    int hubCount = 0;
+    boolean isHub = false;
+    for (Node node : snapshot.getNodes(self.getRegion())) {
+      int nodeId = node.getId();
+      if (nodeId == self.getId()) {
+        isHub = true;
+        hubCount++;
+      } else if (awaitedNodeIds.add(nodeId)) {
+        hubCount += failedNodeIds.contains(nodeId) ? 0 : 1;
+        sendHeartbeat(nodeId, request);
+      }
+      if (hubCount == HUB_COUNT) {
+        return isHub;
+      }
+    }
+    return true;
+  }
+
+  private void sendHeartbeat(int nodeId, HeartbeatRequest request) {
+    client
+        .call(nodeId, ClusterMethods.HEARTBEAT, request, OPTIONS)
+        .whenComplete(
+            (response, failure) -> {
+              awaitedNodeIds.remove(nodeId);
+              if (failure != null) {
+                failedNodeIds.add(nodeId);
+                return;
+              }
+              failedNodeIds.remove(nodeId);
+              gossip.observeVersion(nodeId, response.getMapVersion());
+              response.getOwnRegion().getNodesList().forEach(this::mergeReport);
+              board.publishReport(table.createReport());
+              for (RegionReport report : response.getRemoteRegionsList()) {
+                if (getRemoteRegion(report.getRegion()).acceptRelayedReport(report)) {
+                  board.publishReport(report);
+                }
+              }
+            });
+  }
+
+  private void fetchRemoteReports(ClusterSnapshot snapshot) {
+    var request = HeartbeatRequest.newBuilder().setMapVersion(snapshot.getVersion()).build();
+    for (String name : snapshot.getRegionNames()) {
+      if (name.equals(self.getRegion())) {
+        continue;
+      }
+      RemoteRegion region = getRemoteRegion(name);
+      if (round % 2 == 0 || region.isSourceFailing()) {
+        int sourceNodeId = region.chooseSource(snapshot.getNodes(name));
+        long startNanos = scheduler.getNanoTime();
+        client
+            .call(sourceNodeId, ClusterMethods.HEARTBEAT, request, OPTIONS)
+            .thenAccept(
+                response -> {
+                  long elapsedMicros = (scheduler.getNanoTime() - startNanos) / 1000;
+                  board.publishReport(
+                      region.acceptFetchedReport(response.getOwnRegion(), elapsedMicros));
+                  gossip.observeVersion(sourceNodeId, response.getMapVersion());
+                });
+      }
+    }
+  }
+
+  private CompletableFuture<HeartbeatResponse> handleHeartbeat(
+      int sourceNodeId, HeartbeatRequest request) {
+    gossip.observeVersion(sourceNodeId, request.getMapVersion());
+    if (request.hasSender()) {
+      mergeReport(request.getSender());
+    }
+    HeartbeatResponse.Builder response =
+        HeartbeatResponse.newBuilder()
+            .setMapVersion(copy.getSnapshot().getVersion())
+            .setOwnRegion(table.createReport());
+    if (request.getIncludesRemoteRegions()) {
+      remoteRegions
+          .values()
+          .forEach(region -> region.findReportToRelay().ifPresent(response::addRemoteRegions));
+    }
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  private void mergeReport(NodeReport report) {
+    if (report.getNodeId() != self.getId()) {
+      table.mergeReport(report);
+    }
+  }
+
+  private RemoteRegion getRemoteRegion(String name) {
+    return remoteRegions.computeIfAbsent(name, _ -> new RemoteRegion());
+  }
+}

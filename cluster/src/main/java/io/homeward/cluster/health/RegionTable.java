@@ -1,0 +1,69 @@
+package io.homeward.cluster.health;
+
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeReport;
+import io.homeward.protocol.cluster.RegionReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The latest report of every node in this node's region. Silence is counted in rounds in which this
+ * node heard from the region, not in time, so its own pause or isolation marks nobody as down.
+ */
+final class RegionTable {
+  private final String region;
+  private final Map<Integer, NodeReport> reports = new TreeMap<>();
+  private boolean hasContactInRound;
+  private int roundsWithoutContact;
+
+  RegionTable(String region) {
+    this.region = region;
+  }
+
+  /** Begins a round with the region's current {@code nodes} and this node's {@code ownReport}. */
+  void startRound(List<Node> nodes, NodeReport ownReport) {
+    Set<Integer> nodeIds = nodes.stream().map(Node::getId).collect(Collectors.toSet());
+    reports.keySet().retainAll(nodeIds);
+    for (int nodeId : nodeIds) {
+      reports.computeIfAbsent(nodeId, _ -> NodeReport.newBuilder().setNodeId(nodeId).build());
+    }
+    if (hasContactInRound) {
+      reports.replaceAll(
+          (_, report) ->
+              report.toBuilder().setSilentRoundCount(report.getSilentRoundCount() + 1).build());
+    }
+    roundsWithoutContact = hasContactInRound ? 0 : roundsWithoutContact + 1;
+    hasContactInRound = false;
+    reports.put(ownReport.getNodeId(), ownReport);
+  }
+
+  /** Keeps {@code report} if it is newer than the known one. */
+  void mergeReport(NodeReport report) {
+    NodeReport known = reports.get(report.getNodeId());
+    if (known == null) {
+      return;
+    }
+    hasContactInRound = true;
+    // Boot ids have no order, but an ended boot only ever gets more silent.
+    boolean isNewer =
+        known.getBootId() == report.getBootId()
+            ? report.getSequence() > known.getSequence()
+            : report.getBootId() != 0
+                && (known.getBootId() == 0
+                    || report.getSilentRoundCount() < known.getSilentRoundCount());
+    if (isNewer) {
+      reports.put(report.getNodeId(), report);
+    }
+  }
+
+  RegionReport createReport() {
+    return RegionReport.newBuilder()
+        .setRegion(region)
+        .addAllNodes(reports.values())
+        .setIsIsolated(roundsWithoutContact >= HealthBoard.DOWN_ROUND_COUNT)
+        .build();
+  }
+}

@@ -1,0 +1,141 @@
+package io.homeward.cluster.map;
+
+import io.homeward.cluster.ClusterException;
+import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.MapReplacement;
+import io.homeward.protocol.cluster.MapRequest;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the leader of the map group, and installs every map that it returns in the local copy. */
+public final class MapGroupClient implements ClusterView {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(3800);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(30);
+
+  /** The next voter is asked after this long, while the earlier call may still succeed. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(600);
+
+  /** Limits the load that requests for unknown buckets or keys put on the leader. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(20);
+
+  private final MapCopy copy;
+  private final RpcClient client;
+  private final Scheduler scheduler;
+  private int targetNodeId;
+  private long nextRefreshNanos;
+  private @Nullable CompletableFuture<ClusterSnapshot> unsentRefresh;
+
+  public MapGroupClient(MapCopy copy, RpcClient client) {
+    this.copy = copy;
+    this.client = client;
+    scheduler = client.getScheduler();
+    nextRefreshNanos = scheduler.getNanoTime();
+  }
+
+  @Override
+  public ClusterSnapshot getSnapshot() {
+    return copy.getSnapshot();
+  }
+
+  @Override
+  public Cancellable addListener(Scheduler listenerScheduler, Consumer<ClusterSnapshot> listener) {
+    return copy.addListener(listenerScheduler, listener);
+  }
+
+  @Override
+  public CompletableFuture<ClusterSnapshot> refresh() {
+    return Futures.startOn(scheduler, this::joinUnsentRefresh);
+  }
+
+  /** Proposes {@code replacement}, and returns a snapshot from after it was applied or rejected. */
+  CompletableFuture<ClusterSnapshot> replaceMap(MapReplacement replacement) {
+    return sendRequest(MapRequest.newBuilder().setReplacement(replacement));
+  }
+
+  /** A request that was sent before the call may miss a change, so only unsent ones are shared. */
+  private CompletableFuture<ClusterSnapshot> joinUnsentRefresh() {
+    if (unsentRefresh == null) {
+      long delayNanos = Math.max(0, nextRefreshNanos - scheduler.getNanoTime());
+      unsentRefresh =
+          Futures.sleep(scheduler, Duration.ofNanos(delayNanos))
+              .thenCompose(
+                  _ -> {
+                    unsentRefresh = null;
+                    nextRefreshNanos = scheduler.getNanoTime() + REFRESH_INTERVAL.toNanos();
+                    return sendRequest(MapRequest.newBuilder());
+                  });
+    }
+    return unsentRefresh;
+  }
+
+  private CompletableFuture<ClusterSnapshot> sendRequest(MapRequest.Builder request) {
+    var result = new CompletableFuture<ClusterSnapshot>();
+    Cancellable timeout =
+        scheduler.schedule(
+            REQUEST_TIMEOUT,
+            () ->
+                result.completeExceptionally(
+                    new ClusterException(
+                        ClusterException.Reason.UNAVAILABLE,
+                        "The cluster map's leader did not answer within %d ms"
+                            .formatted(REQUEST_TIMEOUT.toMillis()))));
+    sendAttempt(request.setKnownVersion(getSnapshot().getVersion()).build(), result);
+    return result.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  private void sendAttempt(MapRequest request, CompletableFuture<ClusterSnapshot> result) {
+    if (result.isDone()) {
+      return;
+    }
+    if (targetNodeId == 0) {
+      targetNodeId = getNextVoter(0);
+    }
+    int nodeId = targetNodeId;
+    var nextTarget = new CompletableFuture<Integer>();
+    nextTarget.thenAccept(
+        nextNodeId -> {
+          if (!result.isDone()) {
+            targetNodeId = nextNodeId;
+            scheduler.schedule(RETRY_DELAY, () -> sendAttempt(request, result));
+          }
+        });
+    Cancellable hedge =
+        scheduler.schedule(HEDGE_DELAY, () -> nextTarget.complete(getNextVoter(nodeId)));
+    client
+        .call(
+            nodeId,
+            ClusterMethods.ACCESS_MAP,
+            request,
+            new CallOptions(TrafficClass.CONTROL, REQUEST_TIMEOUT))
+        .whenComplete(
+            (response, failure) -> {
+              hedge.cancel();
+              if (failure == null && response.getIsLeader()) {
+                targetNodeId = nodeId;
+                result.complete(copy.installMap(response.getMap()));
+              } else if (failure == null && response.getLeaderNodeId() != 0) {
+                nextTarget.complete(response.getLeaderNodeId());
+              } else {
+                nextTarget.complete(getNextVoter(nodeId));
+              }
+            });
+  }
+
+  /** Returns 0, which no call reaches, while a joining node has no map yet. */
+  private int getNextVoter(int nodeId) {
+    List<Integer> nodeIds =
+        ClusterSnapshot.getHostNodeIds(getSnapshot().getMap().getMapPlacement());
+    return nodeIds.isEmpty() ? 0 : nodeIds.get((nodeIds.indexOf(nodeId) + 1) % nodeIds.size());
+  }
+}
