@@ -165,6 +165,18 @@ public final class ClusterSnapshot implements PeerDirectory {
         : findShard(groupId).map(Shard::getPlacement);
   }
 
+  /** Returns the ids of the map group and of all shards. */
+  public List<Integer> getGroupIds() {
+    return Stream.concat(Stream.of(MAP_GROUP_ID), shardsById.keySet().stream()).toList();
+  }
+
+  /** Returns the groups of which {@code nodeId} must run a replica. */
+  public List<Integer> getHostedGroupIds(int nodeId) {
+    return getGroupIds().stream()
+        .filter(groupId -> getHostNodeIds(findPlacement(groupId).orElseThrow()).contains(nodeId))
+        .toList();
+  }
+
   public List<Bucket> getBuckets() {
     return map.getBucketsList();
   }

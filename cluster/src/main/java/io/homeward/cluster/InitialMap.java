@@ -54,18 +54,6 @@ public final class InitialMap {
     return map.setMapPlacement(GroupPlacements.choosePlacement(map, mapCandidates)).build();
   }
 
-  /**
-   * Returns version 0, for a node that joins a running cluster. It has no groups, and names only
-   * the node itself and others from which it fetches the real map.
-   */
-  public static ClusterMap createForJoiningNode(String clusterId, List<Node> nodes) {
-    return ClusterMap.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
-        .setClusterId(clusterId)
-        .addAllNodes(nodes)
-        .build();
-  }
-
   /** Makes {@code region} a home region. */
   static void addShards(ClusterMap.Builder map, String region, int shardCount) {
     int lastShardId = map.getShardsList().stream().mapToInt(Shard::getId).max().orElse(0);

@@ -47,7 +47,8 @@ public final class Heartbeats {
   private final Set<Integer> failedNodeIds = new HashSet<>();
   private long round;
 
-  public Heartbeats(Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthBoard board) {
+  public Heartbeats(
+      Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthBoard board) {
     this.self = self;
     this.copy = copy;
     this.gossip = gossip;
@@ -84,7 +85,8 @@ public final class Heartbeats {
 
   /** Also probes the silent nodes that precede the hubs. Returns whether this node is a hub. */
   private boolean reportToHubs(ClusterSnapshot snapshot, NodeReport ownReport) {
-    boolean lacksRemoteRegion = !snapshot.getRegionNames().stream().allMatch(board::isRegionReachable);
+    boolean lacksRemoteRegion =
+        !snapshot.getRegionNames().stream().allMatch(board::isRegionReachable);
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setSender(ownReport)

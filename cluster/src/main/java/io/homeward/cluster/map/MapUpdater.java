@@ -141,8 +141,7 @@ public final class MapUpdater {
         T value = function.apply(builder);
         ClusterMap changed = builder.build();
         // Revocations and changes of voters must work on a full map, so they have a margin.
-        if (changed.getSerializedSize() > MAX_MAP_SIZE_BYTES
-            && hasMoreUserData(changed, map)) {
+        if (changed.getSerializedSize() > MAX_MAP_SIZE_BYTES && hasMoreUserData(changed, map)) {
           throw new ClusterException(
               Reason.LIMIT_EXCEEDED,
               "Buckets, policies and keys may take at most %d bytes".formatted(MAX_MAP_SIZE_BYTES));

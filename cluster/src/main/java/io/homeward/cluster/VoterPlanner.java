@@ -1,0 +1,103 @@
+package io.homeward.cluster;
+
+import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+
+import io.homeward.cluster.health.HealthBoard;
+import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Role;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which voter moves to which node. */
+final class VoterPlanner {
+  /**
+   * A majority of the intended voters must have been members before. Otherwise empty newcomers
+   * could mistake themselves for a new group.
+   */
+  static final int MAX_LEAVING_COUNT = 2;
+
+  record VoterMove(int groupId, int sourceNodeId, int targetNodeId) {}
+
+  private final ClusterSnapshot snapshot;
+  private final HealthBoard health;
+
+  VoterPlanner(ClusterSnapshot snapshot, HealthBoard health) {
+    this.snapshot = snapshot;
+    this.health = health;
+  }
+
+  /** Finds a spare for a voter that is leaving the cluster, or down for {@code downDuration}. */
+  Optional<VoterMove> findReplacement(int groupId, Duration downDuration) {
+    GroupPlacement placement = snapshot.findPlacement(groupId).orElseThrow();
+    if (placement.getLeavingNodeIdsCount() >= MAX_LEAVING_COUNT || !hasLeader(groupId, placement)) {
+      return Optional.empty();
+    }
+    return placement.getVoterNodeIdsList().stream()
+        .filter(
+            nodeId ->
+                snapshot.getNode(nodeId).getState() != NodeState.NODE_STATE_ACTIVE
+                    || health.getHealth(nodeId).isDownFor(downDuration))
+        .min(Comparator.comparing(nodeId -> health.getHealth(nodeId).isAlive()))
+        .flatMap(nodeId -> findMove(groupId, placement, nodeId));
+  }
+
+  /** Finds a move that evens out the shard replicas per node, or spreads them over more domains. */
+  Optional<VoterMove> findBalancingMove() {
+    return snapshot.getShards().stream()
+        .filter(shard -> shard.getPlacement().getLeavingNodeIdsCount() == 0)
+        .filter(shard -> hasLeader(shard.getId(), shard.getPlacement()))
+        .flatMap(
+            shard ->
+                shard.getPlacement().getVoterNodeIdsList().stream()
+                    .flatMap(
+                        nodeId -> findMove(shard.getId(), shard.getPlacement(), nodeId).stream()))
+        .filter(this::isImprovement)
+        .max(Comparator.comparingLong(this::getLoadDifference));
+  }
+
+  private boolean isImprovement(VoterMove move) {
+    List<Node> others =
+        getOtherVoters(snapshot.findPlacement(move.groupId()).orElseThrow(), move.sourceNodeId());
+    long domainGain =
+        GroupPlacements.countInSameDomain(others, snapshot.getNode(move.sourceNodeId()))
+            - GroupPlacements.countInSameDomain(others, snapshot.getNode(move.targetNodeId()));
+    return domainGain > 0 || (domainGain == 0 && getLoadDifference(move) >= 2);
+  }
+
+  private long getLoadDifference(VoterMove move) {
+    return GroupPlacements.countGroups(snapshot.getMap(), move.sourceNodeId())
+        - GroupPlacements.countGroups(snapshot.getMap(), move.targetNodeId());
+  }
+
+  private Optional<VoterMove> findMove(int groupId, GroupPlacement placement, int sourceNodeId) {
+    List<Integer> hostNodeIds = ClusterSnapshot.getHostNodeIds(placement);
+    List<Node> spares =
+        snapshot
+            .getActiveNodes(snapshot.getNode(sourceNodeId).getRegion(), Role.ROLE_INDEX)
+            .stream()
+            .filter(node -> !hostNodeIds.contains(node.getId()))
+            .filter(node -> health.getHealth(node.getId()).isAlive())
+            .toList();
+    return GroupPlacements.chooseVoter(
+            snapshot.getMap(), getOtherVoters(placement, sourceNodeId), spares)
+        .map(spare -> new VoterMove(groupId, sourceNodeId, spare.getId()));
+  }
+
+  private List<Node> getOtherVoters(GroupPlacement placement, int excludedNodeId) {
+    return placement.getVoterNodeIdsList().stream()
+        .filter(nodeId -> nodeId != excludedNodeId)
+        .map(snapshot::getNode)
+        .toList();
+  }
+
+  /** A group without a leader cannot change its membership, and needs its old voters to resume. */
+  private boolean hasLeader(int groupId, GroupPlacement placement) {
+    return groupId == MAP_GROUP_ID
+        || ClusterSnapshot.getHostNodeIds(placement).stream()
+            .anyMatch(nodeId -> health.getLedGroupIds(nodeId).contains(groupId));
+  }
+}
