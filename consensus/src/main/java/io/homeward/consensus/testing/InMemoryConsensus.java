@@ -1,0 +1,82 @@
+package io.homeward.consensus.testing;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.GroupOptions;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.store.KeyValueReader;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Ideal consensus for single-threaded tests and the simulation. Each group has one log that loses
+ * nothing, and each replica applies it to its own store, from the start after every opening. The
+ * first voter to open a group leads it, and one running voter is enough for progress.
+ */
+public final class InMemoryConsensus {
+  private final Scheduler scheduler;
+  private final Duration commitDelay;
+  private final Map<Integer, InMemoryLog> logs = new TreeMap<>();
+
+  /** {@code scheduler} must not be one that is stopped or paused. */
+  public InMemoryConsensus(Scheduler scheduler) {
+    this(scheduler, Duration.ofMillis(2));
+  }
+
+  public InMemoryConsensus(Scheduler scheduler, Duration commitDelay) {
+    this.scheduler = scheduler;
+    this.commitDelay = commitDelay;
+  }
+
+  public GroupHost createHost(int nodeId) {
+    return new GroupHost() {
+      @Override
+      public <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
+          GroupOptions options, Scheduler groupScheduler, StateMachine<C, R> stateMachine) {
+        InMemoryLog log =
+            logs.computeIfAbsent(
+                options.groupId(),
+                _ -> new InMemoryLog(scheduler, commitDelay, options.voterNodeIds()));
+        var replica = new InMemoryReplica<>(nodeId, log, groupScheduler, stateMachine);
+        log.addReplica(nodeId, replica);
+        return replica;
+      }
+    };
+  }
+
+  /** Stops the replicas of {@code nodeId}. Other voters take over the groups that it led. */
+  public void stopNode(int nodeId) {
+    logs.values().forEach(log -> log.removeReplica(nodeId));
+  }
+
+  /**
+   * Starts a term led by {@code nodeId}. The older half of the commands in flight is committed and
+   * the rest is lost; all of them fail with an unknown outcome.
+   */
+  public void electLeader(int groupId, int nodeId) {
+    getLog(groupId).electLeader(nodeId);
+  }
+
+  /** Takes the quorum from a group, which deposes its leader, or gives it back. */
+  public void setAvailable(int groupId, boolean isAvailable) {
+    getLog(groupId).setAvailable(isAvailable);
+  }
+
+  /** Returns the true leader, or {@link io.homeward.consensus.Leadership#NO_LEADER}. */
+  public int getLeaderNodeId(int groupId) {
+    return getLog(groupId).getLeaderNodeId();
+  }
+
+  /** Returns the rows of the running replica that has applied the most, to check invariants. */
+  public KeyValueReader getLatestState(int groupId) {
+    return getLog(groupId).getLatestState();
+  }
+
+  private InMemoryLog getLog(int groupId) {
+    return Objects.requireNonNull(logs.get(groupId), "No replica has opened groupId=" + groupId);
+  }
+}
