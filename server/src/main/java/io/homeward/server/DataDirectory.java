@@ -1,0 +1,126 @@
+package io.homeward.server;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.homeward.server.config.RecordBinder;
+import io.homeward.server.config.Section;
+import io.homeward.server.config.YamlFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A node's locked data directory. Its identity file ties it to one node of one cluster, and states
+ * the format of everything in it.
+ */
+public final class DataDirectory implements Closeable {
+  static final int FORMAT_VERSION = 1;
+  static final String IDENTITY_FILE_NAME = "identity.yaml";
+  private static final String LOCK_FILE_NAME = ".lock";
+
+  /** The content of the identity file. */
+  public record Identity(int formatVersion, String clusterId, int nodeId) {}
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Opens the directory of this node, or initializes an absent or empty one. */
+  public static DataDirectory open(Path path, String clusterId, int nodeId) throws IOException {
+    createDurably(path);
+    var channel = FileChannel.open(path.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw createRefusal(path, "is in use by another process");
+      }
+      var expected = new Identity(FORMAT_VERSION, clusterId, nodeId);
+      if (Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
+        verifyIdentity(path, expected);
+      } else {
+        initialize(path, expected);
+      }
+      return new DataDirectory(path, channel);
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Returns the subdirectory of one module, which survives a power loss from now on. */
+  public Path createSubdirectory(String name) throws IOException {
+    Path subdirectory = path.resolve(name);
+    createDurably(subdirectory);
+    return subdirectory;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      // Unlike createDirectory, this tolerates a node that creates a shared parent concurrently.
+      Files.createDirectories(directory);
+      PrivateFiles.syncDirectory(parent);
+    }
+  }
+
+  private static void verifyIdentity(Path path, Identity expected) throws IOException {
+    Section stored = YamlFiles.readSection(path.resolve(IDENTITY_FILE_NAME));
+    // The version comes first, because another format may have other fields.
+    Object version = stored.entries().get("format_version");
+    if (!String.valueOf(FORMAT_VERSION).equals(version)) {
+      throw createRefusal(
+          path,
+          "has format_version=%s, but this release reads format_version=%d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    Identity actual = new RecordBinder(path).bind(stored, Identity.class);
+    if (!actual.equals(expected)) {
+      throw createRefusal(
+          path,
+          "belongs to node_id=%d of cluster_id=%s, but this is node_id=%d of cluster_id=%s"
+              .formatted(
+                  actual.nodeId(), actual.clusterId(), expected.nodeId(), expected.clusterId()));
+    }
+  }
+
+  private static void initialize(Path path, Identity identity) throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      List<String> names =
+          entries
+              .map(entry -> entry.getFileName().toString())
+              .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
+              .sorted()
+              .limit(5)
+              .toList();
+      if (!names.isEmpty()) {
+        throw createRefusal(
+            path, "has no %s but is not empty: it holds %s".formatted(IDENTITY_FILE_NAME, names));
+      }
+    }
+    YamlFiles.write(
+        path.resolve(IDENTITY_FILE_NAME),
+        "Identifies this data directory. Do not edit.",
+        Section.EMPTY
+            .with("format_version", String.valueOf(identity.formatVersion()))
+            .with("cluster_id", identity.clusterId())
+            .with("node_id", String.valueOf(identity.nodeId())));
+  }
+
+  private static IOException createRefusal(Path path, String reason) {
+    return new IOException("data_directory=" + path + " " + reason);
+  }
+}

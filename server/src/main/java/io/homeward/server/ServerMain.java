@@ -1,0 +1,46 @@
+package io.homeward.server;
+
+import io.homeward.common.Futures;
+import io.homeward.server.config.NodeConfig;
+import io.homeward.server.log.Logging;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as a process. The local cluster starts this class, without the command parser. */
+public final class ServerMain {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
+
+  private ServerMain() {}
+
+  /** Takes the configuration file as its only argument. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    run(Path.of(arguments[0]));
+  }
+
+  /** Runs until a signal ends the process. Exits with status 1 if the node cannot start. */
+  public static void run(Path configFile) throws IOException, InterruptedException {
+    NodeConfig config = NodeConfig.read(configFile);
+    Logging.configureNode(config.log(), config.node().name());
+    var node = new NodeRuntime(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+    try {
+      node.start();
+    } catch (IOException | RuntimeException | LinkageError e) {
+      LOG.error("The node cannot start: {}", Futures.unwrap(e).getMessage(), e);
+      Logging.stop();
+      // Nothing was served yet, and every stored format tolerates a crash.
+      Runtime.getRuntime().halt(1);
+    }
+    new CountDownLatch(1).await();
+  }
+
+  private static void stop(NodeRuntime node) {
+    LOG.info("Stopping");
+    node.close();
+    LOG.info("Stopped");
+    Logging.stop();
+  }
+}

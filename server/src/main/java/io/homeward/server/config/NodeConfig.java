@@ -1,0 +1,56 @@
+package io.homeward.server.config;
+
+import com.google.common.net.HostAndPort;
+import io.homeward.protocol.cluster.Node;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The configuration file of one node.
+ *
+ * @param tls authenticates the node to other nodes
+ * @param https if present, the S3 and admin ports speak HTTPS
+ */
+public record NodeConfig(
+    NodeIdentity node,
+    ClusterReference cluster,
+    Path dataDirectory,
+    CertificateFiles tls,
+    Optional<CertificateFiles> https,
+    NetworkSettings network,
+    LogSettings log,
+    SimulationSettings simulation) {
+
+  public static NodeConfig read(Path file) throws IOException {
+    return YamlFiles.read(file, NodeConfig.class);
+  }
+
+  public boolean hasRole(NodeRole role) {
+    return node.roles().contains(role);
+  }
+
+  public InetSocketAddress getListenAddress(int port) {
+    return new InetSocketAddress(network.listenHost().orElse(node.host()), port);
+  }
+
+  /** Returns this node's entry in the cluster map. */
+  public Node toMapEntry() {
+    return Node.newBuilder()
+        .setId(node.id())
+        .setName(node.name())
+        .setRegion(node.region())
+        .setFailureDomain(node.failureDomain().orElse(""))
+        .addAllRoles(node.roles().stream().map(NodeRole::toMessage).toList())
+        .setHost(node.host())
+        .setPort(network.rpcPort())
+        .setS3Endpoint(hasRole(NodeRole.GATEWAY) ? formatUrl(network.s3Port()) : "")
+        .setAdminEndpoint(formatUrl(network.adminPort()))
+        .build();
+  }
+
+  private String formatUrl(int port) {
+    return (https.isPresent() ? "https://" : "http://") + HostAndPort.fromParts(node.host(), port);
+  }
+}
