@@ -194,6 +194,15 @@ public final class Topology {
         });
   }
 
+  CompletableFuture<ClusterSnapshot> markEstablished(int groupId) {
+    return update(
+        map ->
+            setPlacement(
+                map,
+                groupId,
+                getPlacement(map, groupId).toBuilder().setIsEstablished(true).build()));
+  }
+
   private void applyMove(ClusterMap.Builder map, VoterMove move) {
     var snapshot = new ClusterSnapshot(map.build());
     GroupPlacement placement = getPlacement(map, move.groupId());

@@ -1,0 +1,190 @@
+package io.homeward.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.health.Heartbeats;
+import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.map.MapGossip;
+import io.homeward.cluster.map.MapGroupClient;
+import io.homeward.cluster.map.MapService;
+import io.homeward.cluster.map.MapUpdater;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.GroupHost;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeReport;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcServer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's membership in the cluster. Call {@link #join}, start the node's roles with the view
+ * and health, and then call {@link #startServices}. All work runs on the RPC client's scheduler.
+ */
+public final class ClusterNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
+  private static final Duration MAINTENANCE_PERIOD = Duration.ofSeconds(1);
+
+  private final Node self;
+  private final ClusterSettings settings;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final long bootId;
+  private final MapGroupClient view;
+  private final MapUpdater updater;
+  private final HealthBoard health;
+  private final Topology topology;
+  private final LocalGroups groups;
+  private final BackgroundTasks tasks = new BackgroundTasks();
+  private final List<Cancellable> subscriptions = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Supplier<DiskUsage> diskUsage;
+
+  /**
+   * Starts heartbeats and, where the map places one, a replica of the map group.
+   *
+   * @param self this node as its configuration describes it
+   * @param random must differ between boots; only the client's scheduler uses it afterwards
+   */
+  public ClusterNode(
+      Node self,
+      MapCopy copy,
+      RpcClient client,
+      RpcServer server,
+      GroupHost groupHost,
+      ClusterSettings settings,
+      RandomGenerator random) {
+    this.self = self;
+    this.settings = settings;
+    this.random = random;
+    scheduler = client.getScheduler();
+    bootId = random.nextLong(1, Long.MAX_VALUE);
+    view = new MapGroupClient(copy, client);
+    updater = new MapUpdater(view, scheduler, random);
+    health = new HealthBoard(self.getRegion());
+    topology = new Topology(view, updater, health);
+    groups = new LocalGroups(view, topology);
+    subscriptions.add(
+        new MapService(self.getId(), copy, groupHost, groups, scheduler).start(server));
+    subscriptions.add(
+        new Heartbeats(self, copy, new MapGossip(copy, client, server), client, health)
+            .start(server, this::createReport));
+  }
+
+  /**
+   * Completes once the map has this node: at once unless the node is new, and otherwise as soon as
+   * the map group is reachable. Fails if the node has been removed, or conflicts with another.
+   */
+  public CompletableFuture<Void> join() {
+    Optional<Node> entry = view.getSnapshot().findNode(self.getId());
+    if (entry.isPresent() && entry.get().getName().equals(self.getName())) {
+      return entry.get().getState() == NodeState.NODE_STATE_REMOVED
+          ? CompletableFuture.failedFuture(
+              new ClusterException(
+                  Reason.INVALID_ARGUMENT,
+                  "node=%s has been removed from the cluster; add the machine as a new node"
+                      .formatted(self.getName())))
+          : completedFuture(null);
+    }
+    return topology
+        .announceNode(self)
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(
+            failure -> {
+              if (Futures.unwrap(failure) instanceof ClusterException e
+                  && e.getReason() == Reason.UNAVAILABLE) {
+                LOG.info("Waiting to join the cluster: {}", e.getMessage());
+                return completedFuture(null);
+              }
+              return CompletableFuture.failedFuture(failure);
+            })
+        .thenCompose(_ -> join());
+  }
+
+  /** Reports this node as alive from now on, and starts its periodic work. */
+  public ClusterServices startServices(ShardControl shardControl, Supplier<DiskUsage> diskUsage) {
+    this.diskUsage = diskUsage;
+    var enforcer = new AccessEnforcer(view, updater, shardControl);
+    var deleter = new BucketDeleter(view, updater, shardControl);
+    var accessKeys = new AccessKeys(updater, enforcer, scheduler);
+    var maintenance = new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer);
+    var balancer = new LeaderBalancer(self.getId(), view, health, groups, scheduler, random);
+    subscriptions.add(
+        scheduler.scheduleRepeatedly(
+            MAINTENANCE_PERIOD,
+            () -> {
+              announceConfiguration();
+              groups.reconcileLedGroups();
+              balancer.balanceLeaders();
+              if (groups.getLedGroupIds().contains(ClusterSnapshot.MAP_GROUP_ID)) {
+                maintenance.runRound(view.getSnapshot(), scheduler.getEpochMillis());
+              }
+            }));
+    return new ClusterServices(
+        new BucketService(updater, deleter, enforcer, scheduler, random), accessKeys);
+  }
+
+  public int getNodeId() {
+    return self.getId();
+  }
+
+  public long getBootId() {
+    return bootId;
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  public HealthBoard getHealth() {
+    return health;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public LocalGroups getGroups() {
+    return groups;
+  }
+
+  @Override
+  public void close() {
+    subscriptions.forEach(Cancellable::cancel);
+  }
+
+  /** Without a boot id, other nodes do not take a starting node for alive. */
+  private NodeReport.Builder createReport() {
+    Supplier<DiskUsage> source = diskUsage;
+    if (source == null) {
+      return NodeReport.newBuilder();
+    }
+    DiskUsage disk = source.get();
+    return NodeReport.newBuilder()
+        .setBootId(bootId)
+        .setCapacityBytes(disk.capacityBytes())
+        .setFreeBytes(disk.freeBytes())
+        .setStoredBytes(disk.storedBytes())
+        .addAllLedGroupIds(groups.getLedGroupIds());
+  }
+
+  private void announceConfiguration() {
+    view.getSnapshot()
+        .findNode(self.getId())
+        .filter(entry -> !Topology.applyConfiguration(entry, self).build().equals(entry))
+        .ifPresent(
+            _ -> tasks.startUnlessRunning("announce addresses", () -> topology.announceNode(self)));
+  }
+}

@@ -1,0 +1,143 @@
+package io.homeward.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.GroupPlacement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+
+/** This node's replicas of the map group and of the shards. Any thread may call. */
+public final class LocalGroups implements GroupRegistry {
+  private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
+
+  private final ClusterView view;
+  private final Topology topology;
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final BackgroundTasks tasks = new BackgroundTasks();
+
+  LocalGroups(ClusterView view, Topology topology) {
+    this.view = view;
+    this.topology = topology;
+  }
+
+  @Override
+  public Cancellable register(int groupId, Scheduler scheduler, ReplicatedGroup<?, ?> group) {
+    var replica = new Replica(scheduler, group);
+    replicas.put(groupId, replica);
+    Runnable updateOptions =
+        () ->
+            view.getSnapshot()
+                .findPlacement(groupId)
+                .map(placement -> GroupRegistry.createOptions(groupId, placement))
+                .ifPresent(group::updateOptions);
+    Cancellable subscription = view.addListener(scheduler, _ -> updateOptions.run());
+    scheduler.dispatch(updateOptions);
+    return () -> {
+      subscription.cancel();
+      replicas.remove(groupId, replica);
+    };
+  }
+
+  public List<Integer> getGroupIds() {
+    return List.copyOf(replicas.keySet());
+  }
+
+  public List<Integer> getLedGroupIds() {
+    return replicas.entrySet().stream()
+        .filter(entry -> entry.getValue().group().getLeadership().isLeader())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  public CompletableFuture<GroupStatus> getStatus(int groupId) {
+    return callGroup(groupId, group -> completedFuture(group.getStatus()));
+  }
+
+  /** See {@link ReplicatedGroup#forceResume}: commits that only absent voters hold are lost. */
+  public CompletableFuture<Void> forceResume(int groupId) {
+    return callGroup(groupId, ReplicatedGroup::forceResume);
+  }
+
+  CompletableFuture<Void> transferLeadership(int groupId, int nodeId) {
+    return callGroup(groupId, group -> group.transferLeadership(nodeId));
+  }
+
+  /** Advances the groups that this node leads towards their placements in the map. */
+  void reconcileLedGroups() {
+    for (int groupId : getLedGroupIds()) {
+      tasks.startUnlessRunning(
+          "reconcile group=" + groupId, () -> callGroup(groupId, _ -> reconcileGroup(groupId)));
+    }
+  }
+
+  private CompletableFuture<?> reconcileGroup(int groupId) {
+    GroupPlacement placement = view.getSnapshot().findPlacement(groupId).orElseThrow();
+    if (!placement.getIsEstablished()) {
+      return topology.markEstablished(groupId);
+    }
+    return getStatus(groupId)
+        .thenCompose(
+            status ->
+                placement.getLeavingNodeIdsCount() == 0
+                        && matchesVoters(status.targetVoterNodeIds(), placement)
+                    ? completedFuture(null)
+                    : moveVoters(groupId, status.leadership().term()));
+  }
+
+  /**
+   * A leaving node deletes its replica once the map drops it. So this acts only on a map that was
+   * read, and a membership that was confirmed, within one term of this node's leadership.
+   */
+  private CompletableFuture<Void> moveVoters(int groupId, long term) {
+    return view.refresh()
+        .thenApply(snapshot -> snapshot.findPlacement(groupId).orElseThrow())
+        .thenCompose(
+            placement ->
+                callGroup(
+                    groupId,
+                    group ->
+                        group
+                            .read(_ -> group.getStatus())
+                            .thenCompose(
+                                status ->
+                                    status.leadership().term() == term
+                                        ? advanceMove(groupId, group, status, placement)
+                                        : completedFuture(null))));
+  }
+
+  private CompletableFuture<Void> advanceMove(
+      int groupId, ReplicatedGroup<?, ?> group, GroupStatus status, GroupPlacement placement) {
+    if (!matchesVoters(status.targetVoterNodeIds(), placement)) {
+      return group.setVoters(placement.getVoterNodeIdsList());
+    }
+    boolean hasLeavingVoter =
+        placement.getLeavingNodeIdsList().stream().anyMatch(status.voterNodeIds()::contains);
+    return placement.getLeavingNodeIdsCount() == 0 || hasLeavingVoter
+        ? completedFuture(null)
+        : topology.completeMoves(groupId, placement).thenAccept(_ -> {});
+  }
+
+  private static boolean matchesVoters(List<Integer> nodeIds, GroupPlacement placement) {
+    return Set.copyOf(nodeIds).equals(Set.copyOf(placement.getVoterNodeIdsList()));
+  }
+
+  private <T> CompletableFuture<T> callGroup(
+      int groupId, Function<ReplicatedGroup<?, ?>, CompletableFuture<T>> call) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null) {
+      return CompletableFuture.failedFuture(
+          new ClusterException(Reason.NOT_FOUND, "This node has no replica of group=" + groupId));
+    }
+    return Futures.startOn(replica.scheduler(), () -> call.apply(replica.group()));
+  }
+}

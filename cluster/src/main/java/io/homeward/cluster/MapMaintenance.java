@@ -1,0 +1,87 @@
+package io.homeward.cluster;
+
+import io.homeward.cluster.VoterPlanner.VoterMove;
+import io.homeward.cluster.health.HealthBoard;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The periodic work of the map's leader. Everything that it has to do follows from the map, so a
+ * new leader continues where the old one stopped. Runs on one scheduler.
+ */
+final class MapMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(MapMaintenance.class);
+
+  /** A deletion attempt is left to its coordinator for this many rounds. */
+  private static final int DELETION_TAKEOVER_ROUND_COUNT = 4;
+
+  private final ClusterSettings settings;
+  private final HealthBoard health;
+  private final Topology topology;
+  private final BucketDeleter deleter;
+  private final AccessKeys accessKeys;
+  private final AccessEnforcer enforcer;
+  private final BackgroundTasks tasks = new BackgroundTasks();
+  private Map<Long, Integer> deletionRoundCounts = Map.of();
+
+  MapMaintenance(
+      ClusterSettings settings,
+      HealthBoard health,
+      Topology topology,
+      BucketDeleter deleter,
+      AccessKeys accessKeys,
+      AccessEnforcer enforcer) {
+    this.settings = settings;
+    this.health = health;
+    this.topology = topology;
+    this.deleter = deleter;
+    this.accessKeys = accessKeys;
+    this.enforcer = enforcer;
+  }
+
+  void runRound(ClusterSnapshot snapshot, long epochMillis) {
+    tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
+    resumeDeletions(snapshot);
+    for (AccessKey key : snapshot.getMap().getAccessKeysList()) {
+      if (key.getRevokeAtMillis() != 0 && key.getRevokeAtMillis() <= epochMillis) {
+        tasks.startUnlessRunning(
+            "revoke key=" + key.getId(), () -> accessKeys.revokeKey(key.getId()));
+      }
+    }
+    var planner = new VoterPlanner(snapshot, health);
+    // One at a time, so that each choice of a spare sees the load of the previous ones.
+    snapshot.getGroupIds().stream()
+        .flatMap(id -> planner.findReplacement(id, settings.voterReplacementDelay()).stream())
+        .findFirst()
+        .ifPresent(this::replaceVoter);
+  }
+
+  private void resumeDeletions(ClusterSnapshot snapshot) {
+    Map<Long, Integer> roundCounts = new HashMap<>();
+    for (Bucket bucket : snapshot.getBuckets()) {
+      if (bucket.hasDeletion()) {
+        int roundCount = deletionRoundCounts.getOrDefault(bucket.getId(), 0) + 1;
+        roundCounts.put(bucket.getId(), roundCount);
+        if (roundCount >= DELETION_TAKEOVER_ROUND_COUNT) {
+          tasks.startUnlessRunning(
+              "finish the deletion of bucket=" + bucket.getName(),
+              () -> deleter.resumeAttempt(bucket));
+        }
+      }
+    }
+    deletionRoundCounts = roundCounts;
+  }
+
+  private void replaceVoter(VoterMove move) {
+    tasks.startUnlessRunning(
+        "replace a voter",
+        () -> {
+          LOG.info("Replacing a voter: {}", move);
+          return topology.moveVoter(move.groupId(), move.sourceNodeId(), move.targetNodeId());
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package io.homeward.cluster.map;
+
+import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.GroupRegistry;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.MapReplacement;
+import io.homeward.protocol.cluster.MapRequest;
+import io.homeward.protocol.cluster.MapResponse;
+import io.homeward.rpc.RpcServer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a replica of the map group while the map places one here, and serves it as its leader. */
+public final class MapService {
+  private record Replica(
+      ReplicatedGroup<MapReplacement, ClusterMap> group,
+      MapStateMachine stateMachine,
+      Cancellable registration) {}
+
+  private final int nodeId;
+  private final MapCopy copy;
+  private final GroupHost host;
+  private final GroupRegistry registry;
+  private final Scheduler scheduler;
+  private @Nullable Replica replica;
+  private boolean isDestroying;
+
+  public MapService(
+      int nodeId, MapCopy copy, GroupHost host, GroupRegistry registry, Scheduler scheduler) {
+    this.nodeId = nodeId;
+    this.copy = copy;
+    this.host = host;
+    this.registry = registry;
+    this.scheduler = scheduler;
+  }
+
+  /** Follows the map until cancelled. The host closes the replica. */
+  public Cancellable start(RpcServer server) {
+    server.register(ClusterMethods.ACCESS_MAP, scheduler, (_, request) -> handleRequest(request));
+    scheduler.execute(this::followPlacement);
+    return copy.addListener(scheduler, _ -> followPlacement());
+  }
+
+  private void followPlacement() {
+    GroupPlacement placement = copy.getSnapshot().getMap().getMapPlacement();
+    boolean isHost = ClusterSnapshot.getHostNodeIds(placement).contains(nodeId);
+    if (isHost && replica == null && !isDestroying) {
+      var stateMachine = new MapStateMachine(copy);
+      ReplicatedGroup<MapReplacement, ClusterMap> group =
+          host.openGroup(
+              GroupRegistry.createOptions(MAP_GROUP_ID, placement), scheduler, stateMachine);
+      replica = new Replica(group, stateMachine, registry.register(MAP_GROUP_ID, scheduler, group));
+    } else if (!isHost && replica != null) {
+      Replica former = replica;
+      replica = null;
+      isDestroying = true;
+      former.registration().cancel();
+      former
+          .group()
+          .destroy()
+          .whenComplete(
+              (_, _) -> {
+                isDestroying = false;
+                followPlacement();
+              });
+    }
+  }
+
+  private CompletableFuture<MapResponse> handleRequest(MapRequest request) {
+    Replica current = replica;
+    if (current == null) {
+      return completedFuture(MapResponse.getDefaultInstance());
+    }
+    if (!current.group().getLeadership().isLeader()) {
+      return completedFuture(
+          MapResponse.newBuilder()
+              .setLeaderNodeId(current.group().getLeadership().leaderNodeId())
+              .build());
+    }
+    proposeNewerCopy(current);
+    CompletableFuture<ClusterMap> result =
+        request.hasReplacement()
+            ? current.group().propose(request.getReplacement())
+            : current.group().read(_ -> current.stateMachine().getMap());
+    return result.thenApply(map -> createResponse(map, request.getKnownVersion()));
+  }
+
+  /**
+   * This node's copy is ahead of its group only before the initial map is logged, or after a forced
+   * resume has lost changes. Logging the copy handles both.
+   */
+  private void proposeNewerCopy(Replica current) {
+    ClusterMap map = copy.getSnapshot().getMap();
+    if (map.getVersion() > current.stateMachine().getMap().getVersion()) {
+      current.group().propose(MapReplacement.newBuilder().setMap(map).build());
+    }
+  }
+
+  private MapResponse createResponse(ClusterMap map, long knownVersion) {
+    if (map.getVersion() < Math.max(knownVersion, 1)) {
+      // The caller retries here, until the newer copy has been logged.
+      return MapResponse.newBuilder().setLeaderNodeId(nodeId).build();
+    }
+    MapResponse.Builder response = MapResponse.newBuilder().setIsLeader(true);
+    return (map.getVersion() == knownVersion ? response : response.setMap(map)).build();
+  }
+}
