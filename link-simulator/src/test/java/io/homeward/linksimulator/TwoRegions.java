@@ -1,0 +1,120 @@
+package io.homeward.linksimulator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Int32Value;
+import io.homeward.common.EventLoops;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.Peer;
+import io.homeward.rpc.PeerDirectory;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.RpcNode;
+import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.NodeTls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Nodes 1 to 3 in region usw and node 4 in region sin, with a link simulator between them. */
+final class TwoRegions implements AutoCloseable, PeerDirectory {
+  static final int HOME_NODE_ID = 4;
+  private static final RpcMethod<Int32Value, Int32Value> FETCH =
+      new RpcMethod<>(10, "fetch", Int32Value.parser(), Int32Value.parser());
+  private static final ByteBuf ZEROS = Unpooled.unreleasableBuffer(Unpooled.directBuffer(1 << 20));
+
+  final LinkControl control;
+  private final LinkSimulator simulator;
+  private final EventLoops eventLoops = new EventLoops("node", HOME_NODE_ID);
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final List<RpcNode> nodes = new ArrayList<>();
+
+  TwoRegions(Path directory, Duration roundTrip, long bitsPerSecond, OptionalLong fixedRate)
+      throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    control = new LinkControl(directory.resolve("links.json"));
+    try (var freePort = new ServerSocket(0, 1, loopback)) {
+      control.create(freePort.getLocalPort());
+    }
+    control.setLink("usw", "sin", roundTrip, bitsPerSecond);
+    simulator = new LinkSimulator(directory.resolve("links.json"));
+    var authority = CertificateAuthority.create();
+    for (int nodeId = 1; nodeId <= HOME_NODE_ID; nodeId++) {
+      String region = nodeId == HOME_NODE_ID ? "sin" : "usw";
+      var options =
+          new RpcNodeOptions(
+              nodeId,
+              region,
+              new InetSocketAddress(loopback, 0),
+              Optional.of(new InetSocketAddress(loopback, control.read().port())),
+              new NodeTls(
+                  authority.getCredentials().certificate(),
+                  authority.issueNodeCertificate(nodeId, List.of())),
+              fixedRate);
+      var node = new RpcNode(options, this, eventLoops, new SimpleMeterRegistry());
+      node.registerWithPayload(
+          FETCH,
+          eventLoops.getScheduler(nodeId),
+          (_, request) ->
+              completedFuture(
+                  new Envelope<>(request.message(), ZEROS.slice(0, request.message().getValue()))));
+      peers.put(nodeId, new Peer(nodeId, region, "127.0.0.1", node.start().getPort()));
+      nodes.add(node);
+    }
+  }
+
+  /** Makes {@code callerId} fetch bytes from {@code sourceId}, and returns how many arrived. */
+  CompletableFuture<Integer> fetch(
+      int callerId, int sourceId, int sizeBytes, TrafficClass trafficClass) {
+    RpcClient client = nodes.get(callerId - 1).getClient(eventLoops.getScheduler(callerId));
+    return client
+        .callWithPayload(
+            sourceId,
+            FETCH,
+            Envelope.of(Int32Value.of(sizeBytes)),
+            new CallOptions(trafficClass, Duration.ofMinutes(2)))
+        .thenApply(
+            response -> {
+              int receivedBytes = response.payload().readableBytes();
+              response.payload().release();
+              return receivedBytes;
+            });
+  }
+
+  void stopNode(int nodeId) {
+    nodes.get(nodeId - 1).close();
+  }
+
+  @Override
+  public Optional<Peer> findPeer(int nodeId) {
+    return Optional.ofNullable(peers.get(nodeId));
+  }
+
+  @Override
+  public List<Peer> listPeers(String region) {
+    return peers.values().stream().filter(peer -> peer.region().equals(region)).toList();
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(RpcNode::close);
+    eventLoops.close();
+    simulator.close();
+  }
+}

@@ -1,0 +1,175 @@
+package io.homeward.rpc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.Int32Value;
+import io.homeward.common.EventLoops;
+import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.NodeTls;
+import io.homeward.rpc.tls.PemCredentials;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RpcNodeTest {
+  private static final RpcMethod<Int32Value, Int32Value> ECHO = createMethod(10);
+  private static final RpcMethod<Int32Value, Int32Value> HANG = createMethod(11);
+  private static final RpcMethod<Int32Value, Int32Value> UNKNOWN = createMethod(12);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
+
+  private final EventLoops eventLoops = new EventLoops("test", 2);
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final List<Integer> handledValues = new CopyOnWriteArrayList<>();
+  private final List<RpcNode> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(RpcNode::close);
+    eventLoops.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(TrafficClass.class)
+  void carriesPayloadsToItselfToANeighborAndToAnotherRegion(TrafficClass trafficClass) {
+    RpcClient client = getClient(startNode(1, "usw"));
+    startNode(2, "usw");
+    startNode(3, "sin");
+    for (int size : List.of(0, 1, 20_000, 1_000_000)) {
+      byte[] expected = new byte[size];
+      new Random(size).nextBytes(expected);
+      for (int nodeId : List.of(1, 2, 3)) {
+        var request = new Envelope<>(Int32Value.of(size), Unpooled.copiedBuffer(expected));
+        Envelope<Int32Value> response =
+            client
+                .callWithPayload(nodeId, ECHO, request, new CallOptions(trafficClass, TIMEOUT))
+                .join();
+
+        assertThat(response.message().getValue()).isEqualTo(size);
+        assertThat(ByteBufUtil.getBytes(response.payload())).isEqualTo(expected);
+        response.payload().release();
+      }
+    }
+  }
+
+  @Test
+  void keepsTheOrderOfCallsThatWaitedForTheHandshake() {
+    RpcClient client = getClient(startNode(1, "usw"));
+    startNode(2, "sin");
+    var options = new CallOptions(TrafficClass.WRITE, TIMEOUT);
+    List<Integer> expected = IntStream.range(0, 500).boxed().toList();
+
+    expected.stream()
+        .map(value -> client.call(2, ECHO, Int32Value.of(value), options))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(handledValues).isEqualTo(expected);
+  }
+
+  @Test
+  void reportsWhetherAFailedCallMayHaveBeenHandled() {
+    RpcClient client = getClient(startNode(1, "usw"));
+    RpcNode server = startNode(2, "usw");
+
+    assertFails(call(client, 9, ECHO, TIMEOUT), Reason.NOT_SENT);
+    assertFails(call(client, 2, UNKNOWN, TIMEOUT), Reason.REMOTE_ERROR);
+    CompletableFuture<?> interrupted = call(client, 2, HANG, TIMEOUT);
+    assertFails(call(client, 2, HANG, Duration.ofMillis(50)), Reason.TIMEOUT);
+    server.close();
+    assertFails(interrupted, Reason.CONNECTION_LOST);
+    assertFails(call(client, 2, ECHO, TIMEOUT), Reason.NOT_SENT);
+
+    startNode(2, "usw");
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> call(client, 2, ECHO, TIMEOUT).join() != null);
+  }
+
+  @Test
+  void refusesCertificatesOfAnotherClusterOrAnotherNode() {
+    RpcClient member = getClient(startNode(1, "usw"));
+    RpcNode stranger =
+        startNode(2, "usw", CertificateAuthority.create().issueNodeCertificate(2, List.of()));
+    RpcNode misconfigured = startNode(3, "usw", AUTHORITY.issueNodeCertificate(4, List.of()));
+
+    assertFails(call(member, 2, ECHO, TIMEOUT), Reason.NOT_SENT);
+    assertFails(call(member, 3, ECHO, TIMEOUT), Reason.NOT_SENT);
+    for (RpcNode caller : List.of(stranger, misconfigured)) {
+      assertThatThrownBy(call(getClient(caller), 1, ECHO, TIMEOUT)::join)
+          .hasCauseInstanceOf(RpcException.class);
+    }
+    assertThat(handledValues).isEmpty();
+  }
+
+  private static void assertFails(CompletableFuture<?> call, Reason expectedReason) {
+    assertThatThrownBy(call::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            RpcException.class, e -> assertThat(e.getReason()).isEqualTo(expectedReason));
+  }
+
+  private static CompletableFuture<Int32Value> call(
+      RpcClient client, int nodeId, RpcMethod<Int32Value, Int32Value> method, Duration timeout) {
+    return client.call(
+        nodeId, method, Int32Value.of(1), new CallOptions(TrafficClass.CONTROL, timeout));
+  }
+
+  private static RpcMethod<Int32Value, Int32Value> createMethod(int id) {
+    return new RpcMethod<>(id, "method" + id, Int32Value.parser(), Int32Value.parser());
+  }
+
+  private RpcClient getClient(RpcNode node) {
+    return node.getClient(eventLoops.getScheduler(0));
+  }
+
+  private RpcNode startNode(int nodeId, String region) {
+    return startNode(nodeId, region, AUTHORITY.issueNodeCertificate(nodeId, List.of("localhost")));
+  }
+
+  private RpcNode startNode(int nodeId, String region, PemCredentials credentials) {
+    var node =
+        new RpcNode(
+            new RpcNodeOptions(
+                nodeId,
+                region,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Optional.empty(),
+                new NodeTls(AUTHORITY.getCredentials().certificate(), credentials)),
+            id -> Optional.ofNullable(peers.get(id)),
+            eventLoops,
+            new SimpleMeterRegistry());
+    node.registerWithPayload(
+        ECHO,
+        eventLoops.getScheduler(1),
+        (_, request) -> {
+          handledValues.add(request.message().getValue());
+          return completedFuture(request);
+        });
+    node.register(HANG, eventLoops.getScheduler(1), (_, _) -> new CompletableFuture<>());
+    peers.put(nodeId, new Peer(nodeId, region, "127.0.0.1", node.start().getPort()));
+    nodes.add(node);
+    return node;
+  }
+}
