@@ -66,7 +66,6 @@ public final class NodeTls {
   private static SslHandler createHandler(SslContext context, ByteBufAllocator allocator) {
     SslHandler handler = context.newHandler(allocator);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-    handler.setCloseNotifyFlushTimeoutMillis(1);
     return handler;
   }
 

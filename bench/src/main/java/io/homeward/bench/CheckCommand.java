@@ -1,0 +1,52 @@
+package io.homeward.bench;
+
+import io.homeward.bench.history.HistoryChecker;
+import io.homeward.bench.history.HistoryFile;
+import io.homeward.bench.history.Operation;
+import io.homeward.bench.workload.ReadBack;
+import io.homeward.bench.workload.WorkloadOptions;
+import io.homeward.bench.workload.WorkloadResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code check} command. */
+@Command(
+    name = "check",
+    mixinStandardHelpOptions = true,
+    description =
+        "Reads every key of a history from 'bench record' back from every region, and checks that"
+            + " all reads, writes and listings are linearizable per key.")
+public final class CheckCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private TargetOptions targetOptions;
+
+  @Option(names = "--offline", description = "Checks the history alone, without the read-back.")
+  private boolean isOffline;
+
+  @Parameters(paramLabel = "HISTORY_FILE")
+  private Path historyFile;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Operation> history = HistoryFile.read(historyFile);
+    WorkloadResult result =
+        isOffline
+            ? new WorkloadResult(history, HistoryChecker.findViolations(history))
+            : ReadBack.readBackAndCheck(
+                targetOptions.resolveTarget(), history, WorkloadOptions.DEFAULTS);
+    PrintWriter output = spec.commandLine().getOut();
+    result.countOutcomes().forEach((outcome, count) -> output.printf("%9d %s%n", count, outcome));
+    output.println(result.describeViolations());
+    output.flush();
+    return result.violations().isEmpty() ? 0 : 1;
+  }
+}

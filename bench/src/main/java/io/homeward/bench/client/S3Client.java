@@ -1,0 +1,185 @@
+package io.homeward.bench.client;
+
+import io.homeward.bench.BenchTarget;
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.EventLoops;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An S3 client on one event loop that never queues or retries: a request takes an idle connection
+ * or opens one. Any thread may call it. Its futures complete on the event loop and never fail.
+ */
+public final class S3Client {
+  private static final int MAX_CONNECTION_COUNT = 20_000;
+  private static final long MAX_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final BenchTarget target;
+  private final EventLoopScheduler scheduler;
+  private final Duration timeout;
+  private final RequestSigner signer;
+  private final Map<URI, ArrayDeque<Connection>> idleConnections = new HashMap<>();
+  private final Set<Connection> connections = new HashSet<>();
+  private @Nullable SslContext sslContext;
+
+  /** A request fails once its connection has made no progress for {@code timeout}. */
+  public S3Client(BenchTarget target, EventLoopScheduler scheduler, Duration timeout) {
+    this.target = target;
+    this.scheduler = scheduler;
+    this.timeout = timeout;
+    signer = new RequestSigner(target);
+    scheduler.scheduleRepeatedly(
+        Duration.ofSeconds(1), () -> List.copyOf(connections).forEach(Connection::closeIfStalled));
+  }
+
+  public CompletableFuture<S3Response> send(URI endpoint, S3Request request) {
+    var exchange = new Exchange(request);
+    scheduler.dispatch(
+        () -> {
+          Connection idle = getIdleConnections(endpoint).pollLast();
+          if (idle != null) {
+            idle.start(exchange, request);
+          } else if (connections.size() >= MAX_CONNECTION_COUNT) {
+            exchange.finish(S3Response.NOT_SENT, "too many connections");
+          } else {
+            connect(endpoint, exchange, request);
+          }
+        });
+    return exchange.result;
+  }
+
+  private ArrayDeque<Connection> getIdleConnections(URI endpoint) {
+    return idleConnections.computeIfAbsent(endpoint, _ -> new ArrayDeque<>());
+  }
+
+  private void connect(URI endpoint, Exchange exchange, S3Request request) {
+    boolean isTls = endpoint.getScheme().equals("https");
+    int port = endpoint.getPort() > 0 ? endpoint.getPort() : isTls ? 443 : 80;
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(scheduler.eventLoop())
+            .channel(EventLoops.getSocketChannelClass())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 17, 1 << 18))
+            .handler(new HttpClientCodec(4096, 16384, 1 << 16))
+            .connect(endpoint.getHost(), port);
+    var connection = new Connection(endpoint, attempt.channel());
+    connections.add(connection);
+    attempt.addListener(
+        _ -> {
+          if (!attempt.isSuccess()) {
+            connections.remove(connection);
+            exchange.finish(S3Response.NOT_SENT, "cannot connect");
+            return;
+          }
+          Channel channel = attempt.channel();
+          if (isTls) {
+            channel
+                .pipeline()
+                .addFirst(getSslContext().newHandler(channel.alloc(), endpoint.getHost(), port));
+          }
+          channel.pipeline().addLast(connection);
+          connection.start(exchange, request);
+        });
+  }
+
+  private SslContext getSslContext() throws SSLException {
+    if (sslContext == null) {
+      SslContextBuilder builder = SslContextBuilder.forClient();
+      target.caCertificateFile().ifPresent(file -> builder.trustManager(file.toFile()));
+      sslContext = builder.build();
+    }
+    return sslContext;
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private final URI endpoint;
+    private final Channel channel;
+    private @Nullable Exchange exchange;
+    private long progressNanos = System.nanoTime();
+
+    Connection(URI endpoint, Channel channel) {
+      this.endpoint = endpoint;
+      this.channel = channel;
+    }
+
+    void start(Exchange next, S3Request request) {
+      exchange = next;
+      progressNanos = System.nanoTime();
+      next.start(channel, signer.createHead(request, endpoint.getRawAuthority()));
+    }
+
+    void closeIfStalled() {
+      long limitNanos = exchange == null ? MAX_IDLE_NANOS : timeout.toNanos();
+      if (channel.isActive() && System.nanoTime() - progressNanos > limitNanos) {
+        close("timeout");
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+      progressNanos = System.nanoTime();
+      Exchange current = exchange;
+      if (current != null && current.receive(channel, message)) {
+        exchange = null;
+        if (current.isConnectionReusable() && channel.isActive()) {
+          getIdleConnections(endpoint).add(this);
+        } else {
+          channel.close();
+        }
+        current.complete();
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      Exchange current = exchange;
+      if (current != null && channel.isWritable()) {
+        progressNanos = System.nanoTime();
+        scheduler.execute(() -> current.sendBody(channel));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      close("connection closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      close("connection failed: " + cause.getClass().getSimpleName());
+    }
+
+    private void close(String cause) {
+      Exchange interrupted = exchange;
+      exchange = null;
+      connections.remove(this);
+      getIdleConnections(endpoint).remove(this);
+      channel.close();
+      if (interrupted != null) {
+        interrupted.finish(S3Response.NO_RESPONSE, cause);
+      }
+    }
+  }
+}

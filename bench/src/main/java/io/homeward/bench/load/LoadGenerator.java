@@ -1,0 +1,247 @@
+package io.homeward.bench.load;
+
+import io.homeward.bench.BenchTarget;
+import io.homeward.bench.client.Content;
+import io.homeward.bench.client.ContentVerifier;
+import io.homeward.bench.client.S3Client;
+import io.homeward.bench.client.S3Request;
+import io.homeward.bench.client.S3Response;
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.EventLoops;
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * One thread of open-loop load: Poisson arrivals that never wait for an answer, with latency
+ * counted from the scheduled time. Uploads are read back from another region as soon as they end.
+ */
+public final class LoadGenerator {
+  private static final long MAX_SMALL_PUT_BYTES = 1 << 20;
+  private static final int ZIPF_RANK_COUNT = 100_000;
+  private static final String HOT_PREFIX = "bench/hot/";
+
+  private final BenchTarget target;
+  private final LoadPlan plan;
+  private final EventLoopScheduler scheduler;
+  private final S3Client client;
+  private final LoadReport report;
+  private final SplittableRandom random = new SplittableRandom();
+  private final String generatorId = Long.toString(random.nextLong(1L << 40), 36);
+  private final CompletableFuture<LoadReport> result = new CompletableFuture<>();
+
+  /** By content id; kept only where keys are overwritten. */
+  private final Map<Long, Long> acknowledgementNanos = new HashMap<>();
+
+  private final long startNanos;
+  private final long measureNanos;
+  private final long endNanos;
+  private long uploadNumber;
+
+  /** Requests in flight, plus streams of arrivals that have not ended. */
+  private int activityCount;
+
+  private LoadGenerator(
+      BenchTarget target, LoadPlan plan, EventLoopScheduler scheduler, long startNanos) {
+    this.target = target;
+    this.plan = plan;
+    this.scheduler = scheduler;
+    this.startNanos = startNanos;
+    measureNanos = startNanos + plan.warmUp().toNanos();
+    endNanos = measureNanos + plan.duration().toNanos();
+    client = new S3Client(target, scheduler, plan.timeout());
+    report =
+        new LoadReport(
+            plan.duration().toNanos() / 1e9,
+            target.getRegion(plan.uploadRegion()).homeRoundTripMillis());
+  }
+
+  /** Offers the load from {@code start}, and returns once every request has ended. */
+  public static LoadReport run(BenchTarget target, LoadPlan plan, Instant start) {
+    target.getRegion(plan.readRegion());
+    try (var eventLoops = new EventLoops("load", plan.threadCount())) {
+      long startNanos =
+          System.nanoTime() + Math.max(0, Duration.between(Instant.now(), start).toNanos());
+      List<LoadGenerator> generators =
+          eventLoops.getSchedulers().stream()
+              .map(scheduler -> new LoadGenerator(target, plan, scheduler, startNanos))
+              .toList();
+      generators.forEach(generator -> generator.scheduler.execute(generator::start));
+      return generators.stream()
+          .map(generator -> generator.result.join())
+          .reduce(LoadReport::add)
+          .orElseThrow();
+    }
+  }
+
+  private void start() {
+    activityCount = 2;
+    scheduleArrival(startNanos, plan.uploadRate(), this::upload);
+    scheduleArrival(startNanos, plan.listRate(), this::listFirstPage);
+  }
+
+  private void scheduleArrival(long previousNanos, double rate, LongConsumer startRequest) {
+    double gapNanos = random.nextExponential() * 1e9 * plan.threadCount() / rate;
+    if (!(gapNanos < endNanos - previousNanos)) {
+      endActivity();
+      return;
+    }
+    long dueNanos = previousNanos + (long) gapNanos;
+    Runnable arrival =
+        () -> {
+          startRequest.accept(dueNanos);
+          scheduleArrival(dueNanos, rate, startRequest);
+        };
+    scheduler.schedule(Duration.ofNanos(dueNanos - System.nanoTime()), arrival);
+  }
+
+  private void upload(long dueNanos) {
+    String key = createKey();
+    var content = new Content(random.nextLong(), plan.sizes().drawSize(random));
+    boolean isSmall = content.size() <= MAX_SMALL_PUT_BYTES;
+    send(
+        plan.uploadRegion(),
+        S3Request.createPut(key, content),
+        response -> {
+          long waitNanos = response.endNanos() - dueNanos;
+          record(
+              isSmall ? LoadReport.SMALL_PUT : LoadReport.LARGE_PUT, dueNanos, response, waitNanos);
+          if (!isSmall) {
+            waitNanos = response.endNanos() - response.lastByteSentNanos();
+            record(LoadReport.LARGE_PUT_FROM_LAST_BYTE, dueNanos, response, waitNanos);
+          }
+          if (response.isSuccess()) {
+            followUpload(key, content, dueNanos, response);
+          }
+        });
+  }
+
+  private void followUpload(String key, Content content, long dueNanos, S3Response upload) {
+    if (dueNanos >= measureNanos) {
+      report.recordUpload(content.size());
+    }
+    if (isOverwriting()) {
+      acknowledgementNanos.put(content.id(), upload.endNanos());
+    }
+    if (random.nextDouble() < plan.readFraction()) {
+      readBack(key, content, dueNanos);
+      switch (random.nextInt(4)) {
+        case 0 -> headObject(key, upload.etag(), dueNanos);
+        case 1 -> listKey(key, dueNanos);
+        default -> {}
+      }
+    }
+  }
+
+  private void readBack(String key, Content expected, long uploadDueNanos) {
+    var verifier = new ContentVerifier();
+    long sentNanos = System.nanoTime();
+    send(
+        plan.readRegion(),
+        S3Request.createGet(key, verifier),
+        response -> {
+          record("get_first_byte", uploadDueNanos, response, response.firstByteNanos() - sentNanos);
+          boolean isCurrent =
+              verifier
+                  .getVerifiedContent()
+                  .filter(actual -> actual.equals(expected) || mayBeNewer(actual, uploadDueNanos))
+                  .isPresent();
+          if (verifier.hasWrongBytes()
+              || response.status() == 404
+              || (response.isSuccess() && !isCurrent)) {
+            report.recordWrongAnswer("GET returned missing, stale or damaged bytes");
+          }
+        });
+  }
+
+  private boolean mayBeNewer(Content content, long uploadDueNanos) {
+    return isOverwriting()
+        && acknowledgementNanos.getOrDefault(content.id(), Long.MAX_VALUE) > uploadDueNanos;
+  }
+
+  private void headObject(String key, String expectedEtag, long uploadDueNanos) {
+    long sentNanos = System.nanoTime();
+    send(
+        plan.readRegion(),
+        new S3Request(HttpMethod.HEAD, key),
+        response -> {
+          record("head", uploadDueNanos, response, response.endNanos() - sentNanos);
+          if (response.status() == 404
+              || (response.isSuccess()
+                  && !isOverwriting()
+                  && !response.etag().equals(expectedEtag))) {
+            report.recordWrongAnswer("HEAD missed the upload");
+          }
+        });
+  }
+
+  private void listKey(String key, long uploadDueNanos) {
+    long sentNanos = System.nanoTime();
+    send(
+        plan.readRegion(),
+        S3Request.createList(key),
+        response -> {
+          record("list_new_key", uploadDueNanos, response, response.endNanos() - sentNanos);
+          if (response.isSuccess() && !response.body().contains(">" + key + "<")) {
+            report.recordWrongAnswer("LIST missed the upload");
+          }
+        });
+  }
+
+  private void listFirstPage(long dueNanos) {
+    send(
+        plan.uploadRegion(),
+        S3Request.createList("bench/"),
+        response -> record("list_1000", dueNanos, response, response.endNanos() - dueNanos));
+  }
+
+  private void send(String region, S3Request request, Consumer<S3Response> onResponse) {
+    List<URI> endpoints = target.getRegion(region).endpoints();
+    activityCount++;
+    client
+        .send(endpoints.get(random.nextInt(endpoints.size())), request)
+        .thenAccept(onResponse)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              }
+              endActivity();
+            });
+  }
+
+  private void record(String operation, long dueNanos, S3Response response, long latencyNanos) {
+    if (dueNanos >= measureNanos) {
+      report.recordResponse(operation, response, latencyNanos);
+    }
+  }
+
+  private void endActivity() {
+    if (--activityCount == 0) {
+      result.complete(report);
+    }
+  }
+
+  private boolean isOverwriting() {
+    return plan.keyPattern() == LoadPlan.KeyPattern.ZIPF;
+  }
+
+  private String createKey() {
+    // A log-uniform rank is Zipf-distributed with exponent 1.
+    int rank = (int) Math.pow(ZIPF_RANK_COUNT, random.nextDouble());
+    String newName = System.currentTimeMillis() + "-" + generatorId + "-" + uploadNumber++ + ".jpg";
+    return switch (plan.keyPattern()) {
+      case HOT_PREFIX -> HOT_PREFIX + newName;
+      case ZIPF_PREFIX -> "bench/creator-" + rank + "/" + newName;
+      case ZIPF -> "bench/" + generatorId + "/" + rank + ".jpg";
+    };
+  }
+}

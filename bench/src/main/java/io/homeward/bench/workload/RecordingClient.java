@@ -1,0 +1,212 @@
+package io.homeward.bench.workload;
+
+import io.homeward.bench.BenchTarget;
+import io.homeward.bench.client.Content;
+import io.homeward.bench.client.ContentVerifier;
+import io.homeward.bench.client.S3Client;
+import io.homeward.bench.client.S3Request;
+import io.homeward.bench.client.S3Response;
+import io.homeward.bench.history.Operation;
+import io.homeward.bench.history.Operation.Entry;
+import io.homeward.bench.history.Operation.Outcome;
+import io.homeward.common.EventLoops;
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends blocking requests to random endpoints of a region, and records each as an operation. */
+final class RecordingClient implements AutoCloseable {
+  static final long FIRST_PART_BYTES = 5 << 20;
+
+  private final BenchTarget target;
+  private final EventLoops eventLoops = new EventLoops("workload", 1);
+  private final S3Client client;
+  private final long originNanos;
+  private final ConcurrentLinkedQueue<Operation> history = new ConcurrentLinkedQueue<>();
+  private final AtomicLong acknowledgedWriteCount = new AtomicLong();
+
+  /** The history's clock starts at {@code firstNanos}. */
+  RecordingClient(BenchTarget target, Duration timeout, long firstNanos) {
+    this.target = target;
+    client = new S3Client(target, eventLoops.getScheduler(0), timeout);
+    originNanos = System.nanoTime() - firstNanos;
+  }
+
+  long getNanoTime() {
+    return System.nanoTime() - originNanos;
+  }
+
+  List<Operation> getHistory() {
+    return List.copyOf(history);
+  }
+
+  long getAcknowledgedWriteCount() {
+    return acknowledgedWriteCount.get();
+  }
+
+  Operation putObject(String region, String key, Content content, String condition) {
+    S3Request request = S3Request.createPut(key, content);
+    if (condition.equals(Operation.IF_ABSENT)) {
+      request.withHeader("If-None-Match", condition);
+    } else if (!condition.isEmpty()) {
+      request.withHeader("If-Match", '"' + condition + '"');
+    }
+    String etag = content.computeMd5(0, content.size()).toString();
+    var attempt = new Attempt(Operation.Type.PUT, key, region, request);
+    attempt.isCorrupt = attempt.response.isSuccess() && !attempt.response.etag().equals(etag);
+    return attempt.record(etag, content.id(), condition, List.of());
+  }
+
+  /** Uploads two parts through random endpoints. Records only the completion, if it was sent. */
+  Optional<Operation> putInParts(String region, String key, Content content) {
+    S3Response created = send(region, new S3Request(HttpMethod.POST, key).withQuery("uploads", ""));
+    if (!created.isSuccess()) {
+      return Optional.empty();
+    }
+    String uploadId = created.findElements("UploadId").getFirst();
+    var parts = new StringBuilder();
+    long[] bounds = {0, FIRST_PART_BYTES, content.size()};
+    for (int number = 1; number < bounds.length; number++) {
+      S3Response part =
+          send(
+              region,
+              new S3Request(HttpMethod.PUT, key)
+                  .withQuery("uploadId", uploadId)
+                  .withQuery("partNumber", Integer.toString(number))
+                  .withContent(content, bounds[number - 1], bounds[number] - bounds[number - 1]));
+      if (!part.isSuccess()) {
+        send(region, new S3Request(HttpMethod.DELETE, key).withQuery("uploadId", uploadId));
+        return Optional.empty();
+      }
+      parts.append(
+          "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, part.etag()));
+    }
+    String etag = content.computeTwoPartEtag(FIRST_PART_BYTES);
+    S3Request completion =
+        new S3Request(HttpMethod.POST, key)
+            .withQuery("uploadId", uploadId)
+            .withText("<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>");
+    var attempt = new Attempt(Operation.Type.PUT, key, region, completion);
+    attempt.isCorrupt = attempt.response.isSuccess() && !attempt.response.body().contains(etag);
+    return Optional.of(attempt.record(etag, content.id(), "", List.of()));
+  }
+
+  Operation deleteObject(String region, String key) {
+    return new Attempt(Operation.Type.DELETE, key, region, new S3Request(HttpMethod.DELETE, key))
+        .record("", 0, "", List.of());
+  }
+
+  Operation getObject(String region, String key) {
+    var verifier = new ContentVerifier();
+    var attempt = new Attempt(Operation.Type.GET, key, region, S3Request.createGet(key, verifier));
+    Optional<Content> content = verifier.getVerifiedContent();
+    attempt.isCorrupt =
+        verifier.hasWrongBytes() || (attempt.response.isSuccess() && content.isEmpty());
+    return attempt.record(attempt.getEtag(), content.map(Content::id).orElse(0L), "", List.of());
+  }
+
+  Operation headObject(String region, String key) {
+    var attempt =
+        new Attempt(Operation.Type.HEAD, key, region, new S3Request(HttpMethod.HEAD, key));
+    return attempt.record(attempt.getEtag(), 0, "", List.of());
+  }
+
+  /** {@code prefix} must hold less than one page of keys. */
+  Operation listObjects(String region, String prefix) {
+    var attempt = new Attempt(Operation.Type.LIST, prefix, region, S3Request.createList(prefix));
+    List<Entry> entries = new ArrayList<>();
+    if (attempt.response.isSuccess()) {
+      List<String> keys = attempt.response.findElements("Key");
+      List<String> etags = attempt.response.findElements("ETag");
+      attempt.isCorrupt =
+          keys.size() != etags.size()
+              || !attempt.response.findElements("IsTruncated").equals(List.of("false"));
+      for (int i = 0; i < Math.min(keys.size(), etags.size()); i++) {
+        entries.add(new Entry(keys.get(i), etags.get(i).replace("\"", "")));
+      }
+    }
+    return attempt.record("", 0, "", entries);
+  }
+
+  @Override
+  public void close() {
+    eventLoops.close();
+  }
+
+  static <T> T pickRandom(List<T> values) {
+    return values.get(ThreadLocalRandom.current().nextInt(values.size()));
+  }
+
+  private S3Response send(String region, S3Request request) {
+    return client.send(pickRandom(target.getRegion(region).endpoints()), request).join();
+  }
+
+  /** A request that has ended and is about to be recorded. */
+  private final class Attempt {
+    final Operation.Type type;
+    final String key;
+    final String region;
+    final URI endpoint;
+    final long startNanos = getNanoTime();
+    final S3Response response;
+    boolean isCorrupt;
+
+    Attempt(Operation.Type type, String key, String region, S3Request request) {
+      this.type = type;
+      this.key = key;
+      this.region = region;
+      endpoint = pickRandom(target.getRegion(region).endpoints());
+      response = client.send(endpoint, request).join();
+    }
+
+    String getEtag() {
+      return response.isSuccess() ? response.etag() : "";
+    }
+
+    Operation record(String etag, long contentId, String condition, List<Entry> entries) {
+      var operation =
+          new Operation(
+              type,
+              key,
+              region,
+              endpoint.toString(),
+              startNanos,
+              response.endNanos() - originNanos,
+              classify(condition),
+              etag,
+              contentId,
+              condition,
+              entries,
+              response.isSuccess() ? "" : response.describe());
+      history.add(operation);
+      if (operation.isWrite() && operation.outcome() == Outcome.OK) {
+        acknowledgedWriteCount.incrementAndGet();
+      }
+      return operation;
+    }
+
+    private Outcome classify(String condition) {
+      if (isCorrupt) {
+        return Outcome.CORRUPT;
+      }
+      boolean needsObject =
+          type == Operation.Type.GET
+              || type == Operation.Type.HEAD
+              || !(condition.isEmpty() || condition.equals(Operation.IF_ABSENT));
+      return switch (response.status()) {
+        case 200, 204 -> Outcome.OK;
+        case 404 -> needsObject ? Outcome.NOT_FOUND : Outcome.CORRUPT;
+        case 412 -> Outcome.PRECONDITION_FAILED;
+        case S3Response.NOT_SENT -> Outcome.NOT_SENT;
+        case S3Response.NO_RESPONSE -> Outcome.UNKNOWN;
+        default -> Outcome.ERROR;
+      };
+    }
+  }
+}
