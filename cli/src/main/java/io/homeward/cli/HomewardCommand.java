@@ -1,5 +1,7 @@
 package io.homeward.cli;
 
+import io.homeward.bench.BenchCommand;
+import io.homeward.bench.CheckCommand;
 import io.homeward.common.Futures;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -16,6 +18,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     versionProvider = HomewardCommand.VersionProvider.class,
     subcommands = {
+      BenchCommand.class,
+      CheckCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HomewardCommand {
