@@ -15,10 +15,6 @@
       <artifactId>homeward-cluster</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.homeward</groupId>
       <artifactId>homeward-testkit</artifactId>
       <scope>test</scope>

@@ -13,7 +13,7 @@ public final class Placements {
   public static final Layout REPLICATED = Layout.getDefaultInstance();
 
   private static final int WRITER_CELL_SIZE = 16 << 10;
-  private static final int MAX_RELOCATED_CELL_SIZE = 1 << 20;
+  private static final int MAX_RELOCATED_CELL_SIZE = 512 << 10;
 
   private Placements() {}
 

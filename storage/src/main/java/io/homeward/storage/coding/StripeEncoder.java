@@ -2,8 +2,8 @@ package io.homeward.storage.coding;
 
 import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.Placements;
+import io.homeward.storage.disk.Buffers;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class StripeEncoder {
     int length = (int) Placements.getReplicaLength(layout, data.readableBytes());
     List<ByteBuf> buffers = new ArrayList<>();
     for (int i = 0; i < dataCount; i++) {
-      buffers.add(ByteBufAllocator.DEFAULT.directBuffer(length, length));
+      buffers.add(Buffers.allocate(length));
     }
     for (int cell = 0; data.isReadable(); cell++) {
       int cellLength = Math.min(layout.getCellSize(), data.readableBytes());
@@ -48,7 +48,7 @@ public final class StripeEncoder {
   public static ByteBuf computeBuffer(
       Layout layout, int[] inputIndexes, List<ByteBuf> inputs, int outputIndex) {
     int length = inputs.getFirst().readableBytes();
-    ByteBuf output = ByteBufAllocator.DEFAULT.directBuffer(length, length).writerIndex(length);
+    ByteBuf output = Buffers.allocate(length).writerIndex(length);
     List<ByteBuffer> views = inputs.stream().map(ByteBuf::nioBuffer).toList();
     new ReedSolomon(layout.getDataCount(), layout.getParityCount())
         .computeBuffer(inputIndexes, views, outputIndex, output.nioBuffer());

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * missing file and {@link DiskFullException} for a full device.
  */
 public interface Disk {
-  /** The alignment of positions, lengths and buffers of direct writes. */
+  /** The alignment of positions, lengths and buffers of synced writes and uncached reads. */
   int ALIGNMENT = 4096;
 
   /** When a write completes. */
@@ -20,8 +20,8 @@ public interface Disk {
     UNSYNCED,
     /** Once it and the file's name are durable. */
     SYNCED,
-    /** The same, bypassing the page cache where the file system can. */
-    SYNCED_DIRECT
+    /** The same, without queueing behind other files' operations. */
+    SYNCED_URGENT
   }
 
   /** A file that is open for writing, with one operation in flight at most. */
@@ -31,6 +31,12 @@ public interface Disk {
 
     /** Truncates the file to {@code size}, closes it and renames it to {@code finalName}. */
     CompletableFuture<Void> finish(long size, String finalName);
+
+    /** Makes durable what an earlier process wrote to the file. */
+    CompletableFuture<Void> sync();
+
+    /** Closes and deletes the file. */
+    CompletableFuture<Void> delete();
   }
 
   CompletableFuture<List<String>> listFiles();
@@ -44,7 +50,7 @@ public interface Disk {
   FileWriter openWriter(String name, WriteMode mode);
 
   /** Returns {@code length} bytes, or fewer at the end of the file. The caller releases them. */
-  CompletableFuture<ByteBuf> read(String name, long position, int length);
+  CompletableFuture<ByteBuf> read(String name, long position, int length, boolean usesPageCache);
 
   /** Deletes the file if it exists. */
   CompletableFuture<Void> delete(String name);

@@ -164,6 +164,16 @@ public final class InMemoryDisk implements Disk {
               return null;
             });
       }
+
+      @Override
+      public CompletableFuture<Void> sync() {
+        return write(0, Unpooled.EMPTY_BUFFER);
+      }
+
+      @Override
+      public CompletableFuture<Void> delete() {
+        return InMemoryDisk.this.delete(name);
+      }
     };
   }
 
@@ -192,7 +202,8 @@ public final class InMemoryDisk implements Disk {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(String name, long position, int length) {
+  public CompletableFuture<ByteBuf> read(
+      String name, long position, int length, boolean usesPageCache) {
     return runLater(
         () -> {
           StoredFile file = getFile(name);

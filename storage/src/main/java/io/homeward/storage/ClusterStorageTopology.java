@@ -1,0 +1,50 @@
+package io.homeward.storage;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import java.util.List;
+
+/** The topology according to the cluster map and the nodes' health. */
+public final class ClusterStorageTopology implements StorageTopology {
+  private final int localNodeId;
+  private final ClusterView view;
+  private final ClusterHealth health;
+
+  public ClusterStorageTopology(int localNodeId, ClusterView view, ClusterHealth health) {
+    this.localNodeId = localNodeId;
+    this.view = view;
+    this.health = health;
+  }
+
+  @Override
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  @Override
+  public boolean isInLocalRegion(int nodeId) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return findRegion(snapshot, nodeId).equals(findRegion(snapshot, localNodeId));
+  }
+
+  @Override
+  public boolean isLive(int nodeId) {
+    return health.getHealth(nodeId).liveness() != Liveness.DOWN;
+  }
+
+  @Override
+  public List<Integer> listCacheNodes() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return snapshot.getActiveNodes(findRegion(snapshot, localNodeId), Role.ROLE_STORAGE).stream()
+        .map(Node::getId)
+        .toList();
+  }
+
+  private static String findRegion(ClusterSnapshot snapshot, int nodeId) {
+    return snapshot.findNode(nodeId).map(Node::getRegion).orElse("");
+  }
+}

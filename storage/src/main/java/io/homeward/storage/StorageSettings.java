@@ -1,0 +1,56 @@
+package io.homeward.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The tunables of the storage role.
+ *
+ * @param capacityBytes the disk space for replicas, the journal and the read cache, or 0 for all
+ *     that the device has
+ * @param syncInterval the least time between the starts of two journal syncs. A longer one saves
+ *     CPU under load, and adds at most itself to an upload's wait.
+ * @param scrubBytesPerSecond the most that the scrubber reads
+ * @param scrubPause the least time between two passes of the scrubber
+ * @param cacheRetention how long another region's bytes may stay in the read cache
+ */
+public record StorageSettings(
+    long capacityBytes,
+    Duration syncInterval,
+    long scrubBytesPerSecond,
+    Duration scrubPause,
+    Duration cacheRetention) {
+  public static final StorageSettings DEFAULTS =
+      new StorageSettings(
+          0, Duration.ofMillis(2), 16 << 20, Duration.ofSeconds(30), Duration.ofMinutes(10));
+
+  public StorageSettings {
+    checkArgument(capacityBytes >= 0, "capacityBytes=%s must not be negative", capacityBytes);
+    checkArgument(!syncInterval.isNegative(), "syncInterval=%s must not be negative", syncInterval);
+    checkArgument(
+        scrubBytesPerSecond > 0, "scrubBytesPerSecond=%s must be positive", scrubBytesPerSecond);
+    checkArgument(scrubPause.isPositive(), "scrubPause=%s must be positive", scrubPause);
+    checkArgument(
+        cacheRetention.isPositive(), "cacheRetention=%s must be positive", cacheRetention);
+  }
+
+  public StorageSettings withCapacityBytes(long bytes) {
+    return new StorageSettings(
+        bytes, syncInterval, scrubBytesPerSecond, scrubPause, cacheRetention);
+  }
+
+  public StorageSettings withSyncInterval(Duration interval) {
+    return new StorageSettings(
+        capacityBytes, interval, scrubBytesPerSecond, scrubPause, cacheRetention);
+  }
+
+  public StorageSettings withScrubbing(long bytesPerSecond, Duration pause) {
+    return new StorageSettings(capacityBytes, syncInterval, bytesPerSecond, pause, cacheRetention);
+  }
+
+  public StorageSettings withCacheRetention(Duration retention) {
+    return new StorageSettings(
+        capacityBytes, syncInterval, scrubBytesPerSecond, scrubPause, retention);
+  }
+}

@@ -1,0 +1,148 @@
+package io.homeward.storage.cache;
+
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.storage.MemoryLimits;
+import io.homeward.storage.Placements;
+import io.homeward.storage.disk.BlockFile;
+import io.homeward.storage.disk.BlockFormat;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.Disk.FileWriter;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Holds cached bytes in a few append-only files, and deletes the oldest file first. They are never
+ * synced, so the page cache is the cache's memory and the disk its overflow.
+ */
+public final class CacheFiles {
+  public static final String NAME_PREFIX = "cache-";
+
+  private static final int MAX_FILE_BYTES = 32 << 20;
+
+  /** Bounds the memory of the index. */
+  private static final int MAX_ENTRY_COUNT = 250_000;
+
+  /** Where one entry's bytes are. */
+  record Address(BlockFile file, long offset) {
+    CompletableFuture<ByteBuf> read(long entryOffset, long length) {
+      List<ByteRange> ranges = List.of(Placements.createRange(offset + entryOffset, length));
+      return file.readRanges(ranges, /* usesPageCache= */ true);
+    }
+  }
+
+  private static final class CacheFile {
+    final BlockFile blocks;
+    final FileWriter writer;
+    final long createdNanos;
+    final List<Runnable> evictionListeners = new ArrayList<>();
+    CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(null);
+    long size;
+
+    CacheFile(BlockFile blocks, FileWriter writer, long createdNanos) {
+      this.blocks = blocks;
+      this.writer = writer;
+      this.createdNanos = createdNanos;
+    }
+  }
+
+  private final Disk disk;
+  private final Scheduler scheduler;
+  private final long capacityBytes;
+  private final Duration retention;
+  private final BooleanSupplier hasDeviceSpace;
+  private final Deque<CacheFile> files = new ArrayDeque<>();
+  private final long maxUnwrittenBytes = MemoryLimits.getDirectMemoryShare(16, 128 << 20);
+  private long unwrittenBytes;
+  private long usedBytes;
+  private int entryCount;
+  private long nextSequence;
+
+  public CacheFiles(
+      Disk disk,
+      Scheduler scheduler,
+      long capacityBytes,
+      Duration retention,
+      BooleanSupplier hasDeviceSpace) {
+    this.disk = disk;
+    this.scheduler = scheduler;
+    this.capacityBytes = capacityBytes;
+    this.retention = retention;
+    this.hasDeviceSpace = hasDeviceSpace;
+  }
+
+  /** Stores a copy of {@code data}, or fails. {@code onEvicted} runs before its file is deleted. */
+  CompletableFuture<Address> store(ByteBuf data, Runnable onEvicted) {
+    long size = BlockFormat.getFileSize(data.readableBytes());
+    if (unwrittenBytes + size > maxUnwrittenBytes || !hasDeviceSpace.getAsBoolean()) {
+      return CompletableFuture.failedFuture(new IllegalStateException("The cache is full"));
+    }
+    while (!files.isEmpty()
+        && (usedBytes + size > capacityBytes || entryCount >= MAX_ENTRY_COUNT)) {
+      deleteOldestFile();
+    }
+    CacheFile file = getActiveFile();
+    long position = file.size;
+    long blockIndex = position / BlockFormat.BLOCK_SIZE;
+    file.size += size;
+    file.evictionListeners.add(onEvicted);
+    usedBytes += size;
+    unwrittenBytes += size;
+    entryCount++;
+    ByteBuf blocks = file.blocks.format().encodeBlocks(blockIndex, data, 0);
+    CompletableFuture<Void> written =
+        file.lastOperation.thenCompose(_ -> file.writer.write(position, blocks));
+    file.lastOperation = written.handle((_, _) -> unwrittenBytes -= size);
+    return written.thenApply(_ -> new Address(file.blocks, blockIndex * BlockFormat.PAYLOAD_SIZE));
+  }
+
+  private CacheFile getActiveFile() {
+    CacheFile last = files.peekLast();
+    if (last != null
+        && last.size < Math.min(MAX_FILE_BYTES, capacityBytes / 8)
+        && !isOlderThan(last, retention.dividedBy(4))) {
+      return last;
+    }
+    if (last != null) {
+      // This only frees the file descriptor.
+      last.lastOperation =
+          last.lastOperation
+              .thenCompose(_ -> last.writer.finish(last.size, last.blocks.name()))
+              .exceptionally(_ -> null);
+    }
+    long sequence = nextSequence++;
+    String name = NAME_PREFIX + sequence;
+    files.add(
+        new CacheFile(
+            new BlockFile(disk, name, new BlockFormat(0, sequence)),
+            disk.openWriter(name, Disk.WriteMode.UNSYNCED),
+            scheduler.getNanoTime()));
+    return files.getLast();
+  }
+
+  /** Deletes the files that are past their retention, and gives way on a full device. */
+  void deleteExpiredFiles() {
+    while (!files.isEmpty()
+        && (isOlderThan(files.getFirst(), retention) || !hasDeviceSpace.getAsBoolean())) {
+      deleteOldestFile();
+    }
+  }
+
+  private boolean isOlderThan(CacheFile file, Duration age) {
+    return scheduler.getNanoTime() - file.createdNanos > age.toNanos();
+  }
+
+  private void deleteOldestFile() {
+    CacheFile file = files.removeFirst();
+    usedBytes -= file.size;
+    entryCount -= file.evictionListeners.size();
+    file.evictionListeners.forEach(Runnable::run);
+    file.lastOperation.thenRun(file.writer::delete);
+  }
+}

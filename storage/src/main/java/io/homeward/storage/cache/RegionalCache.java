@@ -1,0 +1,225 @@
+package io.homeward.storage.cache;
+
+import static io.homeward.storage.Placements.getEndOffset;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.common.Futures;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.CacheReadRequest;
+import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.protocol.storage.ReadStatus;
+import io.homeward.rpc.Envelope;
+import io.homeward.storage.ByteRanges;
+import io.homeward.storage.MemoryLimits;
+import io.homeward.storage.Placements;
+import io.homeward.storage.ReadResponses;
+import io.homeward.storage.StorageException;
+import io.homeward.storage.disk.Buffers;
+import io.homeward.storage.read.PlacementReader;
+import io.homeward.storage.read.ReadPriority;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's share of its region's cache of other regions' bytes. It is keyed by extent and
+ * logical offset, so it is never stale. A read fetches only the bytes that are neither cached nor
+ * on their way.
+ *
+ * <p>Copies home pass through the cache only when that saves link traffic: when their bytes are
+ * here already, or while clients in this region read a good share of what is being copied.
+ */
+public final class RegionalCache {
+  private static final int SHARE_DIVISOR = 4;
+
+  /** A range of one extent. Its bytes are on their way, then in memory, then in a file. */
+  private static final class Entry {
+    final long extentId;
+    final ByteRange range;
+    final CompletableFuture<Void> loaded = new CompletableFuture<>();
+    @Nullable ByteBuf data;
+    CacheFiles.@Nullable Address address;
+
+    Entry(long extentId, ByteRange range) {
+      this.extentId = extentId;
+      this.range = range;
+    }
+  }
+
+  private final PlacementReader reader;
+  private final CacheFiles files;
+  private final Counter hitBytesCounter;
+  private final Counter missBytesCounter;
+  private final Map<Long, NavigableMap<Long, Entry>> entriesByExtent = new HashMap<>();
+  private final long maxPendingBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
+  private long pendingBytes;
+
+  // Requested bytes of extents that have not been relocated. Both halve periodically.
+  private long recentForegroundBytes;
+  private long recentBackgroundBytes;
+
+  public RegionalCache(PlacementReader reader, CacheFiles files, MeterRegistry meters) {
+    this.reader = reader;
+    this.files = files;
+    hitBytesCounter = meters.counter("homeward.storage.cache.bytes", "result", "hit");
+    missBytesCounter = meters.counter("homeward.storage.cache.bytes", "result", "miss");
+  }
+
+  public void runPeriodicTasks() {
+    recentForegroundBytes /= 2;
+    recentBackgroundBytes /= 2;
+    files.deleteExpiredFiles();
+  }
+
+  public CompletableFuture<Envelope<ReadResponse>> handleRead(CacheReadRequest request) {
+    ByteRanges.checkReadable(request.getRangesList());
+    long extentId = request.getLocation().getExtentId();
+    long byteCount = Placements.sumLengths(request.getRangesList());
+    List<ByteRange> gaps = findGaps(extentId, request.getRangesList());
+    long missingBytes = Placements.sumLengths(gaps);
+    if (request.getBackground()) {
+      recentBackgroundBytes += byteCount;
+      if ((byteCount - missingBytes) * SHARE_DIVISOR < byteCount
+          && recentForegroundBytes * SHARE_DIVISOR < recentBackgroundBytes) {
+        return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_BYPASS));
+      }
+    } else if (!request.getLocation().getPlacement().hasPacking()) {
+      recentForegroundBytes += byteCount;
+    }
+    if (pendingBytes + byteCount > maxPendingBytes) {
+      return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
+    }
+    pendingBytes += byteCount;
+    hitBytesCounter.increment((double) (byteCount - missingBytes));
+    missBytesCounter.increment((double) missingBytes);
+    List<Entry> newEntries = gaps.stream().map(gap -> addEntry(extentId, gap)).toList();
+    List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
+    for (ByteRange range : request.getRangesList()) {
+      findEntries(extentId, range).forEach(entry -> parts.add(readEntry(entry, range)));
+    }
+    if (!gaps.isEmpty()) {
+      loadEntries(request, gaps, newEntries);
+    }
+    return Buffers.collectAll(parts)
+        .handle(
+            (buffers, failure) -> {
+              pendingBytes -= byteCount;
+              return failure == null
+                  ? ReadResponses.createSuccess(Buffers.concatenate(buffers))
+                  : ReadResponses.createFailure(getFailureStatus(failure));
+            });
+  }
+
+  private static ReadStatus getFailureStatus(Throwable failure) {
+    return Futures.unwrap(failure) instanceof StorageException known
+            && known.getReason() == StorageException.Reason.SOURCE_DAMAGED
+        ? ReadStatus.READ_STATUS_MISSING
+        : ReadStatus.READ_STATUS_UNAVAILABLE;
+  }
+
+  /** Returns the entries that overlap {@code range}, in order. */
+  private List<Entry> findEntries(long extentId, ByteRange range) {
+    NavigableMap<Long, Entry> entries =
+        entriesByExtent.getOrDefault(extentId, Collections.emptyNavigableMap());
+    Map.Entry<Long, Entry> floor = entries.floorEntry(range.getOffset());
+    long startOffset =
+        floor != null && getEndOffset(floor.getValue().range) > range.getOffset()
+            ? floor.getKey()
+            : range.getOffset();
+    return List.copyOf(entries.subMap(startOffset, getEndOffset(range)).values());
+  }
+
+  private List<ByteRange> findGaps(long extentId, List<ByteRange> ranges) {
+    List<ByteRange> gaps = new ArrayList<>();
+    for (ByteRange range : ranges) {
+      long offset = range.getOffset();
+      for (Entry entry : findEntries(extentId, range)) {
+        if (entry.range.getOffset() > offset) {
+          gaps.add(Placements.createRange(offset, entry.range.getOffset() - offset));
+        }
+        offset = getEndOffset(entry.range);
+      }
+      if (offset < getEndOffset(range)) {
+        gaps.add(Placements.createRange(offset, getEndOffset(range) - offset));
+      }
+    }
+    return gaps;
+  }
+
+  private Entry addEntry(long extentId, ByteRange range) {
+    var entry = new Entry(extentId, range);
+    entriesByExtent.computeIfAbsent(extentId, _ -> new TreeMap<>()).put(range.getOffset(), entry);
+    return entry;
+  }
+
+  private void removeEntry(Entry entry) {
+    NavigableMap<Long, Entry> entries = entriesByExtent.get(entry.extentId);
+    if (entries != null && entries.remove(entry.range.getOffset(), entry) && entries.isEmpty()) {
+      entriesByExtent.remove(entry.extentId);
+    }
+  }
+
+  private void loadEntries(CacheReadRequest request, List<ByteRange> gaps, List<Entry> entries) {
+    ReadPriority priority =
+        request.getBackground() ? ReadPriority.BACKGROUND : ReadPriority.FOREGROUND;
+    completedFuture(gaps)
+        .thenCompose(ranges -> reader.readLogical(request.getLocation(), ranges, priority))
+        .whenComplete(
+            (data, failure) -> {
+              if (failure != null) {
+                entries.forEach(this::removeEntry);
+                entries.forEach(entry -> entry.loaded.completeExceptionally(failure));
+                return;
+              }
+              for (Entry entry : entries) {
+                storeEntry(entry, data.readRetainedSlice((int) entry.range.getLength()));
+              }
+              data.release();
+            });
+  }
+
+  private void storeEntry(Entry entry, ByteBuf data) {
+    entry.data = data;
+    entry.loaded.complete(null);
+    files
+        .store(data, () -> removeEntry(entry))
+        .whenComplete(
+            (address, failure) -> {
+              entry.address = address;
+              entry.data = null;
+              data.release();
+              if (failure != null) {
+                removeEntry(entry);
+              }
+            });
+  }
+
+  /** Returns the part of {@code entry} that lies within {@code range}. */
+  private CompletableFuture<ByteBuf> readEntry(Entry entry, ByteRange range) {
+    long startOffset = Math.max(range.getOffset(), entry.range.getOffset());
+    int index = (int) (startOffset - entry.range.getOffset());
+    int length = (int) (Math.min(getEndOffset(range), getEndOffset(entry.range)) - startOffset);
+    if (entry.address == null) {
+      return entry.loaded.thenApply(_ -> requireNonNull(entry.data).retainedSlice(index, length));
+    }
+    return entry
+        .address
+        .read(index, length)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                removeEntry(entry);
+              }
+            });
+  }
+}

@@ -1,0 +1,166 @@
+package io.homeward.storage.copy;
+
+import io.homeward.common.Futures;
+import io.homeward.protocol.storage.AppendRequest;
+import io.homeward.protocol.storage.AppendStatus;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.storage.StorageClient;
+import io.homeward.storage.StorageException;
+import io.homeward.storage.StorageException.Reason;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Writes a set of new replicas from a series of units, which are read at once and sent in order.
+ */
+final class Transfer {
+  /**
+   * The next bytes of every target.
+   *
+   * @param sourceBytes how many bytes {@code read} fetches
+   * @param read returns one buffer for each target, of {@code replicaBytes}
+   */
+  record Unit(
+      long sourceBytes, int replicaBytes, Supplier<CompletableFuture<List<ByteBuf>>> read) {}
+
+  private static final CallOptions APPEND_OPTIONS =
+      new CallOptions(TrafficClass.WRITE, Duration.ofSeconds(15));
+
+  private final StorageClient client;
+  private final long extentId;
+  private final List<Replica> targets;
+  private final WritePurpose purpose;
+  private final List<Unit> units;
+  private final long finalLength;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  /** Completes once the last started unit has been sent or dropped. */
+  private CompletableFuture<?> lastSend = CompletableFuture.completedFuture(null);
+
+  private int nextUnitIndex;
+  private long nextOffset;
+  private int syncedUnitCount;
+  private long inFlightBytes;
+
+  Transfer(
+      StorageClient client,
+      long extentId,
+      List<Replica> targets,
+      WritePurpose purpose,
+      List<Unit> units) {
+    this.client = client;
+    this.extentId = extentId;
+    this.targets = targets;
+    this.purpose = purpose;
+    this.units = units;
+    finalLength = units.stream().mapToLong(Unit::replicaBytes).sum();
+    if (units.isEmpty()) {
+      result.complete(null);
+    }
+  }
+
+  /** Completes when every target has synced. Cancelling it stops the transfer. */
+  CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  WritePurpose getPurpose() {
+    return purpose;
+  }
+
+  long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
+  boolean hasNextUnit() {
+    return !result.isDone() && nextUnitIndex < units.size();
+  }
+
+  long getNextUnitBytes() {
+    return units.get(nextUnitIndex).sourceBytes();
+  }
+
+  /** Returns whether the unit was synced, once it no longer occupies memory. */
+  CompletableFuture<Boolean> startNextUnit() {
+    Unit unit = units.get(nextUnitIndex++);
+    long offset = nextOffset;
+    nextOffset += unit.replicaBytes();
+    inFlightBytes += unit.sourceBytes();
+    CompletableFuture<List<ByteBuf>> read =
+        CompletableFuture.completedFuture(unit)
+            .thenCompose(started -> started.read().get())
+            .exceptionally(
+                failure -> {
+                  result.completeExceptionally(Futures.unwrap(failure));
+                  return List.of();
+                });
+    CompletableFuture<List<CompletableFuture<Void>>> sent =
+        read.thenCombine(lastSend, (buffers, _) -> sendUnit(offset, buffers));
+    lastSend = sent;
+    return sent.thenCompose(Futures::collectAll)
+        .handle(
+            (_, failure) -> {
+              inFlightBytes -= unit.sourceBytes();
+              if (failure != null) {
+                result.completeExceptionally(Futures.unwrap(failure));
+              }
+              boolean isSynced = !result.isDone();
+              if (isSynced && ++syncedUnitCount == units.size()) {
+                result.complete(null);
+              }
+              return isSynced;
+            });
+  }
+
+  private List<CompletableFuture<Void>> sendUnit(long offset, List<ByteBuf> buffers) {
+    List<CompletableFuture<Void>> appends = new ArrayList<>();
+    if (result.isDone()) {
+      buffers.forEach(ByteBuf::release);
+      return appends;
+    }
+    for (int i = 0; i < targets.size(); i++) {
+      appends.add(appendToTarget(targets.get(i), offset, buffers.get(i)));
+    }
+    return appends;
+  }
+
+  private CompletableFuture<Void> appendToTarget(Replica target, long offset, ByteBuf data) {
+    AppendRequest request =
+        AppendRequest.newBuilder()
+            .setExtentId(extentId)
+            .setReplicaId(target.getReplicaId())
+            .setOffset(offset)
+            .setPurpose(purpose)
+            .setFinalLength(finalLength)
+            .build();
+    return client
+        .appendToReplica(target.getNodeId(), request, data, APPEND_OPTIONS)
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                failTarget(target, Reason.TARGET_FAILED, Futures.unwrap(failure));
+              } else if (response.getStatus() == AppendStatus.APPEND_STATUS_NO_SPACE) {
+                failTarget(target, Reason.TARGET_FULL, response.getStatus());
+              } else if (response.getStatus() != AppendStatus.APPEND_STATUS_OK) {
+                failTarget(target, Reason.TARGET_FAILED, response.getStatus());
+              }
+              return null;
+            });
+  }
+
+  private void failTarget(Replica target, Reason reason, Object cause) {
+    result.completeExceptionally(
+        new StorageException(
+            reason,
+            target.getNodeId(),
+            "Cannot write extentId=%d to nodeId=%d: %s"
+                .formatted(extentId, target.getNodeId(), cause)));
+  }
+}

@@ -1,0 +1,297 @@
+package io.homeward.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.homeward.common.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory of the local file system. Blocking calls run on threads that end when idle; callers
+ * bound how many operations wait for them.
+ */
+public final class FileSystemDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(FileSystemDisk.class);
+  private static final int WRITER_THREAD_COUNT = 6;
+  private static final int READER_THREAD_COUNT = 6;
+
+  private static final OpenOption DIRECT = findDirectOption();
+
+  private final Path directory;
+  private final Scheduler scheduler;
+  private final boolean usesDirectIo;
+  private final Executor urgentExecutor = createExecutor("disk-journal", 1);
+  private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
+  private final Executor readExecutor = createExecutor("disk-read", READER_THREAD_COUNT);
+
+  /** Deleting a large file can take long, so it must not occupy the writers' threads. */
+  private final Executor deleteExecutor = createExecutor("disk-delete", 1);
+
+  /** Creates {@code directory} if it is missing. */
+  public FileSystemDisk(Path directory, Scheduler scheduler) {
+    this(directory, scheduler, /* prefersDirectIo= */ true);
+  }
+
+  /**
+   * Without {@code prefersDirectIo}, every write goes through the page cache. That costs more CPU
+   * and slows other files' syncs (journal/extent-writes.md); it suits only a file system whose
+   * {@code O_DIRECT} is slow.
+   */
+  public FileSystemDisk(Path directory, Scheduler scheduler, boolean prefersDirectIo) {
+    this.directory = directory.toAbsolutePath();
+    this.scheduler = scheduler;
+    try {
+      createDurableDirectory(this.directory);
+      usesDirectIo = prefersDirectIo && supportsDirectIo();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot use the storage directory=" + directory, e);
+    }
+  }
+
+  /** The JDK exports this option, but javac gives a warning that cannot be suppressed for it. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The module jdk.unsupported is required", e);
+    }
+  }
+
+  private static void createDurableDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurableDirectory(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  private boolean supportsDirectIo() throws IOException {
+    Path probe = directory.resolve("direct-io-probe");
+    try {
+      FileChannel.open(probe, CREATE, WRITE, DIRECT).close();
+      return ALIGNMENT % Files.getFileStore(directory).getBlockSize() == 0;
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.info("Using buffered I/O in directory={}: {}", directory, e.toString());
+      return false;
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Executor createExecutor(String name, int threadCount) {
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name, /* daemon= */ true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listFiles() {
+    return submit(
+        readExecutor,
+        () -> {
+          try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> String.valueOf(file.getFileName())).toList();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> getFileSize(String name) {
+    return submit(readExecutor, () -> Files.size(directory.resolve(name)));
+  }
+
+  @Override
+  public CompletableFuture<Long> getUsableBytes() {
+    return submit(readExecutor, () -> directory.toFile().getUsableSpace());
+  }
+
+  @Override
+  public FileWriter openWriter(String name, WriteMode mode) {
+    return new ChannelWriter(directory.resolve(name), mode);
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(
+      String name, long position, int length, boolean usesPageCache) {
+    ByteBuf buffer = Buffers.allocateAligned(length);
+    Set<OpenOption> options = usesDirectIo && !usesPageCache ? Set.of(READ, DIRECT) : Set.of(READ);
+    return submit(
+        readExecutor,
+        () -> {
+          try (FileChannel channel = FileChannel.open(directory.resolve(name), options)) {
+            ByteBuffer target = buffer.nioBuffer(0, length);
+            int byteCount;
+            do {
+              byteCount = channel.read(target, position + target.position());
+            } while (byteCount > 0 && byteCount % ALIGNMENT == 0 && target.hasRemaining());
+            return buffer.writerIndex(target.position());
+          } catch (IOException | RuntimeException e) {
+            buffer.release();
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String name) {
+    return submit(deleteExecutor, () -> Files.deleteIfExists(directory.resolve(name)))
+        .thenApply(_ -> null);
+  }
+
+  private <T> CompletableFuture<T> submit(Executor executor, Callable<@Nullable T> operation) {
+    var result = new CompletableFuture<T>();
+    executor.execute(
+        () -> {
+          try {
+            T value = operation.call();
+            scheduler.execute(() -> result.complete(value));
+          } catch (Exception | OutOfMemoryError e) {
+            scheduler.execute(() -> result.completeExceptionally(e));
+          }
+        });
+    return result;
+  }
+
+  /** Operations run one after another, so the executors' queues publish its fields. */
+  private final class ChannelWriter implements FileWriter {
+    private final Path path;
+    private final WriteMode mode;
+    private @Nullable FileChannel openChannel;
+    private boolean isNameSynced;
+
+    ChannelWriter(Path path, WriteMode mode) {
+      this.path = path;
+      this.mode = mode;
+    }
+
+    @Override
+    public CompletableFuture<Void> write(long position, ByteBuf data) {
+      ByteBuffer source = data.nioBuffer();
+      CompletableFuture<Void> written =
+          submit(
+              mode == WriteMode.SYNCED_URGENT ? urgentExecutor : writeExecutor,
+              () -> {
+                writeFully(position, source);
+                return null;
+              });
+      return written.whenComplete((_, _) -> data.release());
+    }
+
+    private void writeFully(long position, ByteBuffer source) throws IOException {
+      int length = source.remaining();
+      try {
+        while (source.hasRemaining()) {
+          getChannel().write(source, position + length - source.remaining());
+        }
+        syncName();
+      } catch (IOException e) {
+        // Java exposes errno only as a localized message, so ask the device.
+        throw directory.toFile().getUsableSpace() < length + (1L << 20)
+            ? new DiskFullException(path.toString())
+            : e;
+      }
+    }
+
+    private void syncName() throws IOException {
+      if (mode != WriteMode.UNSYNCED && !isNameSynced) {
+        syncDirectory(directory);
+        isNameSynced = true;
+      }
+    }
+
+    private FileChannel getChannel() throws IOException {
+      if (openChannel == null) {
+        Set<OpenOption> options = new HashSet<>(List.of(CREATE, WRITE));
+        if (mode != WriteMode.UNSYNCED) {
+          options.add(DSYNC);
+          if (usesDirectIo) {
+            options.add(DIRECT);
+          }
+        }
+        openChannel = FileChannel.open(path, options);
+      }
+      return openChannel;
+    }
+
+    @Override
+    public CompletableFuture<Void> finish(long size, String finalName) {
+      return submit(
+          writeExecutor,
+          () -> {
+            getChannel().truncate(size);
+            closeChannel();
+            Files.move(path, directory.resolve(finalName), StandardCopyOption.ATOMIC_MOVE);
+            return null;
+          });
+    }
+
+    @Override
+    public CompletableFuture<Void> sync() {
+      return submit(
+          writeExecutor,
+          () -> {
+            getChannel().force(false);
+            syncName();
+            return null;
+          });
+    }
+
+    @Override
+    public CompletableFuture<Void> delete() {
+      return submit(
+          deleteExecutor,
+          () -> {
+            closeChannel();
+            Files.deleteIfExists(path);
+            return null;
+          });
+    }
+
+    private void closeChannel() throws IOException {
+      FileChannel channel = openChannel;
+      openChannel = null;
+      if (channel != null) {
+        channel.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.homeward.storage.node;
+
+import io.homeward.storage.cache.CacheFiles;
+import java.util.HexFormat;
+
+/**
+ * The name of a file in the storage directory. A sealed replica's name holds its length, so a node
+ * starts from one directory listing, without opening or inspecting any sealed file.
+ */
+sealed interface FileName {
+  /** Marks the version of the directory's formats. */
+  record Format(long version) implements FileName {
+    @Override
+    public String toString() {
+      return "format-" + Long.toHexString(version);
+    }
+  }
+
+  /** A replica that takes appends, or did when the node stopped. */
+  record OpenReplica(ReplicaId id) implements FileName {
+    @Override
+    public String toString() {
+      return "open-" + formatId(id);
+    }
+  }
+
+  /** A replica that never changes again. */
+  record SealedReplica(ReplicaId id, long length) implements FileName {
+    @Override
+    public String toString() {
+      return "replica-" + formatId(id) + "-" + Long.toHexString(length);
+    }
+  }
+
+  /** One file of the journal. */
+  record JournalSegment(long sequence, long nonce) implements FileName {
+    @Override
+    public String toString() {
+      return "journal-" + Long.toHexString(sequence) + "-" + Long.toHexString(nonce);
+    }
+  }
+
+  /** A file of the read cache, which does not outlive its process. */
+  record Cache() implements FileName {}
+
+  /** A file that Homeward did not write. It is left alone. */
+  record Unknown() implements FileName {}
+
+  static FileName parse(String name) {
+    if (name.startsWith(CacheFiles.NAME_PREFIX)) {
+      return new Cache();
+    }
+    String[] fields = name.split("-", -1);
+    long[] numbers = new long[3];
+    try {
+      for (int i = 1; i < Math.min(fields.length, numbers.length + 1); i++) {
+        numbers[i - 1] = HexFormat.fromHexDigitsToLong(fields[i]);
+      }
+    } catch (IllegalArgumentException e) {
+      return new Unknown();
+    }
+    FileName parsed =
+        switch (fields[0]) {
+          case "format" -> new Format(numbers[0]);
+          case "open" -> new OpenReplica(new ReplicaId(numbers[0], numbers[1]));
+          case "replica" -> new SealedReplica(new ReplicaId(numbers[0], numbers[1]), numbers[2]);
+          case "journal" -> new JournalSegment(numbers[0], numbers[1]);
+          default -> new Unknown();
+        };
+    return numbers[2] >= 0 && parsed.toString().equals(name) ? parsed : new Unknown();
+  }
+
+  private static String formatId(ReplicaId id) {
+    return Long.toHexString(id.extentId()) + "-" + Long.toHexString(id.replicaId());
+  }
+}

@@ -1,0 +1,213 @@
+package io.homeward.storage.node;
+
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.Disk.FileWriter;
+import io.homeward.storage.disk.Disk.WriteMode;
+import io.homeward.storage.node.JournalFormat.Entry;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the small appends of all replicas durable with one write and one sync per group. A segment
+ * is reused once its replicas have flushed to their own files; overwriting it needs no sync of file
+ * system metadata. Whenever the journal cannot take an append, its replica flushes instead.
+ */
+final class Journal {
+  static final int MAX_SEGMENT_COUNT = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+  private static final int MAX_GROUP_BYTES = 1 << 20;
+
+  /** A segment that is not overwritten this soon is deleted, so deleted objects do not linger. */
+  private static final Duration MAX_SEGMENT_AGE = Duration.ofSeconds(10);
+
+  private record Submission(ReplicaWriter writer, Entry entry, Runnable onSynced) {}
+
+  private static final class Segment {
+    final long nonce;
+    final FileWriter file;
+    final Set<ReplicaWriter> writers = new LinkedHashSet<>();
+    int position;
+    long startNanos;
+
+    Segment(long nonce, FileWriter file) {
+      this.nonce = nonce;
+      this.file = file;
+    }
+  }
+
+  private final Disk disk;
+  private final Scheduler scheduler;
+  private final int segmentBytes;
+  private final long syncIntervalNanos;
+  private final Counter syncCounter;
+  private final Counter entryCounter;
+  private final Deque<Submission> queue = new ArrayDeque<>();
+  private final Deque<Segment> freeSegments = new ArrayDeque<>();
+  private @Nullable Segment activeSegment;
+  private int segmentCount;
+  private long nextSequence;
+  private long lastGroupNanos;
+
+  /** Whether a group is being written, or scheduled to be. */
+  private boolean isBusy;
+
+  Journal(
+      Disk disk,
+      Scheduler scheduler,
+      int segmentBytes,
+      Duration syncInterval,
+      MeterRegistry meters) {
+    this.disk = disk;
+    this.scheduler = scheduler;
+    this.segmentBytes = segmentBytes;
+    syncIntervalNanos = syncInterval.toNanos();
+    lastGroupNanos = scheduler.getNanoTime() - syncIntervalNanos;
+    syncCounter = meters.counter("homeward.storage.journal.syncs");
+    entryCounter = meters.counter("homeward.storage.journal.appends");
+  }
+
+  /** Runs {@code onSynced} or makes {@code writer} flush. Takes ownership of the entry's data. */
+  void submit(ReplicaWriter writer, Entry entry, Runnable onSynced) {
+    queue.add(new Submission(writer, entry, onSynced));
+    if (!isBusy) {
+      isBusy = true;
+      scheduleGroup();
+    }
+  }
+
+  private void scheduleGroup() {
+    long delayNanos = lastGroupNanos + syncIntervalNanos - scheduler.getNanoTime();
+    if (delayNanos > 0) {
+      scheduler.schedule(Duration.ofNanos(delayNanos), this::writeGroup);
+    } else {
+      // Appends that arrived in the same pass of the event loop join the group.
+      scheduler.execute(this::writeGroup);
+    }
+  }
+
+  private void writeGroup() {
+    List<Submission> group = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
+    int bodyLength = 0;
+    while (!queue.isEmpty() && bodyLength < Math.min(MAX_GROUP_BYTES, 1 + segmentBytes / 2)) {
+      Submission submission = queue.remove();
+      group.add(submission);
+      entries.add(submission.entry());
+      bodyLength += submission.entry().getEncodedSize();
+    }
+    if (queue.isEmpty()) {
+      lastGroupNanos = scheduler.getNanoTime();
+    }
+    int groupSize = JournalFormat.getGroupSize(bodyLength);
+    Segment segment = findSegment(groupSize);
+    if (segment == null) {
+      finishGroup(group, /* isSynced= */ false);
+      return;
+    }
+    group.forEach(submission -> segment.writers.add(submission.writer()));
+    int position = segment.position;
+    segment.position += groupSize;
+    segment
+        .file
+        .write(position, JournalFormat.encodeGroup(segment.nonce, entries, bodyLength))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                syncCounter.increment();
+                entryCounter.increment(group.size());
+              } else {
+                LOG.warn("Journal write failed: {}", Futures.unwrap(failure).toString());
+                retireSegment(segment, /* isReusable= */ false);
+              }
+              finishGroup(group, failure == null);
+            });
+  }
+
+  private void finishGroup(List<Submission> group, boolean isSynced) {
+    for (Submission submission : group) {
+      submission.entry().data().release();
+      if (isSynced) {
+        submission.onSynced().run();
+      } else {
+        submission.writer().flush();
+      }
+    }
+    isBusy = !queue.isEmpty();
+    if (isBusy) {
+      scheduleGroup();
+    }
+  }
+
+  private @Nullable Segment findSegment(int groupSize) {
+    if (groupSize > segmentBytes) {
+      return null;
+    }
+    Segment current = activeSegment;
+    if (current != null) {
+      boolean isExpired = isExpired(current);
+      if (!isExpired && current.position + groupSize <= segmentBytes) {
+        return current;
+      }
+      retireSegment(current, !isExpired);
+    }
+    Segment next = freeSegments.pollLast();
+    if (next == null && segmentCount < MAX_SEGMENT_COUNT) {
+      segmentCount++;
+      var name = new FileName.JournalSegment(nextSequence++, new SecureRandom().nextLong());
+      next = new Segment(name.nonce(), disk.openWriter(name.toString(), WriteMode.SYNCED_URGENT));
+    }
+    if (next != null) {
+      next.position = 0;
+      next.startNanos = scheduler.getNanoTime();
+    }
+    activeSegment = next;
+    return next;
+  }
+
+  private boolean isExpired(Segment segment) {
+    return scheduler.getNanoTime() - segment.startNanos > MAX_SEGMENT_AGE.toNanos();
+  }
+
+  private void retireSegment(Segment segment, boolean isReusable) {
+    activeSegment = null;
+    List<ReplicaWriter> writers = List.copyOf(segment.writers);
+    segment.writers.clear();
+    Futures.collectAll(writers.stream().map(ReplicaWriter::flush).toList())
+        .thenRun(
+            () -> {
+              if (isReusable) {
+                freeSegments.addLast(segment);
+              } else {
+                deleteSegment(segment);
+              }
+            });
+  }
+
+  private void deleteSegment(Segment segment) {
+    segment.file.delete().whenComplete((_, _) -> segmentCount--);
+  }
+
+  /** Deletes the segments that no recent append has overwritten. */
+  void expireSegments() {
+    if (!isBusy && activeSegment != null && isExpired(activeSegment)) {
+      retireSegment(activeSegment, /* isReusable= */ false);
+    }
+    while (!freeSegments.isEmpty() && isExpired(freeSegments.getFirst())) {
+      deleteSegment(freeSegments.removeFirst());
+    }
+  }
+}

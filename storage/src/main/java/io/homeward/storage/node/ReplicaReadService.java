@@ -1,0 +1,150 @@
+package io.homeward.storage.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.common.Futures;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.protocol.storage.ReadStatus;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.rpc.Envelope;
+import io.homeward.storage.ByteRanges;
+import io.homeward.storage.MemoryLimits;
+import io.homeward.storage.Placements;
+import io.homeward.storage.ReadResponses;
+import io.homeward.storage.disk.Buffers;
+import io.homeward.storage.disk.Disk;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads this node's replicas, and reports those that turn out to be corrupt. */
+final class ReplicaReadService {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaReadService.class);
+
+  private final ReplicaStore store;
+  private final Disk disk;
+  private final Counter readBytesCounter;
+  private final Counter corruptionCounter;
+  private final List<Consumer<ReplicaKey>> corruptionListeners = new CopyOnWriteArrayList<>();
+  private final long maxPendingBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
+  private long pendingBytes;
+
+  ReplicaReadService(ReplicaStore store, Disk disk, MeterRegistry meters) {
+    this.store = store;
+    this.disk = disk;
+    readBytesCounter = meters.counter("homeward.storage.read.bytes");
+    corruptionCounter = meters.counter("homeward.storage.corrupt.replicas");
+  }
+
+  void addCorruptionListener(Consumer<ReplicaKey> listener) {
+    corruptionListeners.add(listener);
+  }
+
+  CompletableFuture<Envelope<ReadResponse>> handleRead(ReadRequest request) {
+    List<ByteRange> ranges = request.getRangesList();
+    ByteRanges.checkReadable(ranges);
+    StoredReplica replica = store.findReplica(ReplicaId.of(request.getKey()));
+    if (replica == null || Placements.getEndOffset(ranges.getLast()) > replica.getLength()) {
+      return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_MISSING));
+    }
+    long byteCount = Placements.sumLengths(ranges);
+    if (pendingBytes + byteCount > maxPendingBytes) {
+      return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
+    }
+    CompletableFuture<ByteBuf> read = readRanges(replica, ranges, !request.getBackground());
+    pendingBytes += byteCount;
+    return read.handle(
+        (data, failure) -> {
+          pendingBytes -= byteCount;
+          if (failure != null) {
+            return ReadResponses.createFailure(reportFailure(replica, failure));
+          }
+          readBytesCounter.increment((double) byteCount);
+          return ReadResponses.createSuccess(data);
+        });
+  }
+
+  /** Returns whether {@code range} could be read and verified. */
+  CompletableFuture<Boolean> verifyRange(StoredReplica replica, ByteRange range) {
+    return readRanges(replica, List.of(range), /* usesPageCache= */ false)
+        .handle(
+            (data, failure) -> {
+              if (failure == null) {
+                data.release();
+              } else {
+                reportFailure(replica, failure);
+              }
+              return failure == null;
+            });
+  }
+
+  private CompletableFuture<ByteBuf> readRanges(
+      StoredReplica replica, List<ByteRange> ranges, boolean usesPageCache) {
+    ReplicaWriter writer = replica.writer;
+    if (writer == null) {
+      return replica.getFile(disk).readRanges(ranges, usesPageCache);
+    }
+    List<ByteRange> fileRanges = ByteRanges.clip(ranges, 0, writer.getBufferOffset());
+    List<ByteRange> bufferRanges =
+        ByteRanges.clip(ranges, writer.getBufferOffset(), Long.MAX_VALUE);
+    List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
+    if (!fileRanges.isEmpty()) {
+      parts.add(readOpenFile(replica, writer, fileRanges));
+    }
+    if (!bufferRanges.isEmpty()) {
+      parts.add(completedFuture(writer.readBuffered(bufferRanges)));
+    }
+    return Buffers.collectAll(parts).thenApply(Buffers::concatenate);
+  }
+
+  private CompletableFuture<ByteBuf> readOpenFile(
+      StoredReplica replica, ReplicaWriter writer, List<ByteRange> ranges) {
+    // Read-ahead into the page cache would race with the direct writes to this file.
+    return replica
+        .getFile(disk)
+        .readRanges(ranges, /* usesPageCache= */ false)
+        .exceptionallyCompose(
+            failure -> {
+              boolean mayBeRenamed =
+                  Futures.unwrap(failure) instanceof NoSuchFileException
+                      && writer.getRefusal() != null;
+              return mayBeRenamed
+                  ? writer.whenClosed().thenCompose(_ -> readRanges(replica, ranges, false))
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private ReadStatus reportFailure(StoredReplica replica, Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    if (!replica.equals(store.findReplica(replica.id))) {
+      return ReadStatus.READ_STATUS_MISSING;
+    }
+    if (!(cause instanceof IOException || cause instanceof UncheckedIOException)) {
+      LOG.warn("Cannot read replica={}", replica.id, cause);
+      return ReadStatus.READ_STATUS_UNAVAILABLE;
+    }
+    if (!replica.isCorrupt) {
+      replica.isCorrupt = true;
+      corruptionCounter.increment();
+      LOG.error("Corrupt replica={}: {}", replica.id, cause.toString());
+      reportCorruption(replica);
+    }
+    return ReadStatus.READ_STATUS_CORRUPT;
+  }
+
+  void reportCorruption(StoredReplica replica) {
+    corruptionListeners.forEach(listener -> listener.accept(replica.id.toKey()));
+  }
+}

@@ -1,0 +1,292 @@
+package io.homeward.storage.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.DiskUsage;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.AppendRequest;
+import io.homeward.protocol.storage.AppendResponse;
+import io.homeward.protocol.storage.AppendStatus;
+import io.homeward.protocol.storage.ListReplicasRequest;
+import io.homeward.protocol.storage.ListReplicasResponse;
+import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.MemoryLimits;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.disk.BlockFormat;
+import io.homeward.storage.disk.Disk;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A node's replicas: admits appends, accounts for space, lists and deletes. */
+final class ReplicaStore {
+  /** Larger appends go straight to their file: writing them twice would cost more than a sync. */
+  private static final int MAX_JOURNALED_BYTES = 128 << 10;
+
+  private static final int MAX_OPEN_REPLICA_COUNT = 4096;
+  private static final int MAX_PAGE_SIZE = 10_000;
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Disk disk;
+  private final Scheduler scheduler;
+  private final NavigableMap<ReplicaId, StoredReplica> replicas;
+  private final Map<ReplicaId, StoredReplica> openReplicas = new LinkedHashMap<>();
+  private final SpaceLedger space;
+  private final Journal journal;
+  private final MeterRegistry meters;
+  private final Counter appendedBytesCounter;
+  private final long maxUnsyncedBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
+  private long unsyncedBytes;
+  private long sealedBytes;
+
+  ReplicaStore(
+      Disk disk,
+      Scheduler scheduler,
+      NavigableMap<ReplicaId, StoredReplica> replicas,
+      long deviceFreeBytes,
+      StorageSettings settings,
+      MeterRegistry meters) {
+    this.disk = disk;
+    this.scheduler = scheduler;
+    this.replicas = replicas;
+    this.meters = meters;
+    long usedBytes = 0;
+    for (StoredReplica replica : replicas.values()) {
+      replica.reservedBytes = BlockFormat.getFileSize(replica.getLength());
+      usedBytes += replica.reservedBytes;
+      sealedBytes += replica.sealedLength;
+    }
+    long capacityBytes =
+        settings.capacityBytes() > 0 ? settings.capacityBytes() : usedBytes + deviceFreeBytes;
+    space = new SpaceLedger(capacityBytes, usedBytes, deviceFreeBytes);
+    journal =
+        new Journal(
+            disk, scheduler, space.getJournalSegmentBytes(), settings.syncInterval(), meters);
+    appendedBytesCounter = meters.counter("homeward.storage.appended.bytes");
+    for (StoredReplica replica : replicas.values()) {
+      if (replica.writer != null) {
+        attachWriter(replica, replica.writer);
+      }
+    }
+  }
+
+  SpaceLedger getSpace() {
+    return space;
+  }
+
+  @Nullable StoredReplica findReplica(ReplicaId id) {
+    return replicas.get(id);
+  }
+
+  List<StoredReplica> listAllReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  int getReplicaCount() {
+    return replicas.size();
+  }
+
+  DiskUsage getDiskUsage() {
+    long storedBytes = sealedBytes;
+    for (StoredReplica replica : openReplicas.values()) {
+      storedBytes += replica.getLength();
+    }
+    return new DiskUsage(
+        space.getUploadCapacityBytes(), Math.max(0, space.getFreeBytes()), storedBytes);
+  }
+
+  /** Takes ownership of {@code data}. */
+  CompletableFuture<AppendResponse> append(AppendRequest request, ByteBuf data) {
+    return admitAppend(request, data)
+        .thenApply(
+            status -> {
+              if (status != AppendStatus.APPEND_STATUS_OK) {
+                String reason = status.name().toLowerCase(Locale.ROOT);
+                meters.counter("homeward.storage.refused.appends", "reason", reason).increment();
+              }
+              // A refusal reads as full even if a smaller append would fit.
+              float fillRatio =
+                  status == AppendStatus.APPEND_STATUS_NO_SPACE ? 1 : space.getFillRatio();
+              return AppendResponse.newBuilder().setStatus(status).setFillRatio(fillRatio).build();
+            });
+  }
+
+  private CompletableFuture<AppendStatus> admitAppend(AppendRequest request, ByteBuf data) {
+    var id = new ReplicaId(request.getExtentId(), request.getReplicaId());
+    StoredReplica replica = openReplicas.get(id);
+    if (replica == null && request.getOffset() == 0 && !replicas.containsKey(id)) {
+      if (openReplicas.size() >= MAX_OPEN_REPLICA_COUNT) {
+        return refuseAppend(data, AppendStatus.APPEND_STATUS_OVERLOADED);
+      }
+      replica = createReplica(id);
+    }
+    ReplicaWriter writer = replica == null ? null : replica.writer;
+    if (replica == null || writer == null) {
+      return refuseAppend(data, AppendStatus.APPEND_STATUS_CLOSED);
+    }
+    int byteCount = data.readableBytes();
+    long endOffset = request.getOffset() + byteCount;
+    if (request.getOffset() >= 0 && endOffset >= 0 && endOffset <= writer.getLength()) {
+      data.release();
+      return writer.getOutcome(endOffset);
+    }
+    AppendStatus refusal = writer.getRefusal();
+    if (refusal != null || request.getOffset() != writer.getLength()) {
+      return refuseAppend(data, refusal != null ? refusal : AppendStatus.APPEND_STATUS_CLOSED);
+    }
+    refusal = reserveResources(replica, request, byteCount);
+    if (refusal != null) {
+      writer.seal(refusal);
+      return refuseAppend(data, refusal);
+    }
+    replica.lastAppendNanos = scheduler.getNanoTime();
+    appendedBytesCounter.increment(byteCount);
+    unsyncedBytes += byteCount;
+    boolean isCopy = request.getFinalLength() > 0;
+    CompletableFuture<AppendStatus> outcome =
+        isCopy || byteCount > MAX_JOURNALED_BYTES
+            ? writer.appendToFile(data)
+            : writer.appendToJournal(data, journal);
+    if (isCopy && endOffset >= request.getFinalLength()) {
+      writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
+    }
+    return outcome.whenComplete((_, _) -> unsyncedBytes -= byteCount);
+  }
+
+  private static CompletableFuture<AppendStatus> refuseAppend(ByteBuf data, AppendStatus status) {
+    data.release();
+    return completedFuture(status);
+  }
+
+  /** Returns the reason for refusing the append, or null once its space is reserved. */
+  private @Nullable AppendStatus reserveResources(
+      StoredReplica replica, AppendRequest request, int byteCount) {
+    // Copies leave a quarter of the buffer memory to uploads.
+    boolean isUpload = request.getPurpose() == WritePurpose.WRITE_PURPOSE_UPLOAD;
+    if (unsyncedBytes + byteCount > (isUpload ? maxUnsyncedBytes : maxUnsyncedBytes / 4 * 3)) {
+      return AppendStatus.APPEND_STATUS_OVERLOADED;
+    }
+    long length = Math.max(request.getOffset() + byteCount, request.getFinalLength());
+    long missingBytes = BlockFormat.getFileSize(length) - replica.reservedBytes;
+    if (missingBytes > 0) {
+      if (!space.tryReserve(missingBytes, request.getPurpose())) {
+        return AppendStatus.APPEND_STATUS_NO_SPACE;
+      }
+      replica.reservedBytes += missingBytes;
+    }
+    return null;
+  }
+
+  private StoredReplica createReplica(ReplicaId id) {
+    var replica = new StoredReplica(id);
+    replica.lastAppendNanos = scheduler.getNanoTime();
+    replicas.put(id, replica);
+    Disk.FileWriter file =
+        disk.openWriter(new FileName.OpenReplica(id).toString(), Disk.WriteMode.SYNCED);
+    attachWriter(replica, new ReplicaWriter(id, file, scheduler, 0, Unpooled.EMPTY_BUFFER));
+    return replica;
+  }
+
+  private void attachWriter(StoredReplica replica, ReplicaWriter writer) {
+    replica.writer = writer;
+    openReplicas.put(replica.id, replica);
+    writer
+        .whenClosed()
+        .thenRun(
+            () -> {
+              replica.sealedLength = writer.getDurableLength();
+              replica.writer = null;
+              if (openReplicas.remove(replica.id, replica)) {
+                sealedBytes += replica.sealedLength;
+                setReservation(replica, BlockFormat.getFileSize(replica.sealedLength));
+              } else {
+                // It was deleted while open, and its file may have been sealed just before.
+                deleteSealedFile(replica);
+              }
+            });
+  }
+
+  private void setReservation(StoredReplica replica, long bytes) {
+    space.adjustUsedBytes(bytes - replica.reservedBytes);
+    replica.reservedBytes = bytes;
+  }
+
+  void sealReplica(ReplicaId id) {
+    StoredReplica replica = openReplicas.get(id);
+    if (replica != null && replica.writer != null) {
+      replica.writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
+    }
+  }
+
+  /** Forgets the replica at once. Its space is free when the file is gone. */
+  void deleteReplica(ReplicaId id) {
+    StoredReplica replica = replicas.remove(id);
+    if (replica == null) {
+      return;
+    }
+    if (replica.writer == null) {
+      sealedBytes -= replica.sealedLength;
+      deleteSealedFile(replica);
+    } else {
+      openReplicas.remove(id);
+      replica.writer.discard();
+    }
+  }
+
+  private void deleteSealedFile(StoredReplica replica) {
+    disk.delete(replica.getFile(disk).name()).thenRun(() -> setReservation(replica, 0));
+  }
+
+  ListReplicasResponse listReplicas(ListReplicasRequest request) {
+    int limit =
+        request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+    Map<ReplicaId, StoredReplica> remaining =
+        request.hasStartAfter()
+            ? replicas.tailMap(ReplicaId.of(request.getStartAfter()), false)
+            : replicas;
+    ListReplicasResponse.Builder page = ListReplicasResponse.newBuilder();
+    for (StoredReplica replica : remaining.values()) {
+      if (replica.isCorrupt || !request.getOnlyCorrupt()) {
+        if (page.getReplicasCount() == limit) {
+          return page.setHasMore(true).build();
+        }
+        page.addReplicas(replica.toInfo());
+      }
+    }
+    return page.build();
+  }
+
+  /** Seals idle replicas, expires journal segments and measures the device's free space. */
+  void runPeriodicTasks() {
+    long idleSinceNanos = scheduler.getNanoTime() - IDLE_TIMEOUT.toNanos();
+    for (StoredReplica replica : List.copyOf(openReplicas.values())) {
+      if (replica.lastAppendNanos - idleSinceNanos < 0) {
+        sealReplica(replica.id);
+      }
+    }
+    journal.expireSegments();
+    disk.getUsableBytes()
+        .thenAccept(bytes -> space.setDeviceFreeBytes(bytes - getUnwrittenBytes()));
+  }
+
+  /** Returns the space that is reserved, but that the device does not count yet. */
+  private long getUnwrittenBytes() {
+    long unwrittenBytes = 0;
+    for (StoredReplica replica : openReplicas.values()) {
+      if (replica.writer != null) {
+        unwrittenBytes +=
+            replica.reservedBytes - BlockFormat.getFileSize(replica.writer.getBufferOffset());
+      }
+    }
+    return unwrittenBytes;
+  }
+}

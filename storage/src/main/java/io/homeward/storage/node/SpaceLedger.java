@@ -1,0 +1,77 @@
+package io.homeward.storage.node;
+
+import io.homeward.protocol.storage.WritePurpose;
+
+/**
+ * Reserves disk space before it is written. The capacity is divided into the journal, the read
+ * cache, headroom that only maintenance may use, and the rest. The device's own free space bounds
+ * reservations too, since other programs may fill it.
+ */
+final class SpaceLedger {
+  private static final long MAX_HEADROOM_BYTES = 4L << 30;
+  private static final long MAX_CACHE_BYTES = 64L << 30;
+  private static final int MAX_SEGMENT_BYTES = 8 << 20;
+
+  private final long capacityBytes;
+  private long usedBytes;
+  private long deviceFreeBytes;
+
+  SpaceLedger(long capacityBytes, long usedBytes, long deviceFreeBytes) {
+    this.capacityBytes = capacityBytes;
+    this.usedBytes = usedBytes;
+    this.deviceFreeBytes = deviceFreeBytes;
+  }
+
+  int getJournalSegmentBytes() {
+    return (int) Math.min(MAX_SEGMENT_BYTES, capacityBytes / 128);
+  }
+
+  long getCacheBytes() {
+    return Math.min(MAX_CACHE_BYTES, capacityBytes / 16);
+  }
+
+  private long getHeadroomBytes() {
+    return Math.min(MAX_HEADROOM_BYTES, capacityBytes / 8);
+  }
+
+  /** Returns how much uploads and relocations may fill on an otherwise empty device. */
+  long getUploadCapacityBytes() {
+    long journalBytes = (long) Journal.MAX_SEGMENT_COUNT * getJournalSegmentBytes();
+    return capacityBytes - journalBytes - getCacheBytes() - getHeadroomBytes();
+  }
+
+  /** Returns how much more uploads and relocations may reserve. It is negative in the headroom. */
+  long getFreeBytes() {
+    // Even maintenance leaves a quarter of the headroom on the device, for the index.
+    return Math.min(
+        getUploadCapacityBytes() - usedBytes, deviceFreeBytes - getHeadroomBytes() * 5 / 4);
+  }
+
+  /** Returns whether the device has room for the read cache to grow. */
+  boolean hasCacheSpace() {
+    return deviceFreeBytes > 2 * getHeadroomBytes();
+  }
+
+  float getFillRatio() {
+    long freeBytes = getFreeBytes();
+    return freeBytes <= 0 ? 1 : (float) usedBytes / (usedBytes + freeBytes);
+  }
+
+  boolean tryReserve(long bytes, WritePurpose purpose) {
+    long headroomBytes = purpose == WritePurpose.WRITE_PURPOSE_MAINTENANCE ? getHeadroomBytes() : 0;
+    if (bytes > getFreeBytes() + headroomBytes) {
+      return false;
+    }
+    adjustUsedBytes(bytes);
+    return true;
+  }
+
+  void adjustUsedBytes(long changeBytes) {
+    usedBytes += changeBytes;
+    deviceFreeBytes -= changeBytes;
+  }
+
+  void setDeviceFreeBytes(long bytes) {
+    deviceFreeBytes = bytes;
+  }
+}

@@ -1,0 +1,222 @@
+package io.homeward.storage.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.DiskUsage;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.DeleteReplicasResponse;
+import io.homeward.protocol.storage.InspectReplicasRequest;
+import io.homeward.protocol.storage.InspectReplicasResponse;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.protocol.storage.SealResponse;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcServer;
+import io.homeward.storage.ExtentCopier;
+import io.homeward.storage.ExtentReader;
+import io.homeward.storage.StorageMethods;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.StorageTopology;
+import io.homeward.storage.cache.CacheFiles;
+import io.homeward.storage.cache.RegionalCache;
+import io.homeward.storage.copy.PipelinedExtentCopier;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.read.ClusterExtentReader;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The storage role. It runs on the scheduler of its {@link RpcClient}, as its disk must. */
+public final class StorageNode implements AutoCloseable {
+  private static final Duration TICK_PERIOD = Duration.ofSeconds(2);
+
+  private final Scheduler scheduler;
+  private final ReplicaStore store;
+  private final ReplicaReadService reads;
+  private final Scrubber scrubber;
+  private final RegionalCache cache;
+  private final ClusterExtentReader reader;
+  private final ExtentCopier copier;
+  private final Cancellable ticker;
+  private volatile DiskUsage diskUsage;
+  private boolean isUsageUpdateScheduled;
+
+  private StorageNode(
+      ReplicaStore store,
+      Disk disk,
+      RpcClient rpc,
+      StorageTopology topology,
+      StorageSettings settings,
+      MeterRegistry meters) {
+    this.store = store;
+    scheduler = rpc.getScheduler();
+    reads = new ReplicaReadService(store, disk, meters);
+    scrubber = new Scrubber(store, reads, scheduler, settings);
+    reader = new ClusterExtentReader(rpc, topology);
+    copier = new PipelinedExtentCopier(rpc, reader);
+    SpaceLedger space = store.getSpace();
+    var cacheFiles =
+        new CacheFiles(
+            disk,
+            scheduler,
+            space.getCacheBytes(),
+            settings.cacheRetention(),
+            space::hasCacheSpace);
+    cache = new RegionalCache(reader.getPlacementReader(), cacheFiles, meters);
+    diskUsage = store.getDiskUsage();
+    ticker = scheduler.scheduleRepeatedly(TICK_PERIOD, this::runPeriodicTasks);
+  }
+
+  /**
+   * Recovers the replicas on {@code disk}, then serves them. Any thread may call it. It fails if
+   * the directory has another format version.
+   */
+  public static CompletableFuture<StorageNode> start(
+      Disk disk,
+      RpcServer server,
+      RpcClient rpc,
+      StorageTopology topology,
+      StorageSettings settings,
+      MeterRegistry meters) {
+    Scheduler scheduler = rpc.getScheduler();
+    return Futures.startOn(
+            scheduler,
+            () ->
+                DirectoryLoader.loadReplicas(disk, scheduler)
+                    .thenCombine(
+                        disk.getUsableBytes(),
+                        (replicas, freeBytes) ->
+                            new ReplicaStore(
+                                disk, scheduler, replicas, freeBytes, settings, meters)))
+        .thenApplyAsync(
+            store -> {
+              var node = new StorageNode(store, disk, rpc, topology, settings, meters);
+              node.registerHandlers(server);
+              node.registerGauges(meters);
+              node.scrubber.start();
+              return node;
+            },
+            scheduler);
+  }
+
+  /** Any thread may call it. */
+  public DiskUsage getDiskUsage() {
+    return diskUsage;
+  }
+
+  public ExtentReader getReader() {
+    return reader;
+  }
+
+  public ExtentCopier getCopier() {
+    return copier;
+  }
+
+  /** Invokes {@code listener} when a replica is found corrupt, and once per scrub pass after. */
+  public void addCorruptionListener(Consumer<ReplicaKey> listener) {
+    reads.addCorruptionListener(listener);
+  }
+
+  /** Stops the background work. Nothing needs flushing: every acknowledged byte is durable. */
+  @Override
+  public void close() {
+    ticker.cancel();
+    scheduler.dispatch(scrubber::stop);
+  }
+
+  private void registerHandlers(RpcServer server) {
+    server.registerWithPayload(
+        StorageMethods.APPEND,
+        scheduler,
+        (_, request) -> {
+          scheduleUsageUpdate();
+          return store.append(request.message(), request.payload()).thenApply(Envelope::of);
+        });
+    server.register(
+        StorageMethods.SEAL,
+        scheduler,
+        (_, request) -> {
+          store.sealReplica(ReplicaId.of(request.getKey()));
+          return completedFuture(SealResponse.getDefaultInstance());
+        });
+    server.registerWithPayload(
+        StorageMethods.READ,
+        scheduler,
+        (_, request) -> {
+          request.payload().release();
+          return reads.handleRead(request.message());
+        });
+    server.registerWithPayload(
+        StorageMethods.READ_CACHED,
+        scheduler,
+        (_, request) -> {
+          request.payload().release();
+          return cache.handleRead(request.message());
+        });
+    server.register(
+        StorageMethods.DELETE,
+        scheduler,
+        (_, request) -> {
+          request.getKeysList().forEach(key -> store.deleteReplica(ReplicaId.of(key)));
+          scheduleUsageUpdate();
+          return completedFuture(DeleteReplicasResponse.getDefaultInstance());
+        });
+    server.register(
+        StorageMethods.LIST,
+        scheduler,
+        (_, request) -> completedFuture(store.listReplicas(request)));
+    server.register(StorageMethods.INSPECT, scheduler, (_, request) -> inspectReplicas(request));
+  }
+
+  private CompletableFuture<InspectReplicasResponse> inspectReplicas(
+      InspectReplicasRequest request) {
+    List<StoredReplica> replicas =
+        request.getKeysList().stream()
+            .map(key -> store.findReplica(ReplicaId.of(key)))
+            .filter(Objects::nonNull)
+            .toList();
+    CompletableFuture<Void> verified = completedFuture(null);
+    if (request.getVerify()) {
+      for (StoredReplica replica : replicas) {
+        verified = verified.thenComposeAsync(_ -> scrubber.verifyReplica(replica), scheduler);
+      }
+    }
+    return verified.thenApply(
+        _ ->
+            InspectReplicasResponse.newBuilder()
+                .addAllReplicas(replicas.stream().map(StoredReplica::toInfo).toList())
+                .build());
+  }
+
+  private void registerGauges(MeterRegistry meters) {
+    Gauge.builder("homeward.storage.stored.bytes", () -> diskUsage.storedBytes()).register(meters);
+    Gauge.builder("homeward.storage.free.bytes", () -> diskUsage.freeBytes()).register(meters);
+    Gauge.builder("homeward.storage.capacity.bytes", () -> diskUsage.capacityBytes())
+        .register(meters);
+    Gauge.builder("homeward.storage.replicas", store::getReplicaCount).register(meters);
+  }
+
+  private void scheduleUsageUpdate() {
+    if (!isUsageUpdateScheduled) {
+      isUsageUpdateScheduled = true;
+      scheduler.schedule(
+          Duration.ofMillis(100),
+          () -> {
+            isUsageUpdateScheduled = false;
+            diskUsage = store.getDiskUsage();
+          });
+    }
+  }
+
+  private void runPeriodicTasks() {
+    store.runPeriodicTasks();
+    cache.runPeriodicTasks();
+    diskUsage = store.getDiskUsage();
+  }
+}

@@ -1,0 +1,48 @@
+package io.homeward.storage.node;
+
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.storage.disk.BlockFile;
+import io.homeward.storage.disk.Disk;
+import org.jspecify.annotations.Nullable;
+
+/** What a node keeps in memory for each replica. */
+final class StoredReplica {
+  final ReplicaId id;
+
+  /** Null once the file is sealed. */
+  @Nullable ReplicaWriter writer;
+
+  long sealedLength;
+
+  /** The space that the {@link SpaceLedger} counts for this replica. */
+  long reservedBytes;
+
+  long lastAppendNanos;
+  boolean isCorrupt;
+
+  StoredReplica(ReplicaId id) {
+    this.id = id;
+  }
+
+  /** Returns how many bytes are durable and readable. */
+  long getLength() {
+    return writer == null ? sealedLength : writer.getDurableLength();
+  }
+
+  BlockFile getFile(Disk disk) {
+    FileName name =
+        writer == null
+            ? new FileName.SealedReplica(id, sealedLength)
+            : new FileName.OpenReplica(id);
+    return new BlockFile(disk, name.toString(), id.getFormat());
+  }
+
+  ReplicaInfo toInfo() {
+    return ReplicaInfo.newBuilder()
+        .setKey(id.toKey())
+        .setLength(getLength())
+        .setOpen(writer != null && writer.getRefusal() == null)
+        .setCorrupt(isCorrupt)
+        .build();
+  }
+}

@@ -1,0 +1,151 @@
+package io.homeward.storage.read;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.ExtentStream;
+import io.homeward.storage.Placements;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads fragments in chunks, as far ahead as keeps a fast consumer supplied. */
+final class FragmentStream implements ExtentStream {
+  /** Chunks end at multiples of this, so that all readers of an object make the same requests. */
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  /** What a stream may read, only on demand, when the shared budget is used up. */
+  private static final int UNBUDGETED_CHUNK_BYTES = 64 << 10;
+
+  private static final int INITIAL_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_WINDOW_BYTES = 96 << 20;
+  private static final int MAX_CHUNK_COUNT = 1024;
+
+  private record Chunk(CompletableFuture<ByteBuf> data, int length, int budgetBytes) {}
+
+  private final List<Fragment> fragments;
+  private final RelocatingReads reads;
+  private final Scheduler scheduler;
+  private final ReadAheadBudget budget;
+  private final AdaptiveWindow window =
+      new AdaptiveWindow(2 * CHUNK_BYTES, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private int fragmentIndex;
+  private long requestedFragmentBytes;
+  private long aheadBytes;
+
+  /** Requested bytes that have not arrived. The rest of {@code aheadBytes} await the consumer. */
+  private long inFlightBytes;
+
+  private @Nullable CompletableFuture<ByteBuf> lastResult;
+  private boolean isClosed;
+
+  FragmentStream(
+      List<Fragment> fragments,
+      RelocatingReads reads,
+      Scheduler scheduler,
+      ReadAheadBudget budget) {
+    this.fragments = fragments.stream().filter(fragment -> fragment.getLength() > 0).toList();
+    this.reads = reads;
+    this.scheduler = scheduler;
+    this.budget = budget;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return !isClosed && (!chunks.isEmpty() || fragmentIndex < fragments.size());
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> readNext() {
+    checkState(hasNext(), "The stream is closed or at its end");
+    requestChunks();
+    Chunk chunk = chunks.remove();
+    var result = new CompletableFuture<ByteBuf>();
+    lastResult = result;
+    // Asynchronous even if the chunk is there, so that a consumer's loop cannot recurse.
+    chunk
+        .data()
+        .whenCompleteAsync(
+            (data, failure) -> {
+              aheadBytes -= chunk.length();
+              budget.release(chunk.budgetBytes());
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              } else if (!result.complete(data)) {
+                data.release();
+              }
+            },
+            scheduler);
+    return result;
+  }
+
+  private void requestChunks() {
+    while (fragmentIndex < fragments.size()
+        && (chunks.isEmpty()
+            || (aheadBytes < window.getBytes() && chunks.size() < MAX_CHUNK_COUNT))) {
+      Fragment fragment = fragments.get(fragmentIndex);
+      long offset = fragment.getOffset() + requestedFragmentBytes;
+      int length =
+          (int)
+              Math.min(
+                  CHUNK_BYTES - offset % CHUNK_BYTES,
+                  fragment.getLength() - requestedFragmentBytes);
+      boolean hasBudget = budget.tryAcquire(length);
+      if (!hasBudget) {
+        if (!chunks.isEmpty()) {
+          return;
+        }
+        length = Math.min(length, UNBUDGETED_CHUNK_BYTES);
+      }
+      requestedFragmentBytes += length;
+      if (requestedFragmentBytes == fragment.getLength()) {
+        fragmentIndex++;
+        requestedFragmentBytes = 0;
+      }
+      aheadBytes += length;
+      chunks.add(
+          new Chunk(
+              readChunk(fragment.getExtentId(), offset, length), length, hasBudget ? length : 0));
+    }
+  }
+
+  private CompletableFuture<ByteBuf> readChunk(long extentId, long offset, int length) {
+    long startNanos = scheduler.getNanoTime();
+    inFlightBytes += length;
+    return reads
+        .readRange(extentId, Placements.createRange(offset, length))
+        .whenComplete(
+            (_, _) -> {
+              boolean isConsumerWaiting = lastResult != null && !lastResult.isDone();
+              boolean mayGrow = isConsumerWaiting && inFlightBytes >= window.getBytes() / 4;
+              inFlightBytes -= length;
+              window.recordCompletion(length, startNanos, scheduler.getNanoTime(), mayGrow);
+            });
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    reads.stop();
+    while (!chunks.isEmpty()) {
+      Chunk chunk = chunks.remove();
+      chunk
+          .data()
+          .whenComplete(
+              (data, failure) -> {
+                budget.release(chunk.budgetBytes());
+                if (failure == null) {
+                  data.release();
+                }
+              });
+    }
+    if (lastResult != null) {
+      lastResult.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.homeward.storage.read;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.storage.StorageException;
+import io.homeward.storage.StorageException.Reason;
+import io.homeward.storage.read.SourceStatistics.CallKind;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gets a number of results from a list of sources, trying the next when one fails or is late. */
+final class HedgedRead {
+  /** One way to get the bytes. {@code nodeId} is 0 if it involves several nodes. */
+  record Source(int nodeId, Supplier<CompletableFuture<ByteBuf>> read) {}
+
+  /** The bytes from the source at {@code sourceIndex}. */
+  record Result(int sourceIndex, ByteBuf data) {}
+
+  private static final class Attempt {
+    final int sourceIndex;
+    final long startNanos;
+    boolean isHedged;
+
+    Attempt(int sourceIndex, long startNanos) {
+      this.sourceIndex = sourceIndex;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final SourceStatistics statistics;
+  private final CallKind kind;
+  private final List<Source> sources;
+  private final int requiredCount;
+  private final List<Attempt> runningAttempts = new ArrayList<>();
+  private final List<Result> results = new ArrayList<>();
+  private final CompletableFuture<List<Result>> outcome = new CompletableFuture<>();
+  private int nextSourceIndex;
+  private @Nullable Throwable failure;
+  private @Nullable Cancellable timer;
+
+  private HedgedRead(
+      SourceStatistics statistics, CallKind kind, List<Source> sources, int requiredCount) {
+    this.statistics = statistics;
+    this.kind = kind;
+    this.sources = sources;
+    this.requiredCount = requiredCount;
+  }
+
+  static CompletableFuture<ByteBuf> readFirst(
+      SourceStatistics statistics, CallKind kind, List<Source> sources) {
+    return readSeveral(statistics, kind, sources, 1).thenApply(found -> found.getFirst().data());
+  }
+
+  static CompletableFuture<List<Result>> readSeveral(
+      SourceStatistics statistics, CallKind kind, List<Source> sources, int requiredCount) {
+    var read = new HedgedRead(statistics, kind, sources, requiredCount);
+    read.outcome.whenComplete((_, _) -> read.cancelTimer());
+    read.startMissingAttempts();
+    read.scheduleHedge();
+    return read.outcome;
+  }
+
+  private void startMissingAttempts() {
+    while (!outcome.isDone() && results.size() + runningAttempts.size() < requiredCount) {
+      int possibleCount =
+          results.size() + runningAttempts.size() + sources.size() - nextSourceIndex;
+      if (possibleCount < requiredCount) {
+        results.forEach(result -> result.data().release());
+        outcome.completeExceptionally(
+            failure != null
+                ? failure
+                : new StorageException(
+                    Reason.SOURCE_DAMAGED, 0, "Too few replicas hold the bytes"));
+      } else {
+        startAttempt();
+      }
+    }
+  }
+
+  private CompletableFuture<ByteBuf> startAttempt() {
+    var attempt = new Attempt(nextSourceIndex++, statistics.getScheduler().getNanoTime());
+    runningAttempts.add(attempt);
+    return sources
+        .get(attempt.sourceIndex)
+        .read()
+        .get()
+        .whenComplete((data, error) -> finishAttempt(attempt, data, error));
+  }
+
+  private void finishAttempt(Attempt attempt, ByteBuf data, @Nullable Throwable error) {
+    runningAttempts.remove(attempt);
+    if (error != null) {
+      // An unreachable source may hold the bytes, so it outweighs those that lack them.
+      if (!(failure instanceof StorageException known
+          && known.getReason() == Reason.SOURCE_UNREACHABLE)) {
+        failure = Futures.unwrap(error);
+      }
+      startMissingAttempts();
+    } else if (outcome.isDone()) {
+      data.release();
+    } else {
+      statistics.recordSuccess(kind, attempt.startNanos);
+      results.add(new Result(attempt.sourceIndex, data));
+      if (results.size() == requiredCount) {
+        penalizeHedgedSources();
+        outcome.complete(results);
+      }
+    }
+  }
+
+  private void penalizeHedgedSources() {
+    for (Attempt attempt : runningAttempts) {
+      int nodeId = sources.get(attempt.sourceIndex).nodeId();
+      if (attempt.isHedged && nodeId != 0) {
+        statistics.penalizeNode(nodeId);
+      }
+    }
+  }
+
+  private void scheduleHedge() {
+    if (!outcome.isDone() && nextSourceIndex < sources.size()) {
+      timer = statistics.getScheduler().schedule(kind.minHedgeDelay, this::hedgeLateAttempts);
+    }
+  }
+
+  private void hedgeLateAttempts() {
+    for (Attempt attempt : List.copyOf(runningAttempts)) {
+      if (!attempt.isHedged
+          && !outcome.isDone()
+          && nextSourceIndex < sources.size()
+          && statistics.isLate(kind, sources.get(attempt.sourceIndex).nodeId(), attempt.startNanos)
+          && statistics.tryStartHedge()) {
+        attempt.isHedged = true;
+        CompletableFuture.anyOf(startAttempt(), outcome)
+            .whenComplete((_, _) -> statistics.finishHedge());
+      }
+    }
+    scheduleHedge();
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}

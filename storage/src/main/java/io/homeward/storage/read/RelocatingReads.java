@@ -1,0 +1,107 @@
+package io.homeward.storage.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.storage.ExtentReader.LocationResolver;
+import io.homeward.storage.StorageException;
+import io.homeward.storage.StorageException.Reason;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The reads of one stream. When one fails, it looks the extent up again and follows a move. */
+final class RelocatingReads {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** An unchanged placement is not asked again after a read that took this long to fail. */
+  private static final Duration RETRY_PERIOD = Duration.ofSeconds(3);
+
+  private final ClusterExtentReader reader;
+  private final Scheduler scheduler;
+  private final LocationResolver resolver;
+  private final Map<Long, CompletableFuture<ExtentLocation>> locations = new HashMap<>();
+  private boolean isStopped;
+
+  RelocatingReads(
+      ClusterExtentReader reader,
+      Scheduler scheduler,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver) {
+    this.reader = reader;
+    this.scheduler = scheduler;
+    this.resolver = resolver;
+    knownLocations.forEach(known -> locations.put(known.getExtentId(), completedFuture(known)));
+  }
+
+  /** Ends all retries. */
+  void stop() {
+    isStopped = true;
+  }
+
+  CompletableFuture<ByteBuf> readRange(long extentId, ByteRange range) {
+    return tryRead(
+        locations.computeIfAbsent(extentId, this::resolveLocation),
+        range,
+        1,
+        scheduler.getNanoTime());
+  }
+
+  private CompletableFuture<ByteBuf> tryRead(
+      CompletableFuture<ExtentLocation> lookup, ByteRange range, int attempt, long startNanos) {
+    return lookup.thenCompose(
+        extent ->
+            reader
+                .readRanges(extent, List.of(range), ReadPriority.FOREGROUND)
+                .exceptionallyCompose(
+                    failure ->
+                        isStopped || attempt == MAX_ATTEMPT_COUNT
+                            ? CompletableFuture.failedFuture(failure)
+                            : retryRead(lookup, range, attempt, startNanos, failure)));
+  }
+
+  @SuppressWarnings("UndefinedEquals") // Lookups are compared by identity.
+  private CompletableFuture<ByteBuf> retryRead(
+      CompletableFuture<ExtentLocation> failedLookup,
+      ByteRange range,
+      int attempt,
+      long startNanos,
+      Throwable failure) {
+    ExtentLocation failed = failedLookup.join();
+    // The chunks that fail together share one lookup.
+    CompletableFuture<ExtentLocation> lookup =
+        locations.compute(
+            failed.getExtentId(),
+            (id, current) -> failedLookup.equals(current) ? resolveLocation(id) : current);
+    return lookup.thenCompose(
+        current -> {
+          if (!current.getPlacement().equals(failed.getPlacement())) {
+            return tryRead(lookup, range, attempt + 1, startNanos);
+          }
+          if (scheduler.getNanoTime() - startNanos > RETRY_PERIOD.toNanos()) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          return Futures.sleep(scheduler, RETRY_DELAY)
+              .thenCompose(_ -> tryRead(lookup, range, attempt + 1, startNanos));
+        });
+  }
+
+  private CompletableFuture<ExtentLocation> resolveLocation(long extentId) {
+    return Futures.completeOn(scheduler, resolver.resolveLocation(extentId))
+        .exceptionally(
+            failure -> {
+              throw new StorageException(
+                  Reason.SOURCE_UNREACHABLE,
+                  0,
+                  "Cannot locate extentId=%d: %s".formatted(extentId, Futures.unwrap(failure)));
+            });
+  }
+}

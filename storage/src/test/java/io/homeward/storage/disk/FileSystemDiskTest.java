@@ -1,0 +1,53 @@
+package io.homeward.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.common.EventLoops;
+import io.homeward.storage.Placements;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FileSystemDiskTest {
+  @AutoClose private final EventLoops loops = new EventLoops("test", 1);
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"true,SYNCED", "true,SYNCED_URGENT", "true,UNSYNCED", "false,SYNCED"})
+  void writesRenamesReadsAndDeletes(boolean prefersDirectIo, Disk.WriteMode mode) {
+    var disk = new FileSystemDisk(directory.resolve("a/b"), loops.getScheduler(0), prefersDirectIo);
+    var format = new BlockFormat(1, 2);
+    byte[] data = new byte[100_000];
+    new Random(1).nextBytes(data);
+    Disk.FileWriter writer = disk.openWriter("open", mode);
+
+    writer.write(0, format.encodeBlocks(0, Unpooled.wrappedBuffer(data), 0)).join();
+    writer.finish(BlockFormat.getFileSize(50_000), "sealed").join();
+
+    assertThat(disk.listFiles().join()).containsExactly("sealed");
+    assertThat(disk.getUsableBytes().join()).isPositive();
+    var file = new BlockFile(disk, "sealed", format);
+    for (boolean usesPageCache : List.of(false, true)) {
+      ByteBuf bytes =
+          file.readRanges(List.of(Placements.createRange(4079, 40_000)), usesPageCache).join();
+      assertThat(ByteBufUtil.getBytes(bytes)).isEqualTo(Arrays.copyOfRange(data, 4079, 44_079));
+      bytes.release();
+      assertThatThrownBy(
+              file.readRanges(List.of(Placements.createRange(0, 60_000)), usesPageCache)::join)
+          .hasMessageContaining("Bad checksum");
+    }
+    disk.delete("sealed").join();
+    assertThatThrownBy(disk.read("sealed", 0, 4096, true)::join)
+        .hasCauseInstanceOf(NoSuchFileException.class);
+  }
+}

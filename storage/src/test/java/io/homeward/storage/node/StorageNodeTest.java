@@ -1,0 +1,224 @@
+package io.homeward.storage.node;
+
+import static io.homeward.protocol.storage.AppendStatus.APPEND_STATUS_CLOSED;
+import static io.homeward.protocol.storage.AppendStatus.APPEND_STATUS_IO_ERROR;
+import static io.homeward.protocol.storage.AppendStatus.APPEND_STATUS_NO_SPACE;
+import static io.homeward.protocol.storage.AppendStatus.APPEND_STATUS_OK;
+import static io.homeward.storage.Placements.REPLICATED;
+import static io.homeward.storage.SimulatedStorageCluster.NEARBY_CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.common.Futures;
+import io.homeward.protocol.storage.AppendStatus;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.ListReplicasRequest;
+import io.homeward.protocol.storage.ListReplicasResponse;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.Placements;
+import io.homeward.storage.SimulatedStorageCluster;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.testing.InMemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StorageNodeTest {
+  private static final int NODE = 11;
+  private static final int SMALL_SIZE = 20_000;
+  private static final int LARGE_SIZE = 1_000_000;
+
+  private final SimulatedStorageCluster cluster =
+      new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withCapacityBytes(64 << 20));
+  private final ExtentLocation extent = createExtent();
+
+  private ExtentLocation createExtent() {
+    return SimulatedStorageCluster.withReplicas(
+        cluster.createNearbyExtent(REPLICATED), List.of(cluster.createReplica(NODE, 0)));
+  }
+
+  private static ReplicaKey getKey(ExtentLocation extent) {
+    return Placements.createKey(
+        extent.getExtentId(), extent.getPlacement().getReplicas(0).getReplicaId());
+  }
+
+  private AppendStatus append(long offset, byte[] data) {
+    return cluster.append(extent, offset, data).getFirst();
+  }
+
+  private ListReplicasResponse listReplicas(ListReplicasRequest.Builder request) {
+    return cluster.scheduler.await(cluster.client.listReplicas(NODE, request.build()));
+  }
+
+  @Test
+  void sharesSyncsBetweenSmallAppendsOfManyExtents() {
+    List<CompletableFuture<List<AppendStatus>>> appends = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      appends.add(cluster.startAppend(createExtent(), 0, cluster.createBytes(1000)));
+    }
+
+    assertThat(cluster.scheduler.await(Futures.collectAll(appends)))
+        .containsOnly(List.of(APPEND_STATUS_OK));
+    assertThat(cluster.getDisk(NODE).getSyncCount()).isEqualTo(1);
+  }
+
+  @Test
+  void acknowledgesDuplicateAndRefusesGap() {
+    byte[] data = cluster.createBytes(SMALL_SIZE);
+
+    assertThat(append(0, data)).isEqualTo(APPEND_STATUS_OK);
+    assertThat(append(0, data)).isEqualTo(APPEND_STATUS_OK);
+    assertThat(append(SMALL_SIZE + 1, data)).isEqualTo(APPEND_STATUS_CLOSED);
+    assertThat(listReplicas(ListReplicasRequest.newBuilder()).getReplicas(0).getLength())
+        .isEqualTo(SMALL_SIZE);
+  }
+
+  @Test
+  void refusesAppendToExtentOpenedBeforeRestart() {
+    byte[] data = cluster.createBytes(SMALL_SIZE);
+    append(0, data);
+
+    cluster.restartAfterPowerLoss(NODE);
+    assertThat(append(SMALL_SIZE, data)).isEqualTo(APPEND_STATUS_CLOSED);
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, SMALL_SIZE)).isEqualTo(data);
+
+    cluster.restartWithEmptyDisk(NODE);
+    assertThat(append(SMALL_SIZE, data)).isEqualTo(APPEND_STATUS_CLOSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_SIZE, LARGE_SIZE})
+  void neverAcknowledgesFailedSync(int size) {
+    byte[] data = cluster.createBytes(size);
+    append(0, data);
+    cluster.getDisk(NODE).setFailingWrites(true);
+
+    assertThat(append(size, data)).isEqualTo(APPEND_STATUS_IO_ERROR);
+    cluster.getDisk(NODE).setFailingWrites(false);
+    assertThat(append(size, data)).isNotEqualTo(APPEND_STATUS_OK);
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, size)).isEqualTo(data);
+  }
+
+  @Test
+  void keepsJournaledBytesWhileDeviceIsFull() {
+    byte[] data = cluster.createBytes(SMALL_SIZE);
+    append(0, data);
+    cluster.getDisk(NODE).setDeviceSize(cluster.getDisk(NODE).getUsedBytes());
+
+    assertThat(append(SMALL_SIZE, data)).isEqualTo(APPEND_STATUS_NO_SPACE);
+    cluster.scheduler.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, SMALL_SIZE)).isEqualTo(data);
+    cluster.restartAfterPowerLoss(NODE);
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, SMALL_SIZE)).isEqualTo(data);
+  }
+
+  @Test
+  void leavesHeadroomForMaintenanceAndRecoversSpaceAfterDeletion() {
+    byte[] data = cluster.createBytes(LARGE_SIZE);
+    long length = 0;
+    while (append(length, data) == APPEND_STATUS_OK) {
+      length += LARGE_SIZE;
+    }
+    assertThat(length).isBetween(45L << 20, 52L << 20);
+    assertThat(cluster.append(createExtent(), 0, data)).containsOnly(APPEND_STATUS_NO_SPACE);
+
+    assertThatThrownBy(() -> copyToSameNode(WritePurpose.WRITE_PURPOSE_RELOCATION))
+        .hasMessageContaining("TARGET_FULL");
+    copyToSameNode(WritePurpose.WRITE_PURPOSE_MAINTENANCE);
+
+    cluster.scheduler.await(cluster.client.deleteReplicas(NODE, List.of(getKey(extent))));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getNode(NODE).getDiskUsage().storedBytes()).isEqualTo(4L * LARGE_SIZE);
+    assertThat(cluster.append(createExtent(), 0, data)).containsOnly(APPEND_STATUS_OK);
+  }
+
+  private void copyToSameNode(WritePurpose purpose) {
+    cluster.scheduler.await(
+        cluster
+            .getNode(NODE)
+            .getCopier()
+            .rebuildReplicas(
+                extent, 4L * LARGE_SIZE, List.of(cluster.createReplica(NODE, 0)), purpose));
+  }
+
+  @Test
+  void erasesDeletedBytesFromJournal() {
+    append(0, cluster.createBytes(SMALL_SIZE));
+
+    cluster.scheduler.await(cluster.client.deleteReplicas(NODE, List.of(getKey(extent))));
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getDisk(NODE).getFileNames()).containsExactly("format-1");
+  }
+
+  @Test
+  void sealsIdleReplica() {
+    append(0, cluster.createBytes(SMALL_SIZE));
+
+    cluster.scheduler.runFor(Duration.ofSeconds(70));
+
+    assertThat(cluster.getReplicaFileName(NODE)).endsWith(Integer.toHexString(SMALL_SIZE));
+    assertThat(append(SMALL_SIZE, new byte[1])).isEqualTo(APPEND_STATUS_CLOSED);
+  }
+
+  @Test
+  void listsInventoryInPages() {
+    List<ReplicaKey> expectedKeys = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      ExtentLocation written = createExtent();
+      cluster.append(written, 0, new byte[1]);
+      expectedKeys.add(getKey(written));
+    }
+
+    ListReplicasResponse first = listReplicas(ListReplicasRequest.newBuilder().setLimit(3));
+    ListReplicasResponse second =
+        listReplicas(ListReplicasRequest.newBuilder().setStartAfter(first.getReplicas(2).getKey()));
+
+    assertThat(first.getHasMore()).isTrue();
+    assertThat(first.getReplicasList())
+        .map(ReplicaInfo::getKey)
+        .isEqualTo(expectedKeys.subList(0, 3));
+    assertThat(second.getHasMore()).isFalse();
+    assertThat(second.getReplicasList())
+        .map(ReplicaInfo::getKey)
+        .isEqualTo(expectedKeys.subList(3, 5));
+  }
+
+  @Test
+  void scrubberReportsFlippedBitAndIntactBlocksStayReadable() {
+    byte[] data = cluster.createBytes(3 * LARGE_SIZE);
+    append(0, data);
+    cluster.client.seal(extent);
+    List<ReplicaKey> reportedKeys = new ArrayList<>();
+    cluster.getNode(NODE).addCorruptionListener(reportedKeys::add);
+    cluster.scheduler.runFor(Duration.ofMinutes(2));
+    assertThat(reportedKeys).isEmpty();
+
+    cluster.getDisk(NODE).flipBit(cluster.getReplicaFileName(NODE), 2_500_000);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(reportedKeys).containsOnly(getKey(extent));
+    assertThat(
+            listReplicas(ListReplicasRequest.newBuilder().setOnlyCorrupt(true)).getReplicasList())
+        .hasSize(1);
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, LARGE_SIZE))
+        .isEqualTo(Arrays.copyOf(data, LARGE_SIZE));
+  }
+
+  @Test
+  void refusesNewerFormat() {
+    var disk = new InMemoryDisk(cluster.scheduler, cluster.random);
+    cluster.scheduler.await(disk.openWriter("new", Disk.WriteMode.SYNCED).finish(0, "format-2"));
+
+    assertThatThrownBy(() -> cluster.restartFromSnapshot(NODE, disk))
+        .hasMessageContaining("format version=2");
+  }
+}

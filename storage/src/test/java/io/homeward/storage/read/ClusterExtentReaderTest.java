@@ -1,0 +1,144 @@
+package io.homeward.storage.read;
+
+import static io.homeward.storage.Placements.REPLICATED;
+import static io.homeward.storage.SimulatedStorageCluster.HOME_CLIENT;
+import static io.homeward.storage.SimulatedStorageCluster.NEARBY_CLIENT;
+import static io.homeward.storage.SimulatedStorageCluster.createFragment;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.ExtentStream;
+import io.homeward.storage.Placements;
+import io.homeward.storage.SimulatedStorageCluster;
+import io.homeward.storage.StorageException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterExtentReaderTest {
+  private final SimulatedStorageCluster cluster = new SimulatedStorageCluster(1);
+  private final byte[] data = cluster.createBytes(1_500_000);
+
+  private Duration measureVirtualTime(Runnable action) {
+    long startNanos = cluster.scheduler.getNanoTime();
+    action.run();
+    return Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos);
+  }
+
+  @Test
+  void joinsFragmentsAndResolvesUnknownExtents() {
+    ExtentLocation first = cluster.writeExtent(REPLICATED, data);
+    ExtentLocation second = cluster.writeExtent(Placements.createWriterLayout(4, 2), data);
+
+    ExtentStream stream =
+        cluster
+            .getReader(HOME_CLIENT)
+            .openStream(
+                List.of(createFragment(first, 7, 900_000), createFragment(second, 30_001, 999_999)),
+                List.of(first),
+                _ -> completedFuture(second));
+
+    assertThat(cluster.readToEnd(stream))
+        .isEqualTo(
+            Bytes.concat(
+                Arrays.copyOfRange(data, 7, 900_007), Arrays.copyOfRange(data, 30_001, 1_030_000)));
+  }
+
+  @Test
+  void failsOverToLastGoodCopyThenFails() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+    cluster.stopNode(11);
+    cluster.getDisk(12).flipBit(cluster.getReplicaFileName(12), 100);
+    for (int i = 0; i < 3; i++) {
+      assertThat(cluster.read(NEARBY_CLIENT, extent, 0, data.length)).isEqualTo(data);
+    }
+
+    cluster.restartWithEmptyDisk(13);
+
+    assertThatThrownBy(() -> cluster.read(NEARBY_CLIENT, extent, 0, data.length))
+        .hasRootCauseInstanceOf(StorageException.class);
+  }
+
+  @Test
+  void hedgesAroundPausedNodes() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+    cluster.pauseNode(11, Duration.ofMinutes(1));
+    cluster.pauseNode(12, Duration.ofMinutes(1));
+
+    Duration duration =
+        measureVirtualTime(
+            () -> assertThat(cluster.read(NEARBY_CLIENT, extent, 0, data.length)).isEqualTo(data));
+
+    assertThat(duration).isLessThan(Duration.ofMillis(300));
+  }
+
+  @Test
+  void reconstructsCodedExtentAfterAnyTwoLosses() {
+    for (int first = 11; first <= 16; first++) {
+      for (int second = first + 1; second <= 16; second++) {
+        ExtentLocation extent = cluster.writeExtent(Placements.createWriterLayout(4, 2), data);
+        cluster.restartWithEmptyDisk(first);
+        cluster.restartWithEmptyDisk(second);
+
+        assertThat(cluster.read(NEARBY_CLIENT, extent, 0, data.length)).isEqualTo(data);
+      }
+    }
+  }
+
+  @Test
+  void followsExtentThatMovesDuringRead() {
+    byte[] large = cluster.createBytes(20 << 20);
+    ExtentLocation pending = cluster.writeExtent(REPLICATED, large);
+    var copy =
+        cluster
+            .getNode(1)
+            .getCopier()
+            .copyExtent(
+                pending,
+                List.of(Placements.createRange(0, large.length)),
+                REPLICATED,
+                cluster.createReplicas(REPLICATED, 1),
+                WritePurpose.WRITE_PURPOSE_RELOCATION);
+    ExtentLocation home = pending.toBuilder().setPlacement(cluster.scheduler.await(copy)).build();
+    ExtentStream stream =
+        cluster
+            .getReader(NEARBY_CLIENT)
+            .openStream(
+                List.of(createFragment(pending, 0, large.length)),
+                List.of(pending),
+                _ -> completedFuture(home));
+    int firstLength = cluster.scheduler.await(stream.readNext()).readableBytes();
+
+    List.of(11, 12, 13).forEach(cluster::restartWithEmptyDisk);
+
+    assertThat(cluster.readToEnd(stream))
+        .isEqualTo(Arrays.copyOfRange(large, firstLength, large.length));
+  }
+
+  @Test
+  void readsBoundedAmountAheadOfStalledConsumer() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(20 << 20));
+
+    try (ExtentStream stream = cluster.openStream(HOME_CLIENT, extent, 0, 20 << 20)) {
+      cluster.scheduler.await(stream.readNext()).release();
+      cluster.scheduler.runFor(Duration.ofMinutes(1));
+    }
+
+    assertThat(cluster.getCrossRegionBytes()).isLessThanOrEqualTo(8 << 20);
+  }
+
+  @Test
+  void growsWindowOnLongLink() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(48 << 20));
+
+    Duration duration = measureVirtualTime(() -> cluster.read(HOME_CLIENT, extent, 0, 48 << 20));
+
+    // 8 MiB in every round trip would take six.
+    assertThat(duration).isLessThan(Duration.ofMillis(4 * 180 + 90));
+  }
+}
