@@ -1,8 +1,5 @@
 package io.homeward.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.homeward.server.PrivateFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -25,11 +22,8 @@ public record ClusterFile(
   /** The name of the authority's certificate, which lies beside {@code cluster.json}. */
   public static final String CA_CERTIFICATE_NAME = "ca.crt";
 
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-
-  /** A region with its gateways' endpoints. */
-  public record Region(double homeRttMs, List<URI> endpoints) {}
+  /** A region with its gateways' endpoints. Only a local cluster knows its round trip. */
+  public record Region(@Nullable Long homeRttMs, List<URI> endpoints) {}
 
   /** A node. Only a running node of a local cluster has a pid, and only a gateway an endpoint. */
   public record Node(
@@ -40,7 +34,11 @@ public record ClusterFile(
       @Nullable Long pid,
       @Nullable URI endpoint,
       URI adminEndpoint,
-      String dataDirectory) {}
+      String dataDirectory) {
+    public Node withPid(@Nullable Long newPid) {
+      return new Node(id, name, region, roles, newPid, endpoint, adminEndpoint, dataDirectory);
+    }
+  }
 
   public static ClusterFile read(Path directory) throws IOException {
     Path file = directory.resolve(NAME);
@@ -49,13 +47,11 @@ public record ClusterFile(
           "%s does not exist; start a cluster with `homeward dev`, or name its directory with --dir"
               .formatted(file));
     }
-    return MAPPER.readValue(file.toFile(), ClusterFile.class);
+    return JsonFiles.read(file, ClusterFile.class);
   }
 
   public void write(Path directory) throws IOException {
-    PrivateFiles.write(
-        directory.resolve(NAME),
-        MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    JsonFiles.write(directory.resolve(NAME), this);
   }
 
   /** Returns all admin endpoints, those of the home region first. */

@@ -2,16 +2,16 @@ package io.homeward.cli;
 
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
 
-/** The {@code --dir} option. */
+/** The {@code --dir} option, which subcommands inherit. */
 public final class DirectoryOption {
-  public static final Path DEFAULT_DIRECTORY = Path.of(".homeward");
-
   @Option(
       names = "--dir",
       paramLabel = "DIR",
+      scope = ScopeType.INHERIT,
       description = "The cluster's directory, which holds cluster.json (default: .homeward).")
-  private Path directory = DEFAULT_DIRECTORY;
+  private Path directory = Path.of(".homeward");
 
   public Path getDirectory() {
     return directory.toAbsolutePath().normalize();

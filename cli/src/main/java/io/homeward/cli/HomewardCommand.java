@@ -2,6 +2,8 @@ package io.homeward.cli;
 
 import io.homeward.bench.BenchCommand;
 import io.homeward.bench.CheckCommand;
+import io.homeward.cli.dev.DevCommand;
+import io.homeward.cli.topology.GenerateCommand;
 import io.homeward.common.Futures;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -20,6 +22,9 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       BenchCommand.class,
       CheckCommand.class,
+      DevCommand.class,
+      GenerateCommand.class,
+      ServerCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HomewardCommand {

@@ -1,6 +1,7 @@
 package io.homeward.server.config;
 
 import io.homeward.protocol.cluster.Role;
+import java.util.List;
 import java.util.Locale;
 
 /** A role as configuration files name it. */
@@ -8,6 +9,11 @@ public enum NodeRole {
   GATEWAY,
   STORAGE,
   INDEX;
+
+  /** By default a node is a gateway and stores data, and in a home region also the index. */
+  public static List<NodeRole> getDefaults(boolean isInHomeRegion) {
+    return isInHomeRegion ? List.of(GATEWAY, STORAGE, INDEX) : List.of(GATEWAY, STORAGE);
+  }
 
   public Role toMessage() {
     return Role.valueOf("ROLE_" + name());

@@ -1,0 +1,125 @@
+package io.homeward.cli.dev;
+
+import io.homeward.cli.ClusterFile;
+import io.homeward.cli.DirectoryOption;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code dev} command. */
+@Command(
+    name = "dev",
+    description = {
+      "Runs a local cluster on loopback: one process per node, with simulated links between regions.",
+      "A second start on the same directory keeps the data."
+    },
+    subcommands = {
+      NodeCommands.Stop.class,
+      LinkCommands.Link.class,
+      LinkCommands.Partition.class,
+      LinkCommands.Heal.class,
+      NodeCommands.Kill.class,
+      NodeCommands.Pause.class,
+      NodeCommands.Resume.class,
+      NodeCommands.Start.class,
+      NodeCommands.Restart.class,
+      NodeCommands.Add.class
+    })
+public final class DevCommand implements Callable<Integer> {
+  static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryOption directoryOption;
+  @Mixin private StartOptions startOptions;
+
+  @Option(
+      names = "--detach",
+      description = "Returns once every region accepts uploads; `dev stop` ends the cluster.")
+  private boolean isDetached;
+
+  DevCluster openCluster() throws IOException {
+    return DevCluster.open(directoryOption.getDirectory());
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = directoryOption.getDirectory();
+    Optional<DevState> previous = DevState.find(directory);
+    if (previous.isEmpty() && Files.exists(directory.resolve(ClusterFile.NAME))) {
+      throw new IOException(directory + " belongs to a real cluster; choose another --dir");
+    }
+    DevState state = startOptions.createState(previous);
+    var cluster = new DevCluster(Files.createDirectories(directory));
+    cluster.update(() -> prepare(cluster, state));
+
+    // From here on, Ctrl-C or a failure ends every process.
+    var stopHook = new Thread(() -> stop(cluster), "stop");
+    Runtime.getRuntime().addShutdownHook(stopHook);
+    try {
+      List<String> names = state.selectNodes(state.listRegions());
+      spec.commandLine().getErr().printf("Starting %d nodes in %s%n", names.size(), directory);
+      cluster.update(() -> cluster.startNodes(names));
+      cluster.requireNodes(names, NodeProbe.Stage.READY, START_TIMEOUT);
+      PrintWriter output = spec.commandLine().getOut();
+      output.print(StartupMessage.format(directory, ClusterFile.read(directory), isDetached));
+      output.flush();
+      while (!isDetached && isAnyProcessRunning(cluster)) {
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.update(() -> cluster.stopAll(/* isForced= */ true));
+      throw e;
+    } finally {
+      removeShutdownHook(stopHook);
+    }
+    return 0;
+  }
+
+  private static void removeShutdownHook(Thread hook) throws InterruptedException {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException e) {
+      // A signal arrived, and the hook is what ended the processes.
+      hook.join();
+    }
+  }
+
+  private static void prepare(DevCluster cluster, DevState state)
+      throws IOException, InterruptedException {
+    if (!cluster.listRunningNodes().isEmpty()) {
+      throw new IOException(
+          "a cluster is already running in %1$s; end it with `homeward dev stop --dir %1$s`"
+              .formatted(cluster.getDirectory()));
+    }
+    DevCluster.kill(List.of(cluster.getLinkSimulator()));
+    var ports = new PortLayout(state.parameters().basePort());
+    ports.checkFree(state.nodes().size());
+    cluster.configure(state);
+    cluster.getLinks().getControl().create(ports.getLinkSimulatorPort());
+    cluster.getLinks().addMissingLinks(state);
+  }
+
+  private static boolean isAnyProcessRunning(DevCluster cluster) throws IOException {
+    return cluster.getLinkSimulator().isRunning() || !cluster.listRunningNodes().isEmpty();
+  }
+
+  private void stop(DevCluster cluster) {
+    PrintWriter errors = spec.commandLine().getErr();
+    try {
+      errors.println("Stopping the cluster");
+      cluster.update(() -> cluster.stopAll(/* isForced= */ false));
+    } catch (IOException | InterruptedException e) {
+      errors.println("Cannot stop the cluster: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.homeward.cli.dev;
+
+import io.homeward.cli.UnitConverters.DurationConverter;
+import io.homeward.cli.UnitConverters.RateConverter;
+import io.homeward.common.Units;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code dev} that change links. */
+final class LinkCommands {
+  private LinkCommands() {}
+
+  abstract static class RegionPairCommand extends DevSubcommand {
+    @Parameters(index = "0", paramLabel = "A", description = "A region.")
+    String first;
+
+    @Parameters(index = "1", paramLabel = "B", description = "Another region.")
+    String second;
+  }
+
+  @Command(name = "link", description = "Changes the link between two regions while it runs.")
+  static final class Link extends RegionPairCommand {
+    @Option(
+        names = "--rtt",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "The round trip, such as 180ms.")
+    private @Nullable Duration roundTrip;
+
+    @Option(
+        names = "--bandwidth",
+        paramLabel = "RATE",
+        converter = RateConverter.class,
+        description = "The bandwidth of each direction, such as 100Mbps.")
+    private @Nullable Long bitsPerSecond;
+
+    @Override
+    String apply(DevCluster cluster) throws IOException {
+      cluster.readState().checkLink(first, second);
+      DevLinks links = cluster.getLinks();
+      links.changeLink(first, second, roundTrip, bitsPerSecond);
+      return "Link %s-%s: %d ms, %s"
+          .formatted(
+              first,
+              second,
+              links.getRoundTrip(first, second).toMillis(),
+              Units.formatBitsPerSecond((double) links.getBitsPerSecond(first, second)));
+    }
+  }
+
+  @Command(name = "partition", description = "Silently drops all traffic between two regions.")
+  static final class Partition extends RegionPairCommand {
+    @Option(names = "--one-way", description = "Drops only the traffic from A to B.")
+    private boolean isOneWay;
+
+    @Override
+    String apply(DevCluster cluster) throws IOException {
+      cluster.readState().checkLink(first, second);
+      cluster.getLinks().getControl().partition(first, second);
+      if (isOneWay) {
+        return "Dropping traffic from %s to %s".formatted(first, second);
+      }
+      cluster.getLinks().getControl().partition(second, first);
+      return "Dropping traffic between %s and %s".formatted(first, second);
+    }
+  }
+
+  @Command(name = "heal", description = "Ends all partitions.")
+  static final class Heal extends DevSubcommand {
+    @Override
+    String apply(DevCluster cluster) {
+      cluster.getLinks().getControl().heal();
+      return "All partitions have ended";
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.homeward.cli.topology;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import io.homeward.cli.ClusterFile;
+import io.homeward.cluster.InitialMap;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.server.PrivateFiles;
+import io.homeward.server.config.NetworkSettings;
+import io.homeward.server.config.NodeConfig;
+import io.homeward.server.config.Section;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Writes the certificates and configurations of a cluster into a directory. A later run keeps the
+ * authority, the credentials, the initial map and the node ids, so it also serves to add nodes.
+ */
+public final class ClusterGenerator {
+  static final String INITIAL_MAP_NAME = "initial-map.pb";
+  static final String CONFIG_NAME = "node.yaml";
+
+  private final Path directory;
+  private final Topology topology;
+
+  public ClusterGenerator(Path directory, Topology topology) {
+    this.directory = directory;
+    this.topology = topology;
+  }
+
+  public static Path getConfigFile(Path directory, String nodeName) {
+    return getBundleDirectory(directory, nodeName).resolve(CONFIG_NAME);
+  }
+
+  /** Validates the whole topology, then writes all files, and returns {@code cluster.json}. */
+  public ClusterFile generate() throws IOException {
+    Path mapFile = directory.resolve(INITIAL_MAP_NAME);
+    boolean isNewCluster = !Files.exists(mapFile);
+    checkArgument(
+        !isNewCluster || !Files.exists(directory.resolve(ClusterFile.NAME)),
+        "%s is missing from the directory of an existing cluster; copy it from any node",
+        mapFile);
+    NodeRegistry registry =
+        (isNewCluster ? NodeRegistry.EMPTY : NodeRegistry.read(directory)).register(topology);
+    List<NodeBundle> bundles =
+        topology.nodes().stream()
+            .map(
+                node ->
+                    NodeBundle.create(
+                        getBundleDirectory(directory, node.name()),
+                        topology,
+                        node,
+                        registry.getId(node)))
+            .toList();
+    checkDistinctAddresses(bundles);
+    ClusterMap initialMap =
+        isNewCluster
+            ? createInitialMap(bundles)
+            : ClusterMap.parseFrom(Files.readAllBytes(mapFile));
+    checkFixedSettings(initialMap);
+
+    registry.write(directory);
+    if (isNewCluster) {
+      ClusterSecrets.createAuthority(directory);
+      PrivateFiles.write(mapFile, initialMap.toByteArray());
+    }
+    var authority = new CertificateAuthority(ClusterSecrets.getAuthorityFiles(directory).read());
+    Section peers =
+        Section.EMPTY.with("peers", bundles.stream().map(NodeBundle::toPeerEntry).toList());
+    for (NodeBundle bundle : bundles) {
+      bundle.write(authority, initialMap, peers);
+    }
+    ClusterFile clusterFile = createClusterFile(initialMap, bundles);
+    clusterFile.write(directory);
+    return clusterFile;
+  }
+
+  private static Path getBundleDirectory(Path directory, String nodeName) {
+    return directory.resolve("nodes").resolve(nodeName);
+  }
+
+  private static void checkDistinctAddresses(List<NodeBundle> bundles) {
+    Map<HostAndPort, String> namesByAddress = new HashMap<>();
+    for (NodeBundle bundle : bundles) {
+      NodeConfig config = bundle.config();
+      NetworkSettings network = config.network();
+      for (int port : List.of(network.s3Port(), network.adminPort(), network.rpcPort())) {
+        var address = HostAndPort.fromParts(config.node().host(), port);
+        String other = namesByAddress.put(address, config.node().name());
+        checkArgument(
+            other == null, "nodes %s and %s both listen on %s", other, config.node().name(), address);
+      }
+    }
+  }
+
+  private void checkFixedSettings(ClusterMap initialMap) {
+    String homeRegion = initialMap.getDefaultHomeRegion();
+    checkArgument(
+        homeRegion.equals(topology.homeRegion()),
+        "home_region=%s, but the cluster was created with home_region=%s",
+        topology.homeRegion(),
+        homeRegion);
+    long shardCount =
+        initialMap.getShardsList().stream()
+            .filter(shard -> shard.getHomeRegion().equals(homeRegion))
+            .count();
+    topology
+        .shardCount()
+        .ifPresent(
+            requested ->
+                checkArgument(
+                    requested == shardCount,
+                    "shard_count=%s, but the cluster was created with shard_count=%s",
+                    requested,
+                    shardCount));
+  }
+
+  private ClusterMap createInitialMap(List<NodeBundle> bundles) {
+    long nowMillis = System.currentTimeMillis();
+    AccessKey rootKey =
+        AccessKey.newBuilder()
+            .setId("HW" + ClusterSecrets.createToken(18))
+            .setSecret(ClusterSecrets.createToken(40))
+            .setIsAdmin(true)
+            .setDescription("Created with the cluster")
+            .setCreatedAtMillis(nowMillis)
+            .build();
+    return InitialMap.create(
+            ClusterSecrets.createToken(20).toLowerCase(Locale.ROOT),
+            bundles.stream().map(bundle -> bundle.config().toMapEntry()).toList(),
+            topology.homeRegion(),
+            topology.shardCount().orElse(Topology.DEFAULT_SHARD_COUNT),
+            List.of(rootKey))
+        .toBuilder()
+        .addBuckets(
+            Bucket.newBuilder()
+                .setId(1)
+                .setName(topology.bucket().orElse(Topology.DEFAULT_BUCKET))
+                .setHomeRegion(topology.homeRegion())
+                .setCreatedAtMillis(nowMillis))
+        .build();
+  }
+
+  private ClusterFile createClusterFile(ClusterMap initialMap, List<NodeBundle> bundles)
+      throws IOException {
+    List<ClusterFile.Node> nodes = bundles.stream().map(NodeBundle::toClusterFileEntry).toList();
+    Map<String, ClusterFile.Region> regions = new LinkedHashMap<>();
+    for (String region : nodes.stream().map(ClusterFile.Node::region).distinct().toList()) {
+      List<URI> endpoints =
+          nodes.stream()
+              .filter(node -> node.region().equals(region))
+              .map(ClusterFile.Node::endpoint)
+              .filter(Objects::nonNull)
+              .toList();
+      regions.put(region, new ClusterFile.Region(null, endpoints));
+    }
+    String accessKey = initialMap.getAccessKeys(0).getId();
+    String secretKey = initialMap.getAccessKeys(0).getSecret();
+    if (Files.exists(directory.resolve(ClusterFile.NAME))) {
+      // The operator may have replaced the first key.
+      ClusterFile previous = ClusterFile.read(directory);
+      accessKey = previous.accessKey();
+      secretKey = previous.secretKey();
+    }
+    return new ClusterFile(
+        accessKey,
+        secretKey,
+        initialMap.getBuckets(0).getName(),
+        topology.homeRegion(),
+        regions,
+        nodes);
+  }
+}

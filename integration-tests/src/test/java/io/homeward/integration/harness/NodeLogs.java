@@ -1,0 +1,35 @@
+package io.homeward.integration.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Condenses the logs of a cluster's processes for a failure message. */
+final class NodeLogs {
+  private static final int LINES_PER_NODE = 8;
+  private static final int MAX_LINE_LENGTH = 300;
+
+  private NodeLogs() {}
+
+  static String summarize(Path logDirectory) {
+    var summary = new StringBuilder("The last log lines; all are in " + logDirectory);
+    try (Stream<Path> files = Files.list(logDirectory)) {
+      for (Path file : files.sorted().toList()) {
+        List<String> lines =
+            Files.readAllLines(file).stream()
+                .filter(line -> !line.matches("\\s+(at |\\.\\.\\. ).*"))
+                .map(line -> line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH)))
+                .toList();
+        lines
+            .subList(Math.max(0, lines.size() - LINES_PER_NODE), lines.size())
+            .forEach(line -> summary.append("\n" + file.getFileName() + ": " + line));
+      }
+    } catch (IOException | UncheckedIOException e) {
+      summary.append("\nCannot read them: ").append(e);
+    }
+    return summary.toString();
+  }
+}
