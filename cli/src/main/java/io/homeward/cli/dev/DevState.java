@@ -20,10 +20,7 @@ import java.util.Optional;
  * @param settings values by {@code [NODE_OR_REGION:]PATH}
  */
 record DevState(
-    int formatVersion,
-    Parameters parameters,
-    List<Node> nodes,
-    Map<String, String> settings) {
+    int formatVersion, Parameters parameters, List<Node> nodes, Map<String, String> settings) {
   static final int FORMAT_VERSION = 1;
   static final String HOME_REGION = "sin";
   private static final String FILE_NAME = "dev.json";

@@ -13,11 +13,12 @@ final class JvmArguments {
   /** Gives the heap and direct buffers {@code memoryBytes} together. */
   static List<String> create(long memoryBytes, Class<?> mainClass, Path file) {
     Path jar = findJar();
+    long halfMebibytes = memoryBytes >> 21;
     List<String> arguments = new ArrayList<>();
     arguments.add("@" + jar.resolveSibling("common.options"));
     arguments.add("@" + jar.resolveSibling("dev.options"));
-    arguments.add("-Xmx" + (memoryBytes / 2 >> 20) + "m");
-    arguments.add("-XX:MaxDirectMemorySize=" + (memoryBytes / 2 >> 20) + "m");
+    arguments.add("-Xmx" + halfMebibytes + "m");
+    arguments.add("-XX:MaxDirectMemorySize=" + halfMebibytes + "m");
     arguments.addAll(
         Splitter.on(' ')
             .omitEmptyStrings()

@@ -87,7 +87,8 @@ record ManagedProcess(Path directory, String name) {
         .formatted(
             getLogFile(),
             String.join(
-                "\n", lines.subList(Math.max(0, lines.size() - REPORTED_LINE_COUNT), lines.size())));
+                "\n",
+                lines.subList(Math.max(0, lines.size() - REPORTED_LINE_COUNT), lines.size())));
   }
 
   private Path getPidFile() {

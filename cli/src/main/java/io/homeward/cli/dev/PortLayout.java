@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 
@@ -49,7 +50,7 @@ record PortLayout(int basePort) {
 
   private static void checkPortFree(int port) throws IOException {
     try (var socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(HOST, port));
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
     } catch (BindException e) {
       throw new IOException("port %d is in use; choose another --base-port".formatted(port), e);
     }

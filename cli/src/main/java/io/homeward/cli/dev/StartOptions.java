@@ -30,7 +30,8 @@ final class StartOptions {
   @Option(
       names = "--base-port",
       paramLabel = "N",
-      description = "The first port; 30 nodes need 100 ports (default: the last one used, or 9100).")
+      description =
+          "The first port; 30 nodes need 100 ports (default: the last one used, or 9100).")
   private @Nullable Integer basePort;
 
   @Option(

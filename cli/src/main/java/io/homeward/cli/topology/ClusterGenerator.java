@@ -100,7 +100,11 @@ public final class ClusterGenerator {
         var address = HostAndPort.fromParts(config.node().host(), port);
         String other = namesByAddress.put(address, config.node().name());
         checkArgument(
-            other == null, "nodes %s and %s both listen on %s", other, config.node().name(), address);
+            other == null,
+            "nodes %s and %s both listen on %s",
+            other,
+            config.node().name(),
+            address);
       }
     }
   }

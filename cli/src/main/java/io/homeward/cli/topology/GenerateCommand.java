@@ -40,9 +40,7 @@ public final class GenerateCommand implements Callable<Integer> {
             Back up %3$s and keep it private: it holds the authority's key and, in cluster.json,
             the admin credentials.
             """,
-            cluster.nodes().size(),
-            String.join(", ", cluster.regions().keySet()),
-            directory);
+            cluster.nodes().size(), String.join(", ", cluster.regions().keySet()), directory);
     return 0;
   }
 }

@@ -98,7 +98,8 @@ public class TestCluster extends ClusterLifecycle {
         location + " without retries",
         _ ->
             createClientBuilder(location)
-                .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .overrideConfiguration(
+                    options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
                 .build());
   }
 
@@ -150,7 +151,8 @@ public class TestCluster extends ClusterLifecycle {
   /** Copies a running node's data directory while it is paused, or that of a dead node. */
   public Path copyDataDirectory(String nodeName) {
     try {
-      Path copy = Files.createTempDirectory(getDirectory().resolve("data"), "copy").resolve(nodeName);
+      Path copy =
+          Files.createTempDirectory(getDirectory().resolve("data"), "copy").resolve(nodeName);
       boolean isRunning = getNode(nodeName).pid() != null;
       if (isRunning) {
         pause(nodeName);
@@ -255,7 +257,9 @@ public class TestCluster extends ClusterLifecycle {
       if (node.pid() != null) {
         waitUntil(
             node.name() + " to be ready",
-            () -> assertThat(NodeProbe.getStage(getDirectory(), node)).isEqualTo(NodeProbe.Stage.READY));
+            () ->
+                assertThat(NodeProbe.getStage(getDirectory(), node))
+                    .isEqualTo(NodeProbe.Stage.READY));
       }
     }
   }
