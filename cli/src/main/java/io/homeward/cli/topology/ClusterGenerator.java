@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import io.homeward.cli.ClusterFile;
+import io.homeward.cluster.AccessKeys;
 import io.homeward.cluster.InitialMap;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
@@ -20,9 +21,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * Writes the certificates and configurations of a cluster into a directory. A later run keeps the
@@ -73,10 +74,10 @@ public final class ClusterGenerator {
 
     registry.write(directory);
     if (isNewCluster) {
-      ClusterSecrets.createAuthority(directory);
+      CertificateStore.createAuthority(directory);
       PrivateFiles.write(mapFile, initialMap.toByteArray());
     }
-    var authority = new CertificateAuthority(ClusterSecrets.getAuthorityFiles(directory).read());
+    var authority = new CertificateAuthority(CertificateStore.getAuthorityFiles(directory).read());
     Section peers =
         Section.EMPTY.with("peers", bundles.stream().map(NodeBundle::toPeerEntry).toList());
     for (NodeBundle bundle : bundles) {
@@ -134,15 +135,13 @@ public final class ClusterGenerator {
   private ClusterMap createInitialMap(List<NodeBundle> bundles) {
     long nowMillis = System.currentTimeMillis();
     AccessKey rootKey =
-        AccessKey.newBuilder()
-            .setId("HW" + ClusterSecrets.createToken(18))
-            .setSecret(ClusterSecrets.createToken(40))
+        AccessKeys.generateKey()
             .setIsAdmin(true)
             .setDescription("Created with the cluster")
             .setCreatedAtMillis(nowMillis)
             .build();
     return InitialMap.create(
-            ClusterSecrets.createToken(20).toLowerCase(Locale.ROOT),
+            UUID.randomUUID().toString(),
             bundles.stream().map(bundle -> bundle.config().toMapEntry()).toList(),
             topology.homeRegion(),
             topology.shardCount().orElse(Topology.DEFAULT_SHARD_COUNT),

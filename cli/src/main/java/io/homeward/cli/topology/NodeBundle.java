@@ -76,14 +76,14 @@ record NodeBundle(
     PrivateFiles.write(config.cluster().initialMapFile(), initialMap.toByteArray());
     YamlFiles.write(config.cluster().peersFile(), "Generated from the topology file.", peers);
     if (!Files.exists(config.tls().certificateFile())) {
-      ClusterSecrets.write(
+      CertificateStore.write(
           config.tls(), authority.issueNodeCertificate(config.node().id(), List.of()));
     }
     if (httpsNames.isPresent()) {
       // Issued on every run, because the names may have changed.
       List<String> names =
           Stream.concat(Stream.of(config.node().host()), httpsNames.get().stream()).toList();
-      ClusterSecrets.write(
+      CertificateStore.write(
           new CertificateFiles(
               directory.resolve(HTTPS_CERTIFICATE_NAME), directory.resolve(HTTPS_KEY_NAME)),
           authority.issueServerCertificate(names));
