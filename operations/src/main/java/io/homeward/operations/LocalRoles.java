@@ -1,0 +1,13 @@
+package io.homeward.operations;
+
+import io.homeward.cluster.DiskUsage;
+import io.homeward.protocol.operations.GatewayActivity;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** What this node's roles report. Any thread may call the suppliers. */
+public record LocalRoles(
+    Supplier<DiskUsage> diskUsage,
+    BooleanSupplier isReadyForUploads,
+    BooleanSupplier isReadyForReads,
+    Supplier<GatewayActivity> gatewayActivity) {}

@@ -1,0 +1,54 @@
+package io.homeward.operations.api;
+
+import java.util.List;
+
+/** The small requests and answers of the admin API. */
+public final class AdminMessages {
+  private AdminMessages() {}
+
+  /** A request without parameters. */
+  public record Empty() {}
+
+  /** The body of every answer with a status other than 200. */
+  public record Failure(String error) {}
+
+  /** Names one object. */
+  public record ObjectName(String bucket, String key) {}
+
+  /** Names a node, a region or an access key. */
+  public record Name(String name) {}
+
+  /** Describes a key to create. */
+  public record NewKey(boolean isAdmin, List<KeyInfo.Scope> scopes, String description) {}
+
+  /** Replaces a key, which stays valid for {@code graceMillis}. */
+  public record KeyRotation(String accessKey, long graceMillis) {}
+
+  /** All access keys, without their secrets. */
+  public record KeyList(List<KeyInfo> keys) {}
+
+  /** {@code isEnforced} is false if a shard was unreachable. It learns of it when it is back. */
+  public record Revocation(boolean isEnforced) {}
+
+  /** A bucket and its settings. */
+  public record BucketInfo(
+      String name, String homeRegion, boolean shipHomeFirst, boolean hasCors, boolean hasPolicy) {}
+
+  /** All buckets. */
+  public record BucketList(List<BucketInfo> buckets) {}
+
+  /** The settings of a bucket that the S3 API does not cover. */
+  public record BucketSettings(String bucket, boolean shipHomeFirst) {}
+
+  /** Names a consensus group: 0 for the map, or a shard. */
+  public record GroupId(int groupId) {}
+
+  /** Moves one voter of a group between two nodes. */
+  public record VoterMove(int groupId, String from, String to) {}
+
+  /** One step of an operation on the node or region {@code name}. See {@link Progress}. */
+  public record Step(String name, long checkpoint) {}
+
+  /** Adds a region. With a positive {@code shardCount} it also becomes a home region. */
+  public record NewRegion(String name, int shardCount) {}
+}

@@ -1,0 +1,70 @@
+package io.homeward.operations.api;
+
+import static io.homeward.operations.api.AdminMethod.Kind.CHANGE;
+import static io.homeward.operations.api.AdminMethod.Kind.QUERY;
+import static io.homeward.operations.api.AdminMethod.Kind.RECOVERY;
+
+import io.homeward.operations.api.AdminMessages.BucketList;
+import io.homeward.operations.api.AdminMessages.BucketSettings;
+import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.AdminMessages.GroupId;
+import io.homeward.operations.api.AdminMessages.KeyList;
+import io.homeward.operations.api.AdminMessages.KeyRotation;
+import io.homeward.operations.api.AdminMessages.Name;
+import io.homeward.operations.api.AdminMessages.NewKey;
+import io.homeward.operations.api.AdminMessages.NewRegion;
+import io.homeward.operations.api.AdminMessages.ObjectName;
+import io.homeward.operations.api.AdminMessages.Revocation;
+import io.homeward.operations.api.AdminMessages.Step;
+import io.homeward.operations.api.AdminMessages.VoterMove;
+
+/** The operations of the admin API. */
+public final class AdminMethods {
+  public static final AdminMethod<Empty, ClusterStatus> GET_STATUS =
+      new AdminMethod<>("/api/status", QUERY, Empty.class, ClusterStatus.class);
+  public static final AdminMethod<ObjectName, ObjectLocation> LOCATE_OBJECT =
+      new AdminMethod<>("/api/locate", QUERY, ObjectName.class, ObjectLocation.class);
+
+  public static final AdminMethod<Empty, KeyList> LIST_KEYS =
+      new AdminMethod<>("/api/keys", QUERY, Empty.class, KeyList.class);
+  public static final AdminMethod<NewKey, KeyInfo> CREATE_KEY =
+      new AdminMethod<>("/api/keys/create", CHANGE, NewKey.class, KeyInfo.class);
+  public static final AdminMethod<KeyRotation, KeyInfo> ROTATE_KEY =
+      new AdminMethod<>("/api/keys/rotate", CHANGE, KeyRotation.class, KeyInfo.class);
+  public static final AdminMethod<Name, Revocation> REVOKE_KEY =
+      new AdminMethod<>("/api/keys/revoke", CHANGE, Name.class, Revocation.class);
+
+  public static final AdminMethod<Empty, BucketList> LIST_BUCKETS =
+      new AdminMethod<>("/api/buckets", QUERY, Empty.class, BucketList.class);
+  public static final AdminMethod<BucketSettings, Empty> CONFIGURE_BUCKET =
+      new AdminMethod<>("/api/buckets/configure", CHANGE, BucketSettings.class, Empty.class);
+
+  public static final AdminMethod<GroupId, Progress> FORCE_RESUME =
+      new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupId.class, Progress.class);
+  public static final AdminMethod<VoterMove, Progress> MOVE_VOTER =
+      new AdminMethod<>("/api/groups/move", CHANGE, VoterMove.class, Progress.class);
+  public static final AdminMethod<NewRegion, Progress> ADD_REGION =
+      new AdminMethod<>("/api/regions/add", CHANGE, NewRegion.class, Progress.class);
+
+  public static final AdminMethod<Step, Progress> ADD_NODE = defineStep("nodes/add");
+  public static final AdminMethod<Step, Progress> DECOMMISSION_NODE =
+      defineStep("nodes/decommission");
+  public static final AdminMethod<Step, Progress> CANCEL_DECOMMISSION =
+      defineStep("nodes/cancel-decommission");
+  public static final AdminMethod<Step, Progress> REMOVE_LOST_NODE =
+      defineStep("nodes/remove-lost");
+  public static final AdminMethod<Step, Progress> REMOVE_REGION = defineStep("regions/remove");
+  public static final AdminMethod<Step, Progress> CANCEL_REGION_REMOVAL =
+      defineStep("regions/cancel-removal");
+  public static final AdminMethod<Step, Progress> FENCE_LOST_REGION = defineStep("regions/fence");
+  public static final AdminMethod<Step, Progress> REBALANCE = defineStep("rebalance");
+  public static final AdminMethod<Step, Progress> ROLLING_RESTART = defineStep("restart");
+  public static final AdminMethod<Step, Progress> CANCEL_ROLLING_RESTART =
+      defineStep("restart/cancel");
+
+  private AdminMethods() {}
+
+  private static AdminMethod<Step, Progress> defineStep(String path) {
+    return new AdminMethod<>("/api/" + path, CHANGE, Step.class, Progress.class);
+  }
+}

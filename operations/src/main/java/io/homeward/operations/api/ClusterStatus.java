@@ -1,0 +1,115 @@
+package io.homeward.operations.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer of {@code GET /api/status}. A figure that cannot be determined is null. Rates and
+ * estimates compare with the same node's answers of the last minute, so the first one has none.
+ *
+ * @param groups the map group, with id 0, and then the shards
+ * @param topUploaders the access keys and prefixes that recently uploaded the most bytes
+ * @param warnings what an operator should know or do, in sentences
+ */
+public record ClusterStatus(
+    String clusterId,
+    long mapVersion,
+    Map<String, RegionStatus> regions,
+    @Nullable Long underReplicatedExtentCount,
+    @Nullable Long lostExtentCount,
+    @Nullable Long runningTaskCount,
+    List<NodeStatus> nodes,
+    List<GroupStatus> groups,
+    List<LinkStatus> links,
+    List<Uploader> topUploaders,
+    List<String> warnings) {
+
+  /**
+   * One region.
+   *
+   * @param state ACTIVE or DRAINING
+   * @param pendingBytes live bytes here that are not home yet, once each, with open extents
+   * @param storedBytes written extent bytes on the region's disks, with all copies
+   * @param capacityBytes of the nodes that answered, like {@code freeBytes}
+   * @param secondsToDrain null unless the backlog is empty or shrinking
+   * @param secondsUntilFull null unless free space is shrinking
+   * @param uploadP50Millis the median of the gateways' medians over the last minute
+   * @param uploadP99Millis the highest p99 of any gateway over the last minute
+   */
+  public record RegionStatus(
+      String state,
+      boolean isHome,
+      boolean isReachable,
+      @Nullable Long pendingBytes,
+      @Nullable Long storedBytes,
+      @Nullable Long capacityBytes,
+      @Nullable Long freeBytes,
+      @Nullable Double oldestPendingSeconds,
+      @Nullable Double secondsToDrain,
+      @Nullable Double secondsUntilFull,
+      @Nullable Double uploadsPerSecond,
+      @Nullable Double uploadP50Millis,
+      @Nullable Double uploadP99Millis) {}
+
+  /**
+   * One node that is not removed.
+   *
+   * @param state ACTIVE or DECOMMISSIONING
+   * @param health ALIVE, DOWN, or UNKNOWN if its region is unreachable
+   * @param endpoint the S3 URL, if it is a gateway
+   * @param replicaCount the extent replicas that the index expects on it
+   */
+  public record NodeStatus(
+      int id,
+      String name,
+      String region,
+      String failureDomain,
+      List<String> roles,
+      String state,
+      String health,
+      @Nullable String endpoint,
+      boolean isReadyForUploads,
+      boolean isReadyForReads,
+      @Nullable Long mapVersion,
+      @Nullable Long capacityBytes,
+      @Nullable Long freeBytes,
+      @Nullable Long storedBytes,
+      @Nullable Long replicaCount) {}
+
+  /**
+   * One consensus group.
+   *
+   * @param state HEALTHY, DEGRADED, MOVING, NO_LEADER or AWAITING_VOTERS
+   * @param voters the intended voters
+   * @param unavailableVoters those of them that are unreachable or not yet voting
+   * @param leavingNodes former voters whose removal is not complete
+   */
+  public record GroupStatus(
+      int id,
+      String region,
+      String state,
+      @Nullable String leader,
+      @Nullable Long appliedIndex,
+      List<String> voters,
+      List<String> unavailableVoters,
+      List<String> leavingNodes) {
+    public static final String HEALTHY = "HEALTHY";
+  }
+
+  /**
+   * One direction of the link between two regions.
+   *
+   * @param bitsPerSecond the rate of background copies and remote reads
+   */
+  public record LinkStatus(
+      String from,
+      String to,
+      @Nullable Double roundTripMillis,
+      @Nullable Double bitsPerSecond,
+      @Nullable Double queueMillis) {}
+
+  /** The recent uploads of one access key to one prefix, summed over the gateways. */
+  public record Uploader(
+      String accessKey, String bucket, String prefix, long uploadCount, long bytes) {}
+}

@@ -1,0 +1,150 @@
+package io.homeward.operations.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.homeward.cluster.ClusterException;
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Futures;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.index.IndexException;
+import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminJson;
+import io.homeward.operations.api.AdminMessages.Failure;
+import io.homeward.operations.api.AdminMethod;
+import io.homeward.operations.api.AdminMethod.Kind;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.rpc.RpcException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authorizes requests and passes them to handlers, which run on virtual threads and may block. */
+public final class AdminRouter {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminRouter.class);
+  private static final int METHOD_NOT_ALLOWED = 405;
+  private static final int INTERNAL_ERROR = 500;
+
+  private final AdminAuthenticator authenticator;
+  private final Map<String, Function<AdminRequest, HttpReply>> routes = new ConcurrentHashMap<>();
+
+  public AdminRouter(ClusterView view) {
+    authenticator = new AdminAuthenticator(view);
+  }
+
+  /** Serves {@code path} to anyone. */
+  public void addPublicPage(String path, Supplier<HttpReply> page) {
+    routes.put(path, _ -> page.get());
+  }
+
+  /** Serves {@code path} to holders of an admin key. */
+  public void addPage(String path, Supplier<HttpReply> page) {
+    routes.put(
+        path,
+        request -> {
+          authenticator.authenticate(request, /* needsLatestMap= */ false);
+          return page.get();
+        });
+  }
+
+  public <Q, R> void addMethod(AdminMethod<Q, R> method, Function<Q, R> handler) {
+    addMethodWithCaller(method, (_, request) -> handler.apply(request));
+  }
+
+  /** Like {@link #addMethod}, for a handler that needs the caller's key. */
+  public <Q, R> void addMethodWithCaller(
+      AdminMethod<Q, R> method, BiFunction<AccessKey, Q, R> handler) {
+    routes.put(
+        method.path(),
+        request -> {
+          AccessKey caller = authenticator.authenticate(request, method.kind() == Kind.CHANGE);
+          Q parameters = parseParameters(method, request);
+          if (method.kind() != Kind.QUERY) {
+            LOG.info("Admin key={} calls {} with {}", caller.getId(), method.path(), parameters);
+          }
+          return HttpReply.createJson(HttpReply.OK, handler.apply(caller, parameters));
+        });
+  }
+
+  HttpReply handleRequest(AdminRequest request) {
+    try {
+      String path = new QueryStringDecoder(request.uri()).path();
+      Function<AdminRequest, HttpReply> route = routes.get(path);
+      if (route == null) {
+        throw new AdminException(
+            AdminException.NOT_FOUND, "path=%s does not exist".formatted(path));
+      }
+      return route.apply(request);
+    } catch (RuntimeException e) {
+      Throwable failure = Futures.unwrap(e);
+      int statusCode = getStatusCode(failure);
+      if (statusCode == INTERNAL_ERROR) {
+        LOG.error("Admin request {} failed", request, failure);
+      }
+      return HttpReply.createJson(statusCode, new Failure(String.valueOf(failure.getMessage())));
+    }
+  }
+
+  private static <Q> Q parseParameters(AdminMethod<Q, ?> method, AdminRequest request) {
+    HttpMethod expectedMethod = method.kind() == Kind.QUERY ? HttpMethod.GET : HttpMethod.POST;
+    if (!request.method().equals(expectedMethod)) {
+      throw new AdminException(METHOD_NOT_ALLOWED, method.path() + " needs " + expectedMethod);
+    }
+    try {
+      JsonNode fields = method.kind() == Kind.QUERY ? parseQuery(request) : parseBody(request);
+      Q parameters = AdminJson.MAPPER.treeToValue(fields, method.requestType());
+      for (RecordComponent component : method.requestType().getRecordComponents()) {
+        if (parameters == null || component.getAccessor().invoke(parameters) == null) {
+          throw new IllegalArgumentException(
+              "The request lacks parameter=%s".formatted(component.getName()));
+        }
+      }
+      return parameters;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("The request is malformed: " + e.getMessage(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot read the fields of " + method.requestType(), e);
+    }
+  }
+
+  private static JsonNode parseQuery(AdminRequest request) {
+    ObjectNode fields = AdminJson.MAPPER.createObjectNode();
+    QueryStringDecoder.builder()
+        .semicolonIsNormalChar(true)
+        .build(request.uri())
+        .parameters()
+        .forEach((name, values) -> fields.put(name, values.getFirst()));
+    return fields;
+  }
+
+  /** A page of another origin cannot send this content type with the browser's credentials. */
+  private static JsonNode parseBody(AdminRequest request) throws IOException {
+    if (!request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/json")) {
+      throw new IllegalArgumentException("Content-Type must be application/json");
+    }
+    return AdminJson.MAPPER.readTree(request.body());
+  }
+
+  private static int getStatusCode(Throwable failure) {
+    return switch (failure) {
+      case AdminException e -> e.getStatusCode();
+      case ClusterException e ->
+          switch (e.getReason()) {
+            case UNAVAILABLE -> AdminException.UNAVAILABLE;
+            case NOT_FOUND -> AdminException.NOT_FOUND;
+            default -> AdminException.BAD_REQUEST;
+          };
+      case IndexException _, RpcException _, ConsensusException _ -> AdminException.UNAVAILABLE;
+      case IllegalArgumentException _ -> AdminException.BAD_REQUEST;
+      default -> INTERNAL_ERROR;
+    };
+  }
+}

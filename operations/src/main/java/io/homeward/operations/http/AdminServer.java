@@ -1,0 +1,172 @@
+package io.homeward.operations.http;
+
+import io.homeward.common.EventLoops;
+import io.homeward.operations.api.AdminException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP server of the admin port. It answers one request per connection. */
+public final class AdminServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
+  private static final int MAX_CONNECTION_COUNT = 512;
+  private static final int MAX_RUNNING_REQUEST_COUNT = 64;
+  private static final int MAX_BODY_BYTES = 64 << 10;
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The console's demo uploads to and plays from the gateways, which are other origins. */
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; connect-src *; media-src * blob:; img-src 'self' data:;"
+          + " frame-ancestors 'none'";
+
+  private final AdminRouter router;
+  private final Semaphore requestPermits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
+  private final ChannelGroup channels;
+  private final InetSocketAddress boundAddress;
+
+  /** Listens on {@code address}, with HTTPS if {@code tls} is present. */
+  public AdminServer(
+      AdminRouter router, EventLoops loops, InetSocketAddress address, Optional<SslContext> tls) {
+    this.router = router;
+    channels = new DefaultChannelGroup(loops.getScheduler(0).eventLoop());
+    Channel listener =
+        new ServerBootstrap()
+            .group(loops.getGroup())
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel, tls);
+                  }
+                })
+            .bind(address)
+            .syncUninterruptibly()
+            .channel();
+    channels.add(listener);
+    boundAddress = (InetSocketAddress) listener.localAddress();
+  }
+
+  public InetSocketAddress getAddress() {
+    return boundAddress;
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+  }
+
+  private void acceptConnection(Channel channel, Optional<SslContext> tls) {
+    if (channels.size() > MAX_CONNECTION_COUNT) {
+      channel.close();
+      return;
+    }
+    channels.add(channel);
+    tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new RequestHandler(scheduleClose(channel)));
+  }
+
+  private static Future<?> scheduleClose(Channel channel) {
+    Future<?> timeout =
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), TRANSFER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    return timeout;
+  }
+
+  private static void sendReply(Channel channel, HttpReply reply) {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.statusCode()),
+            Unpooled.wrappedBuffer(reply.body()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+        .set("x-content-type-options", "nosniff");
+    if (reply.statusCode() == AdminException.UNAUTHORIZED) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Homeward\"");
+    }
+    scheduleClose(channel);
+    channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final Future<?> requestTimeout;
+
+    RequestHandler(Future<?> requestTimeout) {
+      this.requestTimeout = requestTimeout;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+      if (!requestTimeout.cancel(false)) {
+        return;
+      }
+      Channel channel = context.channel();
+      if (message.decoderResult().isFailure()) {
+        sendReply(channel, HttpReply.createText(AdminException.BAD_REQUEST, "Malformed request\n"));
+      } else if (!requestPermits.tryAcquire()) {
+        sendReply(channel, HttpReply.createText(AdminException.UNAVAILABLE, "Too many requests\n"));
+      } else {
+        var request =
+            new AdminRequest(
+                message.method(),
+                message.uri(),
+                message.headers(),
+                ByteBufUtil.getBytes(message.content()));
+        Thread.ofVirtual().name("admin-request").start(() -> answerRequest(channel, request));
+      }
+    }
+
+    private void answerRequest(Channel channel, AdminRequest request) {
+      try {
+        sendReply(channel, router.handleRequest(request));
+      } finally {
+        requestPermits.release();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.debug("Closing an admin connection: {}", cause.getClass().getSimpleName());
+      context.close();
+    }
+  }
+}
