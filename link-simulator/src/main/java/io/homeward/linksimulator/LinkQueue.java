@@ -83,9 +83,13 @@ final class LinkQueue {
     while (!waitingFlows.isEmpty() && idleNanos - nowNanos < QUEUE_DEPTH_NANOS) {
       Flow flow = waitingFlows.iterator().next();
       waitingFlows.remove(flow);
-      ByteBuf bytes = flow.takeSegment(segmentBytes);
-      idleNanos += bytes.readableBytes() * 8_000_000_000L / settings.bitsPerSecond();
-      segments.add(new Segment(flow, bytes, idleNanos + settings.delayNanos()));
+      // A turn is counted in bytes, or a flow of small messages would get a smaller share.
+      for (int turnBytes = segmentBytes; turnBytes > 0 && flow.hasSegment(); ) {
+        ByteBuf bytes = flow.takeSegment(turnBytes);
+        turnBytes -= bytes.readableBytes();
+        idleNanos += bytes.readableBytes() * 8_000_000_000L / settings.bitsPerSecond();
+        segments.add(new Segment(flow, bytes, idleNanos + settings.delayNanos()));
+      }
       if (flow.hasSegment()) {
         waitingFlows.add(flow);
       }

@@ -19,14 +19,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * trip; and the link's bandwidth in each phase. A phase is measured for 3 s, and then for 12 s.
  */
 public final class PacerBenchmark {
-  private static final int CHUNK_BYTES = 512 << 10;
   private static final int CALLS_IN_FLIGHT = 192;
 
   private final AtomicLong receivedBytes = new AtomicLong();
   private final TwoRegions regions;
   private final Duration roundTrip;
+  private final int chunkBytes;
 
-  private PacerBenchmark(TwoRegions regions, Duration roundTrip) {
+  private PacerBenchmark(TwoRegions regions, Duration roundTrip, long bitsPerSecond) {
+    chunkBytes = (int) Math.min(1 << 20, bitsPerSecond / 2000);
     this.regions = regions;
     this.roundTrip = roundTrip;
   }
@@ -46,7 +47,7 @@ public final class PacerBenchmark {
         };
     try (var regions =
         new TwoRegions(Path.of(arguments[0]), roundTrip, bandwidths.getFirst(), fixedRate)) {
-      var benchmark = new PacerBenchmark(regions, roundTrip);
+      var benchmark = new PacerBenchmark(regions, roundTrip, bandwidths.getFirst());
       for (int i = 0; i < CALLS_IN_FLIGHT; i++) {
         benchmark.fetchRepeatedly(1 + i % 3);
       }
@@ -60,7 +61,7 @@ public final class PacerBenchmark {
 
   private void fetchRepeatedly(int sourceId) {
     regions
-        .fetch(HOME_NODE_ID, sourceId, CHUNK_BYTES, TrafficClass.BULK)
+        .fetch(HOME_NODE_ID, sourceId, chunkBytes, TrafficClass.BULK)
         .thenAccept(
             sizeBytes -> {
               receivedBytes.addAndGet(sizeBytes);

@@ -12,7 +12,7 @@ import java.util.List;
  * needs to empty, and resumes just below that rate. Pure logic: the caller supplies all times.
  */
 final class RateController {
-  static final long INITIAL_BYTES_PER_SECOND = 12_500_000;
+  static final long INITIAL_BYTES_PER_SECOND = 6_250_000;
   private static final double MIN_BYTES_PER_SECOND = 125_000;
 
   private static final long MILLISECOND = 1_000_000;
@@ -23,7 +23,12 @@ final class RateController {
   private static final long MIN_THRESHOLD_NANOS = 2 * MILLISECOND;
   private static final long FULL_QUEUE_NANOS = 60 * MILLISECOND;
   private static final long MAX_PAUSE_NANOS = 500 * MILLISECOND;
-  private static final long PATH_TEST_NANOS = 1500 * MILLISECOND;
+  private static final long MIN_PATH_TEST_NANOS = 1500 * MILLISECOND;
+  private static final long MAX_PATH_TEST_NANOS = 8000 * MILLISECOND;
+
+  /** Granted bytes that may still wait in socket buffers, behind a full queue. */
+  private static final double MAX_SOCKET_BACKLOG_BYTES = 8e6;
+
   private static final int WINDOWS_PER_ESTIMATE = 3;
   private static final int BACKOFFS_BEFORE_PATH_TEST = 3;
   private static final double RESUME_FRACTION = 0.99;
@@ -180,8 +185,12 @@ final class RateController {
     bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, capacity * RESUME_FRACTION);
     isTestingPath = ++backoffCount >= BACKOFFS_BEFORE_PATH_TEST;
     long pauseNanos = Math.clamp((long) (queueNanos + excessNanos), queueNanos / 2, Long.MAX_VALUE);
+    long backlogNanos = (long) (MAX_SOCKET_BACKLOG_BYTES * 1e9 / bytesPerSecond);
     resumeNanos =
-        nowNanos + (isTestingPath ? PATH_TEST_NANOS : Math.min(pauseNanos, MAX_PAUSE_NANOS));
+        nowNanos
+            + (isTestingPath
+                ? Math.clamp(backlogNanos, MIN_PATH_TEST_NANOS, MAX_PATH_TEST_NANOS)
+                : Math.min(pauseNanos, MAX_PAUSE_NANOS));
     history.clear();
     growthSeconds = 0;
     isStartingUp = false;
