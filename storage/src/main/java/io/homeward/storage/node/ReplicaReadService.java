@@ -7,7 +7,6 @@ import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
-import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.rpc.Envelope;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.MemoryLimits;
@@ -24,12 +23,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads this node's replicas, and reports those that turn out to be corrupt. */
+/** Reads this node's replicas, and marks those that turn out to be corrupt. */
 final class ReplicaReadService {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReadService.class);
 
@@ -37,7 +34,6 @@ final class ReplicaReadService {
   private final Disk disk;
   private final Counter readBytesCounter;
   private final Counter corruptionCounter;
-  private final List<Consumer<ReplicaKey>> corruptionListeners = new CopyOnWriteArrayList<>();
   private final long maxPendingBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
   private long pendingBytes;
 
@@ -46,10 +42,6 @@ final class ReplicaReadService {
     this.disk = disk;
     readBytesCounter = meters.counter("homeward.storage.read.bytes");
     corruptionCounter = meters.counter("homeward.storage.corrupt.replicas");
-  }
-
-  void addCorruptionListener(Consumer<ReplicaKey> listener) {
-    corruptionListeners.add(listener);
   }
 
   CompletableFuture<Envelope<ReadResponse>> handleRead(ReadRequest request) {
@@ -139,12 +131,7 @@ final class ReplicaReadService {
       replica.isCorrupt = true;
       corruptionCounter.increment();
       LOG.error("Corrupt replica={}: {}", replica.id, cause.toString());
-      reportCorruption(replica);
     }
     return ReadStatus.READ_STATUS_CORRUPT;
-  }
-
-  void reportCorruption(StoredReplica replica) {
-    corruptionListeners.forEach(listener -> listener.accept(replica.id.toKey()));
   }
 }

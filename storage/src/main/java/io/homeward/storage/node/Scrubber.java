@@ -65,13 +65,10 @@ final class Scrubber {
   private void continuePass(Deque<StoredReplica> remaining, long startNanos) {
     while (!isStopped && !remaining.isEmpty()) {
       StoredReplica replica = remaining.remove();
-      if (!isPresent(replica)) {
-        continue;
-      }
-      if (replica.isCorrupt) {
-        // The earlier report may have been lost.
-        reads.reportCorruption(replica);
-      } else if (replica.writer == null && replica.getLength() > 0) {
+      if (isPresent(replica)
+          && !replica.isCorrupt
+          && replica.writer == null
+          && replica.getLength() > 0) {
         verifyFrom(replica, 0, /* isPaced= */ true, () -> continuePass(remaining, startNanos));
         return;
       }

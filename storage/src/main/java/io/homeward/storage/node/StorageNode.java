@@ -9,7 +9,6 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.DeleteReplicasResponse;
 import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.InspectReplicasResponse;
-import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.protocol.storage.SealResponse;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
@@ -30,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The storage role. It runs on the scheduler of its {@link RpcClient}, as its disk must. */
 public final class StorageNode implements AutoCloseable {
@@ -116,11 +114,6 @@ public final class StorageNode implements AutoCloseable {
 
   public ExtentCopier getCopier() {
     return copier;
-  }
-
-  /** Invokes {@code listener} when a replica is found corrupt, and once per scrub pass after. */
-  public void addCorruptionListener(Consumer<ReplicaKey> listener) {
-    reads.addCorruptionListener(listener);
   }
 
   /** Stops the background work. Nothing needs flushing: every acknowledged byte is durable. */

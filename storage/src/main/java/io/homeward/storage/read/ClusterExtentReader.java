@@ -15,8 +15,8 @@ import io.homeward.storage.StorageException.Reason;
 import io.homeward.storage.StorageMethods;
 import io.homeward.storage.StorageTopology;
 import io.homeward.storage.disk.Buffers;
+import io.homeward.storage.read.HedgePolicy.CallKind;
 import io.homeward.storage.read.HedgedRead.Source;
-import io.homeward.storage.read.SourceStatistics.CallKind;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,15 +29,15 @@ public final class ClusterExtentReader implements ExtentReader {
   private static final int CACHE_SEGMENT_BYTES = 4 << 20;
 
   private final StorageTopology topology;
-  private final SourceStatistics statistics;
+  private final SourceHealth health;
   private final PlacementReader placementReader;
   private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
 
   /** The reader belongs to the scheduler of {@code rpc}. */
   public ClusterExtentReader(RpcClient rpc, StorageTopology topology) {
     this.topology = topology;
-    statistics = new SourceStatistics(rpc.getScheduler(), topology);
-    placementReader = new PlacementReader(rpc, topology, statistics);
+    health = new SourceHealth(rpc, topology);
+    placementReader = new PlacementReader(rpc, topology, health);
   }
 
   @Override
@@ -45,8 +45,8 @@ public final class ClusterExtentReader implements ExtentReader {
       List<Fragment> fragments,
       Collection<ExtentLocation> knownLocations,
       LocationResolver resolver) {
-    var reads = new RelocatingReads(this, statistics.getScheduler(), knownLocations, resolver);
-    return new FragmentStream(fragments, reads, statistics.getScheduler(), readAheadBudget);
+    var reads = new RelocatingReads(this, health.getScheduler(), knownLocations, resolver);
+    return new FragmentStream(fragments, reads, health.getScheduler(), readAheadBudget);
   }
 
   /** Returns the reader that bypasses the cache. */
@@ -89,7 +89,7 @@ public final class ClusterExtentReader implements ExtentReader {
               .putInt(nodeId)
               .hash()
               .asInt();
-      if (score > bestScore && !statistics.isSuspect(nodeId)) {
+      if (score > bestScore && !health.isSuspect(nodeId)) {
         bestNodeId = nodeId;
         bestScore = score;
       }
@@ -123,8 +123,9 @@ public final class ClusterExtentReader implements ExtentReader {
                   Reason.SOURCE_DAMAGED, 0, "Cache: " + failure.getMessage());
             });
     return HedgedRead.readFirst(
-        statistics,
-        priority == ReadPriority.FOREGROUND ? CallKind.CACHE : CallKind.CACHE_BACKGROUND,
+        health.getHedgePolicy(
+            extent.getRegion(),
+            priority == ReadPriority.FOREGROUND ? CallKind.CACHE : CallKind.CACHE_BACKGROUND),
         List.of(new Source(cacheNodeId, () -> cachedOrMissing), direct));
   }
 

@@ -4,7 +4,6 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
-import io.homeward.storage.read.SourceStatistics.CallKind;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +30,7 @@ final class HedgedRead {
     }
   }
 
-  private final SourceStatistics statistics;
-  private final CallKind kind;
+  private final HedgePolicy policy;
   private final List<Source> sources;
   private final int requiredCount;
   private final List<Attempt> runningAttempts = new ArrayList<>();
@@ -42,22 +40,19 @@ final class HedgedRead {
   private @Nullable Throwable failure;
   private @Nullable Cancellable timer;
 
-  private HedgedRead(
-      SourceStatistics statistics, CallKind kind, List<Source> sources, int requiredCount) {
-    this.statistics = statistics;
-    this.kind = kind;
+  private HedgedRead(HedgePolicy policy, List<Source> sources, int requiredCount) {
+    this.policy = policy;
     this.sources = sources;
     this.requiredCount = requiredCount;
   }
 
-  static CompletableFuture<ByteBuf> readFirst(
-      SourceStatistics statistics, CallKind kind, List<Source> sources) {
-    return readSeveral(statistics, kind, sources, 1).thenApply(found -> found.getFirst().data());
+  static CompletableFuture<ByteBuf> readFirst(HedgePolicy policy, List<Source> sources) {
+    return readSeveral(policy, sources, 1).thenApply(found -> found.getFirst().data());
   }
 
   static CompletableFuture<List<Result>> readSeveral(
-      SourceStatistics statistics, CallKind kind, List<Source> sources, int requiredCount) {
-    var read = new HedgedRead(statistics, kind, sources, requiredCount);
+      HedgePolicy policy, List<Source> sources, int requiredCount) {
+    var read = new HedgedRead(policy, sources, requiredCount);
     read.outcome.whenComplete((_, _) -> read.cancelTimer());
     read.startMissingAttempts();
     read.scheduleHedge();
@@ -82,7 +77,7 @@ final class HedgedRead {
   }
 
   private CompletableFuture<ByteBuf> startAttempt() {
-    var attempt = new Attempt(nextSourceIndex++, statistics.getScheduler().getNanoTime());
+    var attempt = new Attempt(nextSourceIndex++, policy.getScheduler().getNanoTime());
     runningAttempts.add(attempt);
     return sources
         .get(attempt.sourceIndex)
@@ -103,7 +98,7 @@ final class HedgedRead {
     } else if (outcome.isDone()) {
       data.release();
     } else {
-      statistics.recordSuccess(kind, attempt.startNanos);
+      policy.recordSuccess(attempt.startNanos);
       results.add(new Result(attempt.sourceIndex, data));
       if (results.size() == requiredCount) {
         penalizeHedgedSources();
@@ -116,14 +111,14 @@ final class HedgedRead {
     for (Attempt attempt : runningAttempts) {
       int nodeId = sources.get(attempt.sourceIndex).nodeId();
       if (attempt.isHedged && nodeId != 0) {
-        statistics.penalizeNode(nodeId);
+        policy.recordLostHedge(nodeId);
       }
     }
   }
 
   private void scheduleHedge() {
     if (!outcome.isDone() && nextSourceIndex < sources.size()) {
-      timer = statistics.getScheduler().schedule(kind.minHedgeDelay, this::hedgeLateAttempts);
+      timer = policy.getScheduler().schedule(policy.getMinHedgeDelay(), this::hedgeLateAttempts);
     }
   }
 
@@ -132,11 +127,11 @@ final class HedgedRead {
       if (!attempt.isHedged
           && !outcome.isDone()
           && nextSourceIndex < sources.size()
-          && statistics.isLate(kind, sources.get(attempt.sourceIndex).nodeId(), attempt.startNanos)
-          && statistics.tryStartHedge()) {
+          && policy.isLate(sources.get(attempt.sourceIndex).nodeId(), attempt.startNanos)
+          && policy.tryStartHedge()) {
         attempt.isHedged = true;
         CompletableFuture.anyOf(startAttempt(), outcome)
-            .whenComplete((_, _) -> statistics.finishHedge());
+            .whenComplete((_, _) -> policy.finishHedge());
       }
     }
     scheduleHedge();

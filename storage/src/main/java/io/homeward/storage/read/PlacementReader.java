@@ -28,9 +28,9 @@ import io.homeward.storage.StorageMethods;
 import io.homeward.storage.StorageTopology;
 import io.homeward.storage.coding.StripeEncoder;
 import io.homeward.storage.disk.Buffers;
+import io.homeward.storage.read.HedgePolicy.CallKind;
 import io.homeward.storage.read.HedgedRead.Result;
 import io.homeward.storage.read.HedgedRead.Source;
-import io.homeward.storage.read.SourceStatistics.CallKind;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,7 +50,7 @@ public final class PlacementReader {
 
   private final RpcClient rpc;
   private final StorageTopology topology;
-  private final SourceStatistics statistics;
+  private final SourceHealth health;
 
   /** Keyed by any replica of the placement, since a replica's packing never changes. */
   private final Cache<ReplicaKey, PackedRanges> rangeMaps =
@@ -62,10 +62,10 @@ public final class PlacementReader {
 
   private int rotation;
 
-  PlacementReader(RpcClient rpc, StorageTopology topology, SourceStatistics statistics) {
+  PlacementReader(RpcClient rpc, StorageTopology topology, SourceHealth health) {
     this.rpc = rpc;
     this.topology = topology;
-    this.statistics = statistics;
+    this.health = health;
   }
 
   /** Returns the bytes of ascending logical {@code ranges}, back to back. */
@@ -110,8 +110,7 @@ public final class PlacementReader {
     long offset = Placements.getReplicaLength(placement.getLayout(), packing.getPackedLength());
     List<ByteRange> ranges = List.of(createRange(offset, packing.getRangeMapSize()));
     return HedgedRead.readFirst(
-        statistics,
-        getCallKind(extent, ranges, priority),
+        getHedgePolicy(extent, ranges, priority),
         createSources(extent, rankReplicas(extent, ranges), ranges, priority));
   }
 
@@ -166,18 +165,18 @@ public final class PlacementReader {
     List<Source> sources = createSources(extent, holders, ranges, priority);
     if (Placements.isCoded(extent.getPlacement().getLayout())) {
       long trustedCount =
-          holders.stream().filter(replica -> !statistics.isSuspect(replica.getNodeId())).count();
+          holders.stream().filter(replica -> !health.isSuspect(replica.getNodeId())).count();
       sources.add(
           (int) trustedCount,
           new Source(0, () -> reconstruct(extent, codeIndex, ranges, priority)));
     }
-    return HedgedRead.readFirst(statistics, getCallKind(extent, ranges, priority), sources);
+    return HedgedRead.readFirst(getHedgePolicy(extent, ranges, priority), sources);
   }
 
   private CompletableFuture<ByteBuf> reconstruct(
       ExtentLocation extent, int codeIndex, List<ByteRange> ranges, ReadPriority priority) {
     Layout layout = extent.getPlacement().getLayout();
-    CallKind kind = getCallKind(extent, ranges, priority);
+    HedgePolicy policy = getHedgePolicy(extent, ranges, priority);
     List<Replica> ranked = rankReplicas(extent, ranges);
     List<Integer> otherIndexes =
         ranked.stream().map(Replica::getCodeIndex).filter(i -> i != codeIndex).distinct().toList();
@@ -186,10 +185,9 @@ public final class PlacementReader {
       List<Source> holders =
           createSources(extent, filterByCodeIndex(ranked, otherIndex), ranges, priority);
       sources.add(
-          new Source(
-              holders.getFirst().nodeId(), () -> HedgedRead.readFirst(statistics, kind, holders)));
+          new Source(holders.getFirst().nodeId(), () -> HedgedRead.readFirst(policy, holders)));
     }
-    return HedgedRead.readSeveral(statistics, kind, sources, layout.getDataCount())
+    return HedgedRead.readSeveral(policy, sources, layout.getDataCount())
         .thenApply(
             results -> {
               int[] inputIndexes =
@@ -226,7 +224,7 @@ public final class PlacementReader {
   private int getRank(int nodeId) {
     int distance =
         nodeId == topology.getLocalNodeId() ? 0 : topology.isInLocalRegion(nodeId) ? 1 : 2;
-    return statistics.isSuspect(nodeId) ? 3 + distance : distance;
+    return health.isSuspect(nodeId) ? 3 + distance : distance;
   }
 
   private List<Source> createSources(
@@ -264,7 +262,7 @@ public final class PlacementReader {
         .handle(
             (response, failure) -> {
               if (failure != null) {
-                statistics.penalizeNode(nodeId);
+                health.penalizeNode(nodeId);
                 throw new StorageException(
                     Reason.SOURCE_UNREACHABLE,
                     nodeId,
@@ -294,6 +292,11 @@ public final class PlacementReader {
       }
     }
     return false;
+  }
+
+  private HedgePolicy getHedgePolicy(
+      ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
+    return health.getHedgePolicy(extent.getRegion(), getCallKind(extent, ranges, priority));
   }
 
   private CallKind getCallKind(

@@ -58,6 +58,14 @@ class StorageNodeTest {
     return cluster.scheduler.await(cluster.client.listReplicas(NODE, request.build()));
   }
 
+  private List<ReplicaKey> listCorruptKeys() {
+    return listReplicas(ListReplicasRequest.newBuilder().setOnlyCorrupt(true))
+        .getReplicasList()
+        .stream()
+        .map(ReplicaInfo::getKey)
+        .toList();
+  }
+
   @Test
   void sharesSyncsBetweenSmallAppendsOfManyExtents() {
     List<CompletableFuture<List<AppendStatus>>> appends = new ArrayList<>();
@@ -197,18 +205,13 @@ class StorageNodeTest {
     byte[] data = cluster.createBytes(3 * LARGE_SIZE);
     append(0, data);
     cluster.client.seal(extent);
-    List<ReplicaKey> reportedKeys = new ArrayList<>();
-    cluster.getNode(NODE).addCorruptionListener(reportedKeys::add);
     cluster.scheduler.runFor(Duration.ofMinutes(2));
-    assertThat(reportedKeys).isEmpty();
+    assertThat(listCorruptKeys()).isEmpty();
 
     cluster.getDisk(NODE).flipBit(cluster.getReplicaFileName(NODE), 2_500_000);
     cluster.scheduler.runFor(Duration.ofMinutes(1));
 
-    assertThat(reportedKeys).containsOnly(getKey(extent));
-    assertThat(
-            listReplicas(ListReplicasRequest.newBuilder().setOnlyCorrupt(true)).getReplicasList())
-        .hasSize(1);
+    assertThat(listCorruptKeys()).containsExactly(getKey(extent));
     assertThat(cluster.read(NEARBY_CLIENT, extent, 0, LARGE_SIZE))
         .isEqualTo(Arrays.copyOf(data, LARGE_SIZE));
   }

@@ -1,0 +1,79 @@
+package io.homeward.storage.read;
+
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.InspectReplicasRequest;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.storage.StorageMethods;
+import io.homeward.storage.StorageTopology;
+import io.homeward.storage.read.HedgePolicy.CallKind;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What one reader has learned about the nodes that it reads from. */
+final class SourceHealth {
+  private static final Duration PENALTY_DURATION = Duration.ofSeconds(5);
+  private static final CallOptions PROBE_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(400));
+
+  private record PolicyKey(String region, CallKind kind) {}
+
+  private final RpcClient rpc;
+  private final StorageTopology topology;
+  private final Map<Integer, Long> penaltyEndNanosByNode = new HashMap<>();
+  private final Map<Integer, Long> probeEndNanosByNode = new HashMap<>();
+  private final Map<PolicyKey, HedgePolicy> policies = new HashMap<>();
+
+  SourceHealth(RpcClient rpc, StorageTopology topology) {
+    this.rpc = rpc;
+    this.topology = topology;
+  }
+
+  Scheduler getScheduler() {
+    return rpc.getScheduler();
+  }
+
+  /** Each region has its own policies, since one link's speed says nothing about another's. */
+  HedgePolicy getHedgePolicy(String region, CallKind kind) {
+    return policies.computeIfAbsent(new PolicyKey(region, kind), _ -> new HedgePolicy(kind, this));
+  }
+
+  boolean isDown(int nodeId) {
+    return !topology.isLive(nodeId);
+  }
+
+  /** Returns whether {@code nodeId} is down, or has recently failed or lost against a hedge. */
+  boolean isSuspect(int nodeId) {
+    return isInFuture(penaltyEndNanosByNode, nodeId) || isDown(nodeId);
+  }
+
+  void penalizeNode(int nodeId) {
+    penaltyEndNanosByNode.put(nodeId, getScheduler().getNanoTime() + PENALTY_DURATION.toNanos());
+  }
+
+  /** Penalizes a node of this region unless it answers an empty request promptly. */
+  void probeNode(int nodeId) {
+    if (!isInFuture(probeEndNanosByNode, nodeId)) {
+      probeEndNanosByNode.put(
+          nodeId, getScheduler().getNanoTime() + PROBE_OPTIONS.timeout().toNanos());
+      rpc.call(
+              nodeId,
+              StorageMethods.INSPECT,
+              InspectReplicasRequest.getDefaultInstance(),
+              PROBE_OPTIONS)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  penalizeNode(nodeId);
+                }
+              });
+    }
+  }
+
+  private boolean isInFuture(Map<Integer, Long> nanosByNode, int nodeId) {
+    Long nanos = nanosByNode.get(nodeId);
+    return nanos != null && nanos - getScheduler().getNanoTime() > 0;
+  }
+}
