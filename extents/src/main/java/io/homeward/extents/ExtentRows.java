@@ -1,0 +1,106 @@
+package io.homeward.extents;
+
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.ExtentRowOrBuilder;
+import io.homeward.protocol.storage.Placement;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.Placements;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Facts that follow from an extent row alone. */
+public final class ExtentRows {
+  /** Every placement survives the loss of this many nodes. */
+  public static final int TOLERATED_FAILURE_COUNT = 2;
+
+  private ExtentRows() {}
+
+  public static long getId(ExtentRowOrBuilder row) {
+    return row.getLocation().getExtentId();
+  }
+
+  public static String getRegion(ExtentRowOrBuilder row) {
+    return row.getLocation().getRegion();
+  }
+
+  public static Placement getPlacement(ExtentRowOrBuilder row) {
+    return row.getLocation().getPlacement();
+  }
+
+  /** Returns the bytes that are not released, or 0 for an open extent. */
+  public static long getLiveBytes(ExtentRowOrBuilder row) {
+    return row.getSealed() ? row.getLength() - row.getReleasedBytes() : 0;
+  }
+
+  /** Returns whether the extent is sealed and every byte of it is released. */
+  public static boolean isFullyReleased(ExtentRowOrBuilder row) {
+    return row.getSealed() && getLiveBytes(row) == 0;
+  }
+
+  /** Returns whether the extent holds live bytes that can be protected: sealed and not lost. */
+  public static boolean hasLiveBytes(ExtentRowOrBuilder row) {
+    return getLiveBytes(row) > 0 && !row.getLost();
+  }
+
+  /** Returns the logical bytes that the placement holds, released or not. */
+  public static long getStoredBytes(ExtentRowOrBuilder row) {
+    Placement placement = getPlacement(row);
+    return placement.hasPacking() ? placement.getPacking().getPackedLength() : row.getLength();
+  }
+
+  /** Returns the length of each replica of a sealed extent. */
+  public static long getReplicaLength(ExtentRowOrBuilder row) {
+    return Placements.getRequiredLength(
+        getPlacement(row), Replica.getDefaultInstance(), row.getLength());
+  }
+
+  /** Returns the replicas of the placement and the targets of the lease. All others are retired. */
+  public static List<Replica> listReferencedReplicas(ExtentRowOrBuilder row) {
+    return Stream.concat(
+            getPlacement(row).getReplicasList().stream(), row.getLease().getTargetsList().stream())
+        .toList();
+  }
+
+  public static boolean isDamaged(ExtentRow row, Replica replica) {
+    return row.getDamagedReplicaIdsList().contains(replica.getReplicaId());
+  }
+
+  /**
+   * Returns how many of the usable replicas can be lost without losing bytes. It is negative if
+   * they do not hold every byte.
+   */
+  public static int countSpareReplicas(Placement placement, Predicate<Replica> isUsable) {
+    boolean isCoded = Placements.isCoded(placement.getLayout());
+    long distinctCount =
+        placement.getReplicasList().stream()
+            .filter(isUsable)
+            .mapToInt(replica -> isCoded ? replica.getCodeIndex() : replica.getNodeId())
+            .distinct()
+            .count();
+    return (int) distinctCount - Placements.getRequiredReplicaCount(placement.getLayout());
+  }
+
+  /**
+   * Returns when the row's own state calls for a task, as the time in the durable queue: 0 for at
+   * once. Tasks that follow from the health of nodes are found through the node index.
+   */
+  public static OptionalLong findTaskDueMillis(ExtentRow row, String homeRegion) {
+    if (isFullyReleased(row)) {
+      return OptionalLong.of(row.getLastDropAfterMillis());
+    }
+    if (!hasLiveBytes(row)) {
+      return OptionalLong.empty();
+    }
+    if (!getRegion(row).equals(homeRegion)
+        || row.getNeedsCoding()
+        || row.getDamagedReplicaIdsCount() > 0
+        || row.getEvictedReplicaIdsCount() > 0) {
+      return OptionalLong.of(0);
+    }
+    return row.getCompactAtMillis() > 0
+        ? OptionalLong.of(row.getCompactAtMillis())
+        : OptionalLong.empty();
+  }
+}

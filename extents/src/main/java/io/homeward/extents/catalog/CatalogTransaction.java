@@ -1,0 +1,147 @@
+package io.homeward.extents.catalog;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.catalog.CatalogKeys.Table;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogHeader;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.RetiredReplica;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.Placements;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one command, and the response that reports them to the leader. */
+final class CatalogTransaction {
+  /** A forced resume may lose allocations, so each one starts a new block of numbers. */
+  private static final int NUMBERS_PER_RESUME_BITS = 40;
+
+  private final KeyValueBatch batch;
+  private final CatalogReader reader;
+  private final EntryContext context;
+  private final CatalogCommand command;
+  private final String homeRegion;
+  private final CatalogResponse.Builder response = CatalogResponse.newBuilder();
+
+  CatalogTransaction(
+      KeyValueBatch batch, EntryContext context, CatalogCommand command, String homeRegion) {
+    this.batch = batch;
+    this.reader = new CatalogReader(batch);
+    this.context = context;
+    this.command = command;
+    this.homeRegion = homeRegion;
+  }
+
+  CatalogReader getReader() {
+    return reader;
+  }
+
+  CatalogResponse.Builder getResponse() {
+    return response;
+  }
+
+  long getNowMillis() {
+    return context.epochMillis();
+  }
+
+  int getForcedResumeCount() {
+    return context.getForcedResumeCount();
+  }
+
+  long getGraceEndMillis() {
+    return getNowMillis() + command.getGracePeriodMillis();
+  }
+
+  long getEraseAtMillis() {
+    return getNowMillis() + command.getEraseDelayMillis();
+  }
+
+  /** Returns whether a sealed extent is in the home region, and should be coded but is not. */
+  boolean needsCoding(ExtentRow.Builder row) {
+    return command.getMinCodedBytes() > 0
+        && row.getLength() >= command.getMinCodedBytes()
+        && isHome(row)
+        && !Placements.isCoded(ExtentRows.getPlacement(row).getLayout());
+  }
+
+  boolean isHome(ExtentRow.Builder row) {
+    return ExtentRows.getRegion(row).equals(homeRegion);
+  }
+
+  void reject() {
+    response.setStatus(CatalogResponse.Status.STATUS_REJECTED);
+  }
+
+  long allocateNumber() {
+    long number =
+        Math.max(reader.getNextNumber(), (long) getForcedResumeCount() << NUMBERS_PER_RESUME_BITS);
+    put(
+        CatalogKeys.create(Table.HEADER),
+        CatalogHeader.newBuilder()
+            .setFormatVersion(CatalogReader.FORMAT_VERSION)
+            .setNextNumber(number + 1)
+            .build());
+    return number;
+  }
+
+  void put(byte[] key, MessageLite value) {
+    batch.put(key, value.toByteArray());
+  }
+
+  void delete(byte[] key) {
+    batch.delete(key);
+  }
+
+  void insertExtent(ExtentRow row) {
+    replaceExtent(ExtentRows.getId(row), null, row);
+  }
+
+  /**
+   * Applies {@code change} to the row, if it exists. A row without live bytes is deleted once the
+   * last grace period has ended.
+   */
+  void updateExtent(long extentId, Consumer<ExtentRow.Builder> change) {
+    ExtentRow previous = reader.findExtent(extentId).orElse(null);
+    if (previous == null) {
+      return;
+    }
+    ExtentRow.Builder builder = previous.toBuilder();
+    change.accept(builder);
+    ExtentRow row = builder.build();
+    if (ExtentRows.isFullyReleased(row) && row.getLastDropAfterMillis() <= getNowMillis()) {
+      new ReleasedSet(this, builder).deleteAll();
+      replaceExtent(extentId, previous, null);
+    } else if (!row.equals(previous)) {
+      replaceExtent(extentId, previous, row);
+    }
+  }
+
+  private void replaceExtent(long extentId, @Nullable ExtentRow previous, @Nullable ExtentRow row) {
+    byte[] key = CatalogKeys.create(Table.EXTENT, extentId);
+    if (row == null) {
+      delete(key);
+    } else {
+      put(key, row);
+      response.addRows(row);
+    }
+    new DerivedRows(row, homeRegion).writeChanges(batch, new DerivedRows(previous, homeRegion));
+    List<Long> keptIds = listReplicas(row).stream().map(Replica::getReplicaId).toList();
+    for (Replica replica : listReplicas(previous)) {
+      if (!keptIds.contains(replica.getReplicaId())) {
+        response.addRetiredReplicas(
+            RetiredReplica.newBuilder()
+                .setNodeId(replica.getNodeId())
+                .setKey(Placements.createKey(extentId, replica.getReplicaId())));
+      }
+    }
+  }
+
+  private static List<Replica> listReplicas(@Nullable ExtentRow row) {
+    return row == null ? List.of() : ExtentRows.listReferencedReplicas(row);
+  }
+}

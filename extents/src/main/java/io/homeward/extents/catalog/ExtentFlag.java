@@ -1,0 +1,23 @@
+package io.homeward.extents.catalog;
+
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.ExtentRow;
+
+/** A condition by which extents are indexed and counted. The order is a stored format. */
+public enum ExtentFlag {
+  OPEN,
+  LEASED,
+  DAMAGED,
+  EVICTING,
+  LOST;
+
+  boolean isSet(ExtentRow row) {
+    return switch (this) {
+      case OPEN -> !row.getSealed();
+      case LEASED -> row.hasLease();
+      case DAMAGED -> ExtentRows.hasLiveBytes(row) && row.getDamagedReplicaIdsCount() > 0;
+      case EVICTING -> ExtentRows.hasLiveBytes(row) && row.getEvictedReplicaIdsCount() > 0;
+      case LOST -> row.getLost() && !ExtentRows.isFullyReleased(row);
+    };
+  }
+}

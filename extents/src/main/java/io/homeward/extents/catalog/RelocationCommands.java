@@ -1,0 +1,176 @@
+package io.homeward.extents.catalog;
+
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.CompleteTask;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.GrantLease;
+import io.homeward.protocol.extents.LeaseRef;
+import io.homeward.protocol.extents.TaskKind;
+import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Placement;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.storage.Placements;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The commands that change where an extent is stored. None of them changes which bytes are live.
+ */
+final class RelocationCommands {
+  private final CatalogTransaction transaction;
+
+  RelocationCommands(CatalogTransaction transaction) {
+    this.transaction = transaction;
+  }
+
+  /** Records the targets' replica ids, before anything is written to them. */
+  void grantLease(GrantLease grant) {
+    boolean needsOpenExtent = grant.getLease().getKind() == TaskKind.TASK_KIND_COPY_PREFIX;
+    updateIf(
+        grant.getExtentId(),
+        row ->
+            row.getLocation().getEpoch() == grant.getEpoch()
+                && !row.hasLease()
+                && (needsOpenExtent ? !row.getSealed() : ExtentRows.hasLiveBytes(row)),
+        row -> {
+          TaskLease.Builder lease = grant.getLease().toBuilder();
+          lease
+              .setLeaseId(transaction.allocateNumber())
+              .setCutoffMillis(transaction.getNowMillis());
+          for (Replica.Builder target : lease.getTargetsBuilderList()) {
+            target.setReplicaId(transaction.allocateNumber());
+          }
+          row.setLease(lease);
+        });
+  }
+
+  /** Ends the lease, which retires its targets. */
+  void revokeLease(LeaseRef lease) {
+    updateIf(lease.getExtentId(), row -> holdsLease(row, lease), ExtentRow.Builder::clearLease);
+  }
+
+  /** Swaps the placement, by compare-and-set on the lease and the epoch. */
+  void completeTask(CompleteTask complete) {
+    updateIf(
+        complete.getLease().getExtentId(),
+        row ->
+            holdsLease(row, complete.getLease())
+                && row.getLocation().getEpoch() == complete.getEpoch()
+                && isCompleteCopy(row, complete),
+        row -> swapPlacement(row, complete));
+  }
+
+  private boolean isCompleteCopy(ExtentRow row, CompleteTask complete) {
+    TaskLease lease = row.getLease();
+    return switch (lease.getKind()) {
+      case TASK_KIND_REWRITE ->
+          complete.getPacking().getPackedLength()
+              == Placements.sumLengths(
+                  transaction
+                      .getReader()
+                      .listRetainedRanges(
+                          ExtentRows.getId(row), row.getLength(), lease.getCutoffMillis()));
+      case TASK_KIND_REBUILD -> lease.getTargetsCount() >= lease.getReplacedReplicaIdsCount();
+      case TASK_KIND_COPY_PREFIX -> complete.getPrefixLength() > 0;
+      case TASK_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
+    };
+  }
+
+  private void swapPlacement(ExtentRow.Builder row, CompleteTask complete) {
+    TaskLease lease = row.getLease();
+    ExtentLocation.Builder location = row.clearLease().getLocationBuilder();
+    location.setEpoch(location.getEpoch() + 1);
+    if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
+      location
+          .setRegion(lease.getTargetRegion())
+          .setPlacement(
+              Placement.newBuilder()
+                  .setLayout(lease.getLayout())
+                  .addAllReplicas(lease.getTargetsList())
+                  .setPacking(complete.getPacking()));
+      row.clearNeedsCoding();
+      new ReleasedSet(transaction, row).markErased(lease.getCutoffMillis());
+    } else {
+      location.setPlacement(addTargets(location.getPlacement(), lease, complete));
+    }
+    List<Long> damagedIds = retainPlaced(row, row.getDamagedReplicaIdsList());
+    List<Long> evictedIds = retainPlaced(row, row.getEvictedReplicaIdsList());
+    row.clearDamagedReplicaIds().addAllDamagedReplicaIds(damagedIds);
+    row.clearEvictedReplicaIds().addAllEvictedReplicaIds(evictedIds);
+  }
+
+  private static Placement addTargets(Placement previous, TaskLease lease, CompleteTask complete) {
+    Placement.Builder placement = previous.toBuilder().clearReplicas();
+    previous.getReplicasList().stream()
+        .filter(replica -> !lease.getReplacedReplicaIdsList().contains(replica.getReplicaId()))
+        .forEach(placement::addReplicas);
+    for (Replica target : lease.getTargetsList()) {
+      placement.addReplicas(
+          lease.getKind() == TaskKind.TASK_KIND_COPY_PREFIX
+              ? target.toBuilder().setPrefixLength(complete.getPrefixLength()).build()
+              : target);
+    }
+    return placement.build();
+  }
+
+  /** A damaged replica stays in the placement until its replacement is swapped in. */
+  void markDamaged(List<ReplicaKey> keys) {
+    for (ReplicaKey key : keys) {
+      transaction.updateExtent(
+          key.getExtentId(),
+          row -> {
+            if (isPlaced(row, key.getReplicaId())
+                && !row.getDamagedReplicaIdsList().contains(key.getReplicaId())) {
+              row.addDamagedReplicaIds(key.getReplicaId());
+            }
+          });
+    }
+  }
+
+  void markEvicted(List<ReplicaKey> keys) {
+    for (ReplicaKey key : keys) {
+      transaction.updateExtent(
+          key.getExtentId(),
+          row -> {
+            if (isPlaced(row, key.getReplicaId()) && row.getEvictedReplicaIdsCount() == 0) {
+              row.addEvictedReplicaIds(key.getReplicaId());
+            }
+          });
+    }
+  }
+
+  /** Ends the extent's tasks. The row stays, so that its objects fail instead of vanishing. */
+  void markLost(ExtentLocation location) {
+    updateIf(
+        location.getExtentId(),
+        row -> row.getSealed() && row.getLocation().getEpoch() == location.getEpoch(),
+        row -> row.setLost(true).clearLease());
+  }
+
+  private void updateIf(
+      long extentId, Predicate<ExtentRow> precondition, Consumer<ExtentRow.Builder> change) {
+    Optional<ExtentRow> row = transaction.getReader().findExtent(extentId);
+    if (row.filter(precondition).isPresent()) {
+      transaction.updateExtent(extentId, change);
+    } else {
+      transaction.reject();
+    }
+  }
+
+  private static boolean holdsLease(ExtentRow row, LeaseRef lease) {
+    return row.hasLease() && row.getLease().getLeaseId() == lease.getLeaseId();
+  }
+
+  private static List<Long> retainPlaced(ExtentRow.Builder row, List<Long> replicaIds) {
+    return replicaIds.stream().filter(replicaId -> isPlaced(row, replicaId)).toList();
+  }
+
+  private static boolean isPlaced(ExtentRow.Builder row, long replicaId) {
+    return ExtentRows.getPlacement(row).getReplicasList().stream()
+        .anyMatch(replica -> replica.getReplicaId() == replicaId);
+  }
+}

@@ -1,0 +1,161 @@
+package io.homeward.extents.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.common.Cancellable;
+import io.homeward.extents.leader.Task.Lane;
+import io.homeward.protocol.extents.AbandonTask;
+import io.homeward.protocol.extents.AcquireTask;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.CatalogResponse.Status;
+import io.homeward.protocol.extents.EvictReplicas;
+import io.homeward.protocol.extents.ReplicaKeyList;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves the catalog's requests and drives its background work, for one term in which a replica
+ * leads its shard. Everything that it keeps in memory is rebuilt from the rows by the next leader.
+ * It runs on the shard's scheduler.
+ */
+public final class CatalogLeader implements AutoCloseable {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private final LeaderEnvironment environment;
+  private final PlacementPolicy policy;
+  private final CatalogLog log;
+  private final CatalogQueries queries;
+  private final SessionKeeper sessions;
+  private final LeaseKeeper leases;
+  private final TaskScheduler tasks;
+  private final HomeWaiters homeWaiters;
+  private final ReplicaDeleter deleter;
+  private final Cancellable ticker;
+
+  /** Starts the background work. The replica must have applied every entry of earlier terms. */
+  public CatalogLeader(int shardId, ShardHandle shard, LeaderEnvironment environment) {
+    this.environment = environment;
+    String homeRegion =
+        environment.view().getSnapshot().findShard(shardId).orElseThrow().getHomeRegion();
+    policy = new PlacementPolicy(environment, homeRegion);
+    log = new CatalogLog(shard, environment.settings(), policy);
+    queries = new CatalogQueries(environment, homeRegion);
+    sessions =
+        new SessionKeeper(environment, log, new SessionRecovery(environment, log, homeRegion));
+    leases = new LeaseKeeper(environment, log);
+    var leasePlanner =
+        new LeasePlanner(policy, new NodeStates(environment.view(), environment.health()));
+    var planner = new TaskPlanner(environment, leasePlanner, homeRegion);
+    var hints = new WorkerHints(environment, shardId);
+    tasks = new TaskScheduler(environment, log, planner, leasePlanner, hints);
+    homeWaiters = new HomeWaiters(environment, log, tasks, homeRegion);
+    deleter = new ReplicaDeleter(environment, log);
+    var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
+    environment.getScheduler().execute(scanner::run);
+    ticker = environment.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::tick);
+  }
+
+  /** Fails like the shard's own operations, for example if this replica no longer leads. */
+  public CompletableFuture<CatalogResponse> handle(CatalogRequest request) {
+    CatalogCommand.Builder command = CatalogCommand.newBuilder();
+    return switch (request.getRequestCase()) {
+      case OPEN_SESSION -> sessions.open(request.getOpenSession());
+      case RENEW_SESSION_ID -> sessions.renew(request.getRenewSessionId());
+      case CLOSE_SESSION_ID -> sessions.close(request.getCloseSessionId());
+      case REGISTER_EXTENTS ->
+          log.proposeForCaller(command.setRegisterExtents(request.getRegisterExtents()));
+      case UPDATE_EXTENTS ->
+          log.proposeForCaller(command.setUpdateExtents(request.getUpdateExtents()));
+      case RELEASE_RANGES ->
+          log.proposeForCaller(command.setReleaseRanges(request.getReleaseRanges()));
+      case LOCATE_EXTENTS ->
+          log.read(
+              catalog ->
+                  CatalogQueries.locateExtents(
+                      catalog, request.getLocateExtents().getExtentIdsList()));
+      case CHECK_REDUNDANCY -> checkRedundancy(request.getCheckRedundancy().getFragmentsList());
+      case RELOCATE_HOME_EXTENT_ID ->
+          homeWaiters
+              .waitUntilHome(request.getRelocateHomeExtentId())
+              .thenApply(CatalogLeader::createResponse);
+      case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
+      case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
+      case COMPLETE_TASK ->
+          log.proposeForCaller(command.setCompleteTask(request.getCompleteTask()));
+      case ABANDON_TASK -> abandonTask(request.getAbandonTask());
+      case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
+      case LIST_REFERENCES ->
+          log.read(catalog -> CatalogQueries.listReferences(catalog, request.getListReferences()));
+      case LIST_EXTENTS ->
+          log.read(catalog -> CatalogQueries.listExtents(catalog, request.getListExtents()));
+      case EVICT_REPLICAS -> evictReplicas(request.getEvictReplicas());
+      case GET_STATISTICS -> log.read(queries::getStatistics);
+      case REQUEST_NOT_SET -> completedFuture(createResponse(false));
+    };
+  }
+
+  @Override
+  public void close() {
+    ticker.cancel();
+    log.close();
+  }
+
+  private void tick() {
+    sessions.tick();
+    leases.tick();
+    tasks.tick();
+    deleter.tick();
+  }
+
+  private CompletableFuture<CatalogResponse> checkRedundancy(List<Fragment> fragments) {
+    return log.read(catalog -> queries.listFragileExtentIds(catalog, fragments))
+        .thenApply(
+            fragileIds -> {
+              fragileIds.forEach(tasks::expedite);
+              return createResponse(fragileIds.isEmpty());
+            });
+  }
+
+  private CompletableFuture<CatalogResponse> acquireTask(AcquireTask acquire) {
+    return environment
+        .view()
+        .getSnapshot()
+        .findNode(acquire.getWorkerNodeId())
+        .map(
+            worker ->
+                tasks.acquire(
+                    new Lane(acquire.getSourceRegion(), worker.getRegion()),
+                    worker.getId(),
+                    acquire.getOnlyUrgent()))
+        .orElseGet(() -> completedFuture(createResponse(false)));
+  }
+
+  private CompletableFuture<CatalogResponse> abandonTask(AbandonTask abandon) {
+    if (abandon.getFailedTargetNodeId() != 0) {
+      policy.recordFailedTarget(abandon.getFailedTargetNodeId());
+    }
+    tasks.recordFailure(abandon.getLease().getExtentId(), abandon.getIsExtentAtFault());
+    return log.proposeForCaller(CatalogCommand.newBuilder().setRevokeLease(abandon.getLease()));
+  }
+
+  private CompletableFuture<CatalogResponse> evictReplicas(EvictReplicas evict) {
+    List<ReplicaKey> keys =
+        queries.chooseEvictions(log.getLocalState(), evict.getNodeId(), evict.getBytes());
+    return log.propose(
+            CatalogCommand.newBuilder()
+                .setMarkEvicted(ReplicaKeyList.newBuilder().addAllKeys(keys)))
+        .thenApply(
+            response -> CatalogResponse.newBuilder().addAllRows(response.getRowsList()).build());
+  }
+
+  private static CatalogResponse createResponse(boolean isSuccess) {
+    return CatalogResponse.newBuilder()
+        .setStatus(isSuccess ? Status.STATUS_OK : Status.STATUS_REJECTED)
+        .build();
+  }
+}

@@ -1,0 +1,74 @@
+package io.homeward.extents.leader;
+
+import io.homeward.extents.ExtentSettings;
+import io.homeward.extents.catalog.CatalogReader;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The leader's access to the catalog. Listeners see what each of its commands changed. */
+final class CatalogLog {
+  private final ShardHandle shard;
+  private final ExtentSettings settings;
+  private final PlacementPolicy policy;
+  private final List<Consumer<CatalogResponse>> listeners = new ArrayList<>();
+  private boolean isClosed;
+
+  CatalogLog(ShardHandle shard, ExtentSettings settings, PlacementPolicy policy) {
+    this.shard = shard;
+    this.settings = settings;
+    this.policy = policy;
+  }
+
+  void addListener(Consumer<CatalogResponse> listener) {
+    listeners.add(listener);
+  }
+
+  CompletableFuture<CatalogResponse> propose(CatalogCommand.Builder command) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new CancellationException("The leader stepped down"));
+    }
+    command
+        .setGracePeriodMillis(settings.gracePeriod().toMillis())
+        .setEraseDelayMillis(settings.eraseDeadline().toMillis() / 2)
+        .setMinCodedBytes(policy.getMinCodedBytes());
+    return shard
+        .propose(command.build())
+        .thenApply(
+            response -> {
+              if (!isClosed) {
+                listeners.forEach(listener -> listener.accept(response));
+              }
+              return response;
+            });
+  }
+
+  /** Proposes a command for a remote caller, who does not need the list of changes. */
+  CompletableFuture<CatalogResponse> proposeForCaller(CatalogCommand.Builder command) {
+    return propose(command)
+        .thenApply(response -> response.toBuilder().clearRows().clearRetiredReplicas().build());
+  }
+
+  /** Runs a linearizable read. */
+  <T> CompletableFuture<T> read(Function<CatalogReader, T> query) {
+    return shard.read(store -> query.apply(new CatalogReader(store)));
+  }
+
+  /** Returns rows that may be stale. Only a command's own preconditions make their use safe. */
+  CatalogReader getLocalState() {
+    return new CatalogReader(shard.getLocalState());
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+}

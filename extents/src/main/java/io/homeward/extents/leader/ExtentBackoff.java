@@ -1,0 +1,34 @@
+package io.homeward.extents.leader;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Keeps extents whose task failed out of the queue for a while, so that they block no other. */
+final class ExtentBackoff {
+  private static final long MIN_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int CAPACITY = 16_384;
+
+  private record Delay(long startNanos, long durationNanos) {}
+
+  private final SequencedMap<Long, Delay> delaysByExtentId = new LinkedHashMap<>();
+
+  void recordFailure(long extentId, boolean isExtentAtFault, long nowNanos) {
+    Delay previous = delaysByExtentId.remove(extentId);
+    long durationNanos =
+        previous != null && isExtentAtFault
+            ? Math.min(MAX_DELAY_NANOS, 2 * previous.durationNanos())
+            : MIN_DELAY_NANOS;
+    delaysByExtentId.put(extentId, new Delay(nowNanos, durationNanos));
+    if (delaysByExtentId.size() > CAPACITY) {
+      delaysByExtentId.pollFirstEntry();
+    }
+  }
+
+  /** Returns the time until the next attempt, which is not positive if there is no need to wait. */
+  long getRemainingNanos(long extentId, long nowNanos) {
+    Delay delay = delaysByExtentId.get(extentId);
+    return delay == null ? 0 : delay.startNanos() + delay.durationNanos() - nowNanos;
+  }
+}

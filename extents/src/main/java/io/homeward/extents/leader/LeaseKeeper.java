@@ -1,0 +1,107 @@
+package io.homeward.extents.leader;
+
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.catalog.ExtentFlag;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.LeaseRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Revokes the task leases that their workers no longer renew. Renewals are not logged, so a new
+ * leader starts every lease anew. A late worker is stopped by the lease id, never by a clock.
+ */
+final class LeaseKeeper {
+  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Lease(long leaseId, int workerNodeId, long renewedNanos, boolean isNeeded) {}
+
+  private final LeaderEnvironment environment;
+  private final CatalogLog log;
+  private final NodeStates nodes;
+  private final Map<Long, Lease> leasesByExtentId = new TreeMap<>();
+
+  LeaseKeeper(LeaderEnvironment environment, CatalogLog log) {
+    this.environment = environment;
+    this.log = log;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+    log.getLocalState().listFlaggedExtents(ExtentFlag.LEASED).forEach(this::track);
+    log.addListener(response -> response.getRowsList().forEach(this::track));
+  }
+
+  /** Extends the leases, and lists those that have ended. */
+  CatalogResponse renew(List<LeaseRef> references) {
+    CatalogResponse.Builder response = CatalogResponse.newBuilder();
+    for (LeaseRef reference : references) {
+      Lease lease = leasesByExtentId.get(reference.getExtentId());
+      if (lease == null || lease.leaseId() != reference.getLeaseId()) {
+        response.addEndedLeases(reference);
+      } else {
+        leasesByExtentId.put(
+            reference.getExtentId(),
+            new Lease(
+                lease.leaseId(),
+                lease.workerNodeId(),
+                environment.getNanoTime(),
+                lease.isNeeded()));
+      }
+    }
+    return response.build();
+  }
+
+  void tick() {
+    long nowNanos = environment.getNanoTime();
+    List<LeaseRef> ended =
+        leasesByExtentId.entrySet().stream()
+            .filter(entry -> hasEnded(entry.getValue(), nowNanos))
+            .map(
+                entry ->
+                    LeaseRef.newBuilder()
+                        .setExtentId(entry.getKey())
+                        .setLeaseId(entry.getValue().leaseId())
+                        .build())
+            .toList();
+    ended.forEach(this::revoke);
+  }
+
+  private boolean hasEnded(Lease lease, long nowNanos) {
+    return !lease.isNeeded()
+        || nowNanos - lease.renewedNanos() > LEASE_TIMEOUT.toNanos()
+        || nodes.isGoneFor(lease.workerNodeId(), LEASE_TIMEOUT.dividedBy(2));
+  }
+
+  private void revoke(LeaseRef lease) {
+    long extentId = lease.getExtentId();
+    leasesByExtentId.remove(extentId);
+    log.propose(CatalogCommand.newBuilder().setRevokeLease(lease))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && !log.isClosed()) {
+                log.getLocalState().findExtent(extentId).ifPresent(this::track);
+              }
+            });
+  }
+
+  private void track(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    Lease known = leasesByExtentId.remove(extentId);
+    if (row.hasLease()) {
+      long leaseId = row.getLease().getLeaseId();
+      long renewedNanos =
+          known != null && known.leaseId() == leaseId
+              ? known.renewedNanos()
+              : environment.getNanoTime();
+      leasesByExtentId.put(
+          extentId,
+          new Lease(
+              leaseId,
+              row.getLease().getWorkerNodeId(),
+              renewedNanos,
+              !ExtentRows.isFullyReleased(row)));
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.homeward.extents.leader;
+
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.TaskPriority;
+import io.homeward.extents.leader.Task.Action;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.TaskKind;
+import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.Layout;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.Placements;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns a task into a lease: chooses the layout and the targets, for one worker. */
+final class LeasePlanner {
+  private final PlacementPolicy policy;
+  private final NodeStates nodes;
+
+  LeasePlanner(PlacementPolicy policy, NodeStates nodes) {
+    this.policy = policy;
+    this.nodes = nodes;
+  }
+
+  /** Returns whether the extent's region has a node for each of {@code replaced}. */
+  boolean canReplace(ExtentRow row, List<Replica> replaced) {
+    return listSubstitutes(row, replaced, ExtentRows.getReplicaLength(row)).size()
+        >= replaced.size();
+  }
+
+  /** Returns no lease if too few nodes have room. */
+  Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
+    // The copier runs maintenance first, which an urgent copy needs too.
+    boolean isMaintenance =
+        TaskPriority.isUrgent(task.rank())
+            || (task.action() != Action.RELOCATE && task.action() != Action.MOVE);
+    TaskLease.Builder lease =
+        TaskLease.newBuilder()
+            .setWorkerNodeId(workerNodeId)
+            .setTargetRegion(task.lane().workerRegion())
+            .setPurpose(
+                isMaintenance
+                    ? WritePurpose.WRITE_PURPOSE_MAINTENANCE
+                    : WritePurpose.WRITE_PURPOSE_RELOCATION);
+    return task.replaced().isEmpty()
+        ? planRewrite(row, task, lease)
+        : planRebuild(row, task, lease);
+  }
+
+  private Optional<TaskLease> planRewrite(ExtentRow row, Task task, TaskLease.Builder lease) {
+    String region = lease.getTargetRegion();
+    long bytes = ExtentRows.getLiveBytes(row);
+    // Disk reports leave out the headroom, so a compaction tries even a disk that looks full.
+    boolean needsFreeSpace = task.action() == Action.RELOCATE;
+    Layout widest = policy.chooseLayout(bytes, Integer.MAX_VALUE);
+    List<Node> candidates =
+        policy.listCandidates(
+            region, needsFreeSpace ? Placements.getReplicaLength(widest, bytes) : 0);
+    Layout layout = policy.chooseLayout(bytes, candidates.size());
+    int replicaCount = PlacementPolicy.getReplicaCount(layout);
+    if (candidates.size() < replicaCount) {
+      return Optional.empty();
+    }
+    List<Integer> nodeIds =
+        policy.chooseNodes(candidates, replicaCount, List.of(), lease.getWorkerNodeId());
+    for (int i = 0; i < replicaCount; i++) {
+      lease.addTargets(
+          Replica.newBuilder()
+              .setNodeId(nodeIds.get(i))
+              .setCodeIndex(Placements.isCoded(layout) ? i : 0));
+    }
+    return Optional.of(lease.setKind(TaskKind.TASK_KIND_REWRITE).setLayout(layout).build());
+  }
+
+  private Optional<TaskLease> planRebuild(ExtentRow row, Task task, TaskLease.Builder lease) {
+    List<Replica> replaced = task.replaced();
+    List<Node> candidates = listSubstitutes(row, replaced, ExtentRows.getReplicaLength(row));
+    if (candidates.size() < replaced.size()) {
+      return Optional.empty();
+    }
+    if (task.action() == Action.MOVE) {
+      candidates = selectEmptierHalf(candidates, replaced.size());
+    }
+    List<Integer> keptNodeIds =
+        ExtentRows.getPlacement(row).getReplicasList().stream()
+            .filter(replica -> !replaced.contains(replica))
+            .map(Replica::getNodeId)
+            .toList();
+    List<Integer> nodeIds =
+        policy.chooseNodes(candidates, replaced.size(), keptNodeIds, lease.getWorkerNodeId());
+    boolean isPrefixCopy = task.action() == Action.COPY_PREFIX;
+    for (int i = 0; i < replaced.size(); i++) {
+      lease.addTargets(
+          Replica.newBuilder()
+              .setNodeId(nodeIds.get(i))
+              .setCodeIndex(replaced.get(i).getCodeIndex()));
+      if (!isPrefixCopy) {
+        lease.addReplacedReplicaIds(replaced.get(i).getReplicaId());
+      }
+    }
+    return Optional.of(
+        lease
+            .setKind(isPrefixCopy ? TaskKind.TASK_KIND_COPY_PREFIX : TaskKind.TASK_KIND_REBUILD)
+            .build());
+  }
+
+  private List<Node> selectEmptierHalf(List<Node> candidates, int minCount) {
+    return candidates.stream()
+        .sorted(Comparator.comparingDouble(node -> nodes.getFillRatio(node.getId(), 0)))
+        .limit(Math.max(minCount, Math.ceilDiv(candidates.size(), 2)))
+        .toList();
+  }
+
+  /** A node may hold one replica of an extent, or the substitute for its own damaged one. */
+  private List<Node> listSubstitutes(ExtentRow row, List<Replica> replaced, long requiredBytes) {
+    List<Integer> occupiedNodeIds =
+        ExtentRows.getPlacement(row).getReplicasList().stream()
+            .filter(
+                replica ->
+                    !(row.getSealed()
+                        && replaced.contains(replica)
+                        && !nodes.isIntact(row, replica)))
+            .map(Replica::getNodeId)
+            .toList();
+    return policy.listCandidates(ExtentRows.getRegion(row), requiredBytes).stream()
+        .filter(node -> !occupiedNodeIds.contains(node.getId()))
+        .toList();
+  }
+}

@@ -1,0 +1,60 @@
+package io.homeward.extents.leader;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.Replica;
+import java.time.Duration;
+import java.util.List;
+
+/** Combines the cluster map with node health. A node of unknown health counts as working. */
+record NodeStates(ClusterView view, ClusterHealth health) {
+  boolean isRemoved(int nodeId) {
+    return hasState(nodeId, NodeState.NODE_STATE_REMOVED);
+  }
+
+  boolean isDecommissioning(int nodeId) {
+    return hasState(nodeId, NodeState.NODE_STATE_DECOMMISSIONING);
+  }
+
+  /** Returns whether the node is removed, or has been down for at least {@code duration}. */
+  boolean isGoneFor(int nodeId, Duration duration) {
+    return isRemoved(nodeId) || health.getHealth(nodeId).isDownFor(duration);
+  }
+
+  boolean isGone(int nodeId) {
+    return isGoneFor(nodeId, Duration.ZERO);
+  }
+
+  boolean isIntact(ExtentRow row, Replica replica) {
+    return !isGone(replica.getNodeId()) && !ExtentRows.isDamaged(row, replica);
+  }
+
+  /** Returns how many further losses the extent survives. */
+  int countSpareReplicas(ExtentRow row) {
+    return ExtentRows.countSpareReplicas(
+        ExtentRows.getPlacement(row), replica -> isIntact(row, replica));
+  }
+
+  /** Returns the storage nodes that are alive and may receive new work. */
+  List<Node> listWorkingNodes(String region) {
+    return view.getSnapshot().getActiveNodes(region, Role.ROLE_STORAGE).stream()
+        .filter(node -> health.getHealth(node.getId()).isAlive())
+        .toList();
+  }
+
+  /** Returns the share of the node's disk that is stored after {@code addedBytes} more. */
+  double getFillRatio(int nodeId, long addedBytes) {
+    DiskUsage disk = health.getHealth(nodeId).disk();
+    return (double) (disk.storedBytes() + addedBytes) / Math.max(1, disk.capacityBytes());
+  }
+
+  private boolean hasState(int nodeId, NodeState state) {
+    return view.getSnapshot().findNode(nodeId).filter(node -> node.getState() == state).isPresent();
+  }
+}

@@ -1,0 +1,161 @@
+package io.homeward.extents.leader;
+
+import static io.homeward.extents.ExtentRows.TOLERATED_FAILURE_COUNT;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.storage.Layout;
+import io.homeward.storage.Placements;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Chooses the layout of home extents, and the nodes of new replicas. */
+final class PlacementPolicy {
+  /** Nodes that an extent leaves unused, so that it can be repaired after two losses. */
+  private static final int SPARE_NODE_COUNT = 2;
+
+  private static final int MIN_DATA_COUNT = 2;
+  private static final int MAX_DATA_COUNT = 6;
+
+  /** From this many nodes on, failures overlap often enough to pay for a third parity replica. */
+  private static final int LARGE_REGION_NODE_COUNT = 16;
+
+  private static final int LARGE_REGION_DATA_COUNT = 10;
+  private static final int LARGE_REGION_PARITY_COUNT = 3;
+
+  /** With fewer failure domains than this, no code survives the loss of one. */
+  private static final int MIN_DOMAIN_COUNT = 3;
+
+  private static final Duration FAILED_TARGET_BACKOFF = Duration.ofSeconds(2);
+
+  private record Candidate(int nodeId, String domain, double sortKey) {}
+
+  private final LeaderEnvironment environment;
+  private final NodeStates nodes;
+  private final String homeRegion;
+  private final Map<Integer, Long> failureNanosByNodeId = new HashMap<>();
+
+  PlacementPolicy(LeaderEnvironment environment, String homeRegion) {
+    this.environment = environment;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+    this.homeRegion = homeRegion;
+  }
+
+  /** Returns the size from which home extents are coded, or 0 if none are. */
+  long getMinCodedBytes() {
+    int requiredNodeCount = MIN_DATA_COUNT + TOLERATED_FAILURE_COUNT + SPARE_NODE_COUNT;
+    return listHomeNodes().size() >= requiredNodeCount ? environment.settings().minCodedBytes() : 0;
+  }
+
+  /** Returns the widest layout that suits the home region and fits on {@code availableCount}. */
+  Layout chooseLayout(long bytes, int availableCount) {
+    long minCodedBytes = getMinCodedBytes();
+    if (minCodedBytes == 0 || bytes < minCodedBytes) {
+      return Placements.REPLICATED;
+    }
+    List<Node> homeNodes = listHomeNodes();
+    boolean isLarge = homeNodes.size() >= LARGE_REGION_NODE_COUNT;
+    int parityCount = isLarge ? LARGE_REGION_PARITY_COUNT : TOLERATED_FAILURE_COUNT;
+    int width = Math.min(homeNodes.size() - SPARE_NODE_COUNT, availableCount);
+    int domainCount =
+        (int) homeNodes.stream().map(ClusterSnapshot::getFailureDomain).distinct().count();
+    if (domainCount >= MIN_DOMAIN_COUNT) {
+      width = Math.min(width, domainCount * parityCount);
+    }
+    int dataCount =
+        Math.min(width - parityCount, isLarge ? LARGE_REGION_DATA_COUNT : MAX_DATA_COUNT);
+    return dataCount < MIN_DATA_COUNT
+        ? Placements.REPLICATED
+        : Placements.createRelocatedLayout(dataCount, parityCount, bytes);
+  }
+
+  static int getReplicaCount(Layout layout) {
+    return Placements.isCoded(layout)
+        ? layout.getDataCount() + layout.getParityCount()
+        : 1 + TOLERATED_FAILURE_COUNT;
+  }
+
+  /**
+   * Returns the working nodes with {@code requiredBytes} free that have not just failed a write.
+   */
+  List<Node> listCandidates(String region, long requiredBytes) {
+    long nowNanos = environment.getNanoTime();
+    failureNanosByNodeId
+        .values()
+        .removeIf(failureNanos -> nowNanos - failureNanos > FAILED_TARGET_BACKOFF.toNanos());
+    return nodes.listWorkingNodes(region).stream()
+        .filter(node -> !failureNanosByNodeId.containsKey(node.getId()))
+        .filter(node -> getDisk(node).freeBytes() >= requiredBytes)
+        .toList();
+  }
+
+  /**
+   * Chooses {@code count} of {@code candidates}: first from the failure domains with the fewest of
+   * the extent's replicas, and among those at random, weighted so that all disks fill at one pace.
+   *
+   * @param keptNodeIds the nodes of the replicas that stay
+   * @param workerNodeId is chosen if its disk is no fuller than average, which saves a transfer
+   */
+  List<Integer> chooseNodes(
+      List<Node> candidates, int count, Collection<Integer> keptNodeIds, int workerNodeId) {
+    ClusterSnapshot snapshot = environment.view().getSnapshot();
+    Multiset<String> usedDomains = HashMultiset.create();
+    keptNodeIds.forEach(
+        nodeId ->
+            snapshot
+                .findNode(nodeId)
+                .map(ClusterSnapshot::getFailureDomain)
+                .ifPresent(usedDomains::add));
+    double meanFreeRatio = candidates.stream().mapToDouble(this::getFreeRatio).average().orElse(0);
+    List<Candidate> remaining = new ArrayList<>();
+    for (Node node : candidates) {
+      boolean isPreferred = node.getId() == workerNodeId && getFreeRatio(node) >= meanFreeRatio;
+      // Sorting by an exponential variate over the weight samples without replacement.
+      double sortKey = isPreferred ? 0 : environment.random().nextExponential() / getWeight(node);
+      remaining.add(new Candidate(node.getId(), ClusterSnapshot.getFailureDomain(node), sortKey));
+    }
+    List<Integer> chosen = new ArrayList<>();
+    while (chosen.size() < count) {
+      Candidate best =
+          remaining.stream()
+              .min(
+                  Comparator.comparingInt((Candidate each) -> usedDomains.count(each.domain()))
+                      .thenComparingDouble(Candidate::sortKey))
+              .orElseThrow();
+      remaining.remove(best);
+      usedDomains.add(best.domain());
+      chosen.add(best.nodeId());
+    }
+    return chosen;
+  }
+
+  void recordFailedTarget(int nodeId) {
+    failureNanosByNodeId.put(nodeId, environment.getNanoTime());
+  }
+
+  private double getFreeRatio(Node node) {
+    DiskUsage disk = getDisk(node);
+    return (double) disk.freeBytes() / Math.max(1, disk.capacityBytes());
+  }
+
+  private double getWeight(Node node) {
+    return 1.0 + getDisk(node).freeBytes();
+  }
+
+  private DiskUsage getDisk(Node node) {
+    return environment.health().getHealth(node.getId()).disk();
+  }
+
+  private List<Node> listHomeNodes() {
+    return environment.view().getSnapshot().getActiveNodes(homeRegion, Role.ROLE_STORAGE);
+  }
+}

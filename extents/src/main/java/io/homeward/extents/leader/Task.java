@@ -1,0 +1,42 @@
+package io.homeward.extents.leader;
+
+import io.homeward.protocol.storage.Replica;
+import java.util.List;
+
+/**
+ * What one extent needs next.
+ *
+ * @param rank lower goes first
+ * @param delayMillis how long until the task is due
+ * @param replaced for a rebuild or a prefix copy, the replicas that need a substitute
+ */
+record Task(
+    long extentId, Action action, Lane lane, long rank, long delayMillis, List<Replica> replaced) {
+
+  enum Action {
+    /** Done by the leader: deletes the row. */
+    DROP,
+    /** Done by the leader: ends the tasks of an extent whose nodes are removed. */
+    MARK_LOST,
+    /** Copies the live ranges to the home region. */
+    RELOCATE,
+    /** Rewrites a home extent to free space or to repair it. It may use the disks' headroom. */
+    COMPACT,
+    /** Replaces failed replicas. It may use the disks' headroom. */
+    REPAIR,
+    /** Replaces intact replicas. */
+    MOVE,
+    COPY_PREFIX
+  }
+
+  /** Tasks that read in one region and run in another, or in the same, share a queue. */
+  record Lane(String sourceRegion, String workerRegion) {
+    boolean isLocal() {
+      return sourceRegion.equals(workerRegion);
+    }
+  }
+
+  boolean needsWorker() {
+    return action != Action.DROP && action != Action.MARK_LOST;
+  }
+}

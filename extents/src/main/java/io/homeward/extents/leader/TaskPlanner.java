@@ -1,0 +1,142 @@
+package io.homeward.extents.leader;
+
+import com.google.common.collect.Comparators;
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.TaskPriority;
+import io.homeward.extents.leader.Task.Action;
+import io.homeward.extents.leader.Task.Lane;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.Replica;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Derives an extent's next task from its row and the state of its nodes. */
+final class TaskPlanner {
+  /** The longest wait before the repair of a pending extent or of a last copy. */
+  private static final Duration MAX_SHORT_REPAIR_DELAY = Duration.ofSeconds(5);
+
+  private final LeaderEnvironment environment;
+  private final NodeStates nodes;
+  private final LeasePlanner leasePlanner;
+  private final String homeRegion;
+
+  TaskPlanner(LeaderEnvironment environment, LeasePlanner leasePlanner, String homeRegion) {
+    this.environment = environment;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+    this.leasePlanner = leasePlanner;
+    this.homeRegion = homeRegion;
+  }
+
+  Duration getShortRepairDelay() {
+    return Comparators.min(MAX_SHORT_REPAIR_DELAY, environment.settings().repairDelay());
+  }
+
+  /**
+   * Plans for a sealed extent.
+   *
+   * @param isAwaited a request waits until the extent is home, or until it is repaired
+   */
+  Optional<Task> planSealed(ExtentRow row, boolean isAwaited) {
+    if (ExtentRows.isFullyReleased(row)) {
+      return createTimedTask(row, Action.DROP, row.getLastDropAfterMillis());
+    }
+    if (row.getLost() || row.hasLease()) {
+      return Optional.empty();
+    }
+    if (ExtentRows.countSpareReplicas(
+            ExtentRows.getPlacement(row), replica -> !nodes.isRemoved(replica.getNodeId()))
+        < 0) {
+      return createTimedTask(row, Action.MARK_LOST, 0);
+    }
+    boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
+    boolean isLastCopy = nodes.countSpareReplicas(row) <= 0;
+    Duration delay =
+        isHome && !isLastCopy ? environment.settings().repairDelay() : getShortRepairDelay();
+    List<Replica> failed = listFailedReplicas(row, isAwaited ? Duration.ZERO : delay);
+    if (!failed.isEmpty()) {
+      TaskPriority priority = isAwaited ? TaskPriority.AWAITED : TaskPriority.REPAIR;
+      return planRepair(row, failed, isLastCopy ? TaskPriority.LAST_COPY : priority);
+    }
+    if (!isHome) {
+      TaskPriority priority = isAwaited ? TaskPriority.AWAITED : TaskPriority.NORMAL;
+      return createTask(row, Action.RELOCATE, priority, List.of());
+    }
+    return planUpkeep(row);
+  }
+
+  /** Plans for an open extent whose session has expired, but cannot be recovered yet. */
+  Optional<Task> planOrphaned(ExtentRow row) {
+    List<Replica> failed = listFailedReplicas(row, getShortRepairDelay());
+    return row.hasLease()
+            || failed.isEmpty()
+            || nodes.countSpareReplicas(row) >= ExtentRows.TOLERATED_FAILURE_COUNT
+        ? Optional.empty()
+        : createTask(row, Action.COPY_PREFIX, TaskPriority.REPAIR, failed);
+  }
+
+  /** Repairs within the extent's region if it has room, and otherwise rewrites it at home. */
+  private Optional<Task> planRepair(ExtentRow row, List<Replica> failed, TaskPriority priority) {
+    if (leasePlanner.canReplace(row, failed)) {
+      return createTask(row, Action.REPAIR, priority, failed);
+    }
+    boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
+    return createTask(row, isHome ? Action.COMPACT : Action.RELOCATE, priority, List.of());
+  }
+
+  private Optional<Task> planUpkeep(ExtentRow row) {
+    long compactAtMillis = row.getCompactAtMillis();
+    if (compactAtMillis > 0 && compactAtMillis <= environment.getScheduler().getEpochMillis()) {
+      return createTimedTask(row, Action.COMPACT, compactAtMillis);
+    }
+    if (row.getNeedsCoding()) {
+      return createTask(row, Action.RELOCATE, TaskPriority.NORMAL, List.of());
+    }
+    List<Replica> leaving =
+        filterReplicas(
+            row,
+            replica ->
+                nodes.isDecommissioning(replica.getNodeId())
+                    || row.getEvictedReplicaIdsList().contains(replica.getReplicaId()));
+    if (!leaving.isEmpty()) {
+      return leasePlanner.canReplace(row, leaving)
+          ? createTask(row, Action.MOVE, TaskPriority.MOVE, leaving)
+          : createTask(row, Action.RELOCATE, TaskPriority.MOVE, List.of());
+    }
+    return compactAtMillis > 0
+        ? createTimedTask(row, Action.COMPACT, compactAtMillis)
+        : Optional.empty();
+  }
+
+  private List<Replica> listFailedReplicas(ExtentRow row, Duration delay) {
+    return filterReplicas(
+        row,
+        replica ->
+            ExtentRows.isDamaged(row, replica) || nodes.isGoneFor(replica.getNodeId(), delay));
+  }
+
+  private static List<Replica> filterReplicas(ExtentRow row, Predicate<Replica> predicate) {
+    return ExtentRows.getPlacement(row).getReplicasList().stream().filter(predicate).toList();
+  }
+
+  private Optional<Task> createTask(
+      ExtentRow row, Action action, TaskPriority priority, List<Replica> replaced) {
+    String region = ExtentRows.getRegion(row);
+    var lane = new Lane(region, action == Action.RELOCATE ? homeRegion : region);
+    long rank = priority.createRank(row.getSealedAtMillis());
+    return Optional.of(new Task(ExtentRows.getId(row), action, lane, rank, 0, replaced));
+  }
+
+  private Optional<Task> createTimedTask(ExtentRow row, Action action, long dueMillis) {
+    long delayMillis = Math.max(0, dueMillis - environment.getScheduler().getEpochMillis());
+    return Optional.of(
+        new Task(
+            ExtentRows.getId(row),
+            action,
+            new Lane(homeRegion, homeRegion),
+            TaskPriority.NORMAL.createRank(dueMillis),
+            delayMillis,
+            List.of()));
+  }
+}

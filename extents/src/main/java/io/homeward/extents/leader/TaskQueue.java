@@ -1,0 +1,98 @@
+package io.homeward.extents.leader;
+
+import io.homeward.extents.leader.Task.Lane;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/**
+ * The leader's bounded cache of the extents that have a task. An entry is only a hint: its task is
+ * derived again from the row when its turn comes, and a dropped entry is found again by a scan.
+ */
+final class TaskQueue {
+  /** {@code order} is a rank in a lane, or the due time of a deferred extent. */
+  record Entry(long order, long extentId) {}
+
+  private record Position(NavigableSet<Entry> set, Entry entry) {}
+
+  private static final int CAPACITY = 16_384;
+  private static final Comparator<Entry> ORDER =
+      Comparator.comparingLong(Entry::order).thenComparingLong(Entry::extentId);
+
+  private final Map<Lane, NavigableSet<Entry>> lanes = new LinkedHashMap<>();
+  private final NavigableSet<Entry> deferred = new TreeSet<>(ORDER);
+  private final Map<Long, Position> positions = new HashMap<>();
+  private final List<NavigableSet<Entry>> overflowedSets = new ArrayList<>();
+
+  void add(Task task) {
+    insert(getEntries(task.lane()), new Entry(task.rank(), task.extentId()));
+  }
+
+  void defer(long extentId, long dueNanos) {
+    insert(deferred, new Entry(dueNanos, extentId));
+  }
+
+  void remove(long extentId) {
+    Position position = positions.remove(extentId);
+    if (position != null) {
+      position.set().remove(position.entry());
+    }
+  }
+
+  boolean contains(long extentId) {
+    return positions.containsKey(extentId);
+  }
+
+  Optional<Entry> findFirst(Lane lane) {
+    NavigableSet<Entry> entries = getEntries(lane);
+    return entries.isEmpty() ? Optional.empty() : Optional.of(entries.first());
+  }
+
+  int getSize(Lane lane) {
+    return getEntries(lane).size();
+  }
+
+  List<Lane> listLanes() {
+    return List.copyOf(lanes.keySet());
+  }
+
+  /** Removes and returns up to {@code limit} deferred extents that are due. */
+  List<Long> takeDue(long nowNanos, int limit) {
+    List<Long> due =
+        deferred.stream()
+            .takeWhile(entry -> entry.order() - nowNanos <= 0)
+            .limit(limit)
+            .map(Entry::extentId)
+            .toList();
+    due.forEach(this::remove);
+    return due;
+  }
+
+  /** Returns true, once, when a queue that dropped entries has room for them again. */
+  boolean takeRefillRequest() {
+    return overflowedSets.removeIf(set -> set.size() < CAPACITY / 2);
+  }
+
+  private NavigableSet<Entry> getEntries(Lane lane) {
+    return lanes.computeIfAbsent(lane, _ -> new TreeSet<>(ORDER));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two queues with equal entries are still two queues.
+  private void insert(NavigableSet<Entry> set, Entry entry) {
+    remove(entry.extentId());
+    set.add(entry);
+    positions.put(entry.extentId(), new Position(set, entry));
+    if (set.size() > CAPACITY) {
+      remove(set.last().extentId());
+      if (overflowedSets.stream().noneMatch(overflowed -> overflowed == set)) {
+        overflowedSets.add(set);
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package io.homeward.extents.leader;
+
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.TaskPriority;
+import io.homeward.extents.leader.Task.Action;
+import io.homeward.extents.leader.Task.Lane;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.GrantLease;
+import io.homeward.protocol.extents.RelocationTask;
+import io.homeward.protocol.extents.TaskKind;
+import io.homeward.protocol.extents.TaskLease;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Queues the extents that have a task, and leases them to the workers that ask, lowest rank first.
+ * It hands out nothing for a region that is unreachable, or while the home region is full, so its
+ * retry traffic does not grow with the backlog.
+ */
+final class TaskScheduler {
+  /** Tasks that are due later than this stay in the durable queue only. */
+  static final Duration HORIZON = Duration.ofSeconds(10);
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration AWAITED_DURATION = Duration.ofSeconds(5);
+  private static final int MAX_ENTRIES_PER_STEP = 64;
+
+  private final LeaderEnvironment environment;
+  private final CatalogLog log;
+  private final TaskPlanner planner;
+  private final LeasePlanner leasePlanner;
+  private final WorkerHints hints;
+  private final NodeStates nodes;
+  private final TaskQueue queue = new TaskQueue();
+  private final ExtentBackoff backoff = new ExtentBackoff();
+  private final Map<Long, Long> awaitedUntilNanosByExtentId = new HashMap<>();
+  private final Map<Lane, Long> blockedUntilNanosByLane = new HashMap<>();
+
+  /** Extents for which a command of this scheduler is in flight. */
+  private final Set<Long> proposedExtentIds = new HashSet<>();
+
+  TaskScheduler(
+      LeaderEnvironment environment,
+      CatalogLog log,
+      TaskPlanner planner,
+      LeasePlanner leasePlanner,
+      WorkerHints hints) {
+    this.environment = environment;
+    this.log = log;
+    this.planner = planner;
+    this.leasePlanner = leasePlanner;
+    this.hints = hints;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+    log.addListener(response -> response.getRowsList().forEach(this::schedule));
+  }
+
+  /** Derives the extent's task again, for example because one of its nodes has failed. */
+  void reschedule(long extentId) {
+    queue.remove(extentId);
+    log.getLocalState().findExtent(extentId).ifPresent(this::schedule);
+  }
+
+  void scheduleIfAbsent(long extentId) {
+    if (!queue.contains(extentId)) {
+      reschedule(extentId);
+    }
+  }
+
+  /** Raises the priority of the extent's task for a few seconds. */
+  void expedite(long extentId) {
+    long untilNanos = environment.getNanoTime() + AWAITED_DURATION.toNanos();
+    awaitedUntilNanosByExtentId.put(extentId, untilNanos);
+    reschedule(extentId);
+  }
+
+  /** Delays the extent's next attempt: ever longer if it is at fault, and otherwise briefly. */
+  void recordFailure(long extentId, boolean isExtentAtFault) {
+    backoff.recordFailure(extentId, isExtentAtFault, environment.getNanoTime());
+  }
+
+  boolean takeRefillRequest() {
+    return queue.takeRefillRequest();
+  }
+
+  void tick() {
+    long nowNanos = environment.getNanoTime();
+    awaitedUntilNanosByExtentId.values().removeIf(untilNanos -> untilNanos - nowNanos < 0);
+    queue.takeDue(nowNanos, 4 * MAX_ENTRIES_PER_STEP).forEach(this::reschedule);
+    for (Lane lane : queue.listLanes()) {
+      if (isOpen(lane)) {
+        queue
+            .findFirst(lane)
+            .ifPresent(first -> hints.remind(lane, first.order(), queue.getSize(lane)));
+      }
+    }
+  }
+
+  /** Leases the first task of {@code lane} that can run now. The response may hold none. */
+  CompletableFuture<CatalogResponse> acquire(Lane lane, int workerNodeId, boolean onlyUrgent) {
+    for (int step = 0; step < MAX_ENTRIES_PER_STEP && isOpen(lane); step++) {
+      TaskQueue.Entry first = queue.findFirst(lane).orElse(null);
+      if (first == null || (onlyUrgent && !TaskPriority.isUrgent(first.order()))) {
+        break;
+      }
+      queue.remove(first.extentId());
+      ExtentRow row = log.getLocalState().findExtent(first.extentId()).orElse(null);
+      Task task = row == null ? null : plan(row).orElse(null);
+      if (row == null || task == null) {
+        continue;
+      }
+      if (!task.needsWorker() || !task.lane().equals(lane) || task.rank() > first.order()) {
+        schedule(row);
+        continue;
+      }
+      Optional<TaskLease> lease = planLease(row, task, workerNodeId);
+      if (lease.isPresent()) {
+        return grant(row, task, lease.get());
+      }
+    }
+    return CompletableFuture.completedFuture(createResponse(lane).build());
+  }
+
+  /** Returns no lease, and puts the task back, if its sources or its targets are unavailable. */
+  private Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
+    long retryNanos = environment.getNanoTime() + RETRY_DELAY.toNanos();
+    boolean isReadable =
+        ExtentRows.countSpareReplicas(
+                ExtentRows.getPlacement(row), replica -> !nodes.isGone(replica.getNodeId()))
+            >= 0;
+    Optional<TaskLease> lease =
+        isReadable ? leasePlanner.planLease(row, task, workerNodeId) : Optional.empty();
+    if (lease.isEmpty()) {
+      if (isReadable && !task.lane().isLocal()) {
+        blockedUntilNanosByLane.put(task.lane(), retryNanos);
+        queue.add(task);
+      } else {
+        queue.defer(task.extentId(), retryNanos);
+      }
+    }
+    return lease;
+  }
+
+  private CompletableFuture<CatalogResponse> grant(ExtentRow row, Task task, TaskLease lease) {
+    var grant =
+        GrantLease.newBuilder()
+            .setExtentId(task.extentId())
+            .setEpoch(row.getLocation().getEpoch())
+            .setLease(lease);
+    return propose(task.extentId(), CatalogCommand.newBuilder().setGrantLease(grant))
+        .thenApply(
+            result -> {
+              CatalogResponse.Builder response = createResponse(task.lane());
+              result.getRowsList().forEach(leased -> response.setTask(describe(leased, task)));
+              return response.build();
+            });
+  }
+
+  private RelocationTask describe(ExtentRow row, Task task) {
+    TaskLease lease = row.getLease();
+    RelocationTask.Builder description =
+        RelocationTask.newBuilder()
+            .setSource(row.getLocation())
+            .setLease(lease)
+            .setSealedLength(row.getLength())
+            .setRank(task.rank());
+    if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
+      description.addAllRanges(
+          log.getLocalState()
+              .listRetainedRanges(task.extentId(), row.getLength(), lease.getCutoffMillis()));
+    }
+    return description.build();
+  }
+
+  private CatalogResponse.Builder createResponse(Lane lane) {
+    CatalogResponse.Builder response = CatalogResponse.newBuilder();
+    if (isOpen(lane)) {
+      queue.findFirst(lane).ifPresent(first -> response.setNextRank(first.order()));
+    }
+    return response;
+  }
+
+  private void schedule(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    boolean wasQueued = queue.contains(extentId);
+    queue.remove(extentId);
+    Task task = plan(row).orElse(null);
+    if (task == null || task.delayMillis() > HORIZON.toMillis()) {
+      return;
+    }
+    long nowNanos = environment.getNanoTime();
+    long delayNanos =
+        Math.max(
+            Duration.ofMillis(task.delayMillis()).toNanos(),
+            backoff.getRemainingNanos(extentId, nowNanos));
+    if (delayNanos > 0) {
+      queue.defer(extentId, nowNanos + delayNanos);
+    } else if (task.needsWorker()) {
+      queue.add(task);
+      if (!wasQueued && isOpen(task.lane())) {
+        hints.announce(task.lane(), task.rank(), queue.getSize(task.lane()));
+      }
+    } else if (task.action() == Action.DROP) {
+      propose(extentId, CatalogCommand.newBuilder().setDropExtentId(extentId));
+    } else {
+      propose(extentId, CatalogCommand.newBuilder().setMarkLost(row.getLocation()));
+    }
+  }
+
+  private Optional<Task> plan(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    if (proposedExtentIds.contains(extentId)) {
+      return Optional.empty();
+    }
+    if (row.getSealed()) {
+      return planner.planSealed(row, awaitedUntilNanosByExtentId.containsKey(extentId));
+    }
+    // A live writer seals the extent when one of its replicas fails.
+    return planner
+        .planOrphaned(row)
+        .filter(_ -> !log.getLocalState().isSessionActive(row.getSessionId()));
+  }
+
+  /** Whatever the outcome, the extent is examined again shortly afterwards. */
+  private CompletableFuture<CatalogResponse> propose(
+      long extentId, CatalogCommand.Builder command) {
+    proposedExtentIds.add(extentId);
+    return log.propose(command)
+        .whenComplete(
+            (_, _) -> {
+              proposedExtentIds.remove(extentId);
+              queue.defer(extentId, environment.getNanoTime() + RETRY_DELAY.toNanos());
+            });
+  }
+
+  private boolean isOpen(Lane lane) {
+    long nowNanos = environment.getNanoTime();
+    return environment.health().isRegionReachable(lane.sourceRegion())
+        && blockedUntilNanosByLane.getOrDefault(lane, nowNanos) - nowNanos <= 0;
+  }
+}

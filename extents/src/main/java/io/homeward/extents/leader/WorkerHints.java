@@ -1,0 +1,61 @@
+package io.homeward.extents.leader;
+
+import io.homeward.extents.ExtentMethods;
+import io.homeward.extents.TaskPriority;
+import io.homeward.extents.leader.Task.Lane;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.extents.TaskHint;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells workers, in rotation, that a lane has tasks. A worker remembers a hint until it has room
+ * and finds the lane empty, so idle workers never poll.
+ */
+final class WorkerHints {
+  private static final CallOptions OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
+  private static final int MAX_HINTS_PER_TICK = 4;
+
+  private final LeaderEnvironment environment;
+  private final NodeStates nodes;
+  private final int shardId;
+  private final Map<Lane, Integer> nextWorkerIndexByLane = new HashMap<>();
+
+  WorkerHints(LeaderEnvironment environment, int shardId) {
+    this.environment = environment;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+    this.shardId = shardId;
+  }
+
+  /** Announces a new task at once, unless workers already know of a backlog. */
+  void announce(Lane lane, long rank, int queuedCount) {
+    if (queuedCount <= MAX_HINTS_PER_TICK || TaskPriority.isUrgent(rank)) {
+      remind(lane, rank, 1);
+    }
+  }
+
+  /** Sends hints to as many workers as there are queued tasks, up to a limit. */
+  void remind(Lane lane, long rank, int queuedCount) {
+    List<Node> workers = nodes.listWorkingNodes(lane.workerRegion());
+    TaskHint hint =
+        TaskHint.newBuilder()
+            .setShardId(shardId)
+            .setSourceRegion(lane.sourceRegion())
+            .setRank(rank)
+            .build();
+    int hintCount = Math.min(Math.min(queuedCount, MAX_HINTS_PER_TICK), workers.size());
+    for (int i = 0; i < hintCount; i++) {
+      int index =
+          nextWorkerIndexByLane.computeIfAbsent(
+                  lane, _ -> environment.random().nextInt(workers.size()))
+              % workers.size();
+      nextWorkerIndexByLane.put(lane, index + 1);
+      environment.rpc().call(workers.get(index).getId(), ExtentMethods.HINT_TASK, hint, OPTIONS);
+    }
+  }
+}
