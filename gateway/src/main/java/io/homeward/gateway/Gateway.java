@@ -1,0 +1,319 @@
+package io.homeward.gateway;
+
+import io.homeward.cluster.BucketClient;
+import io.homeward.cluster.ClusterException;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.Upload.Committer;
+import io.homeward.index.IndexClient;
+import io.homeward.index.IndexException;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
+import io.homeward.protocol.object.ChecksumAlgorithm;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.storage.ExtentReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The object store of one event loop. It holds no durable state: it writes bytes to nearby storage
+ * nodes, commits them in the bucket's home index, and reads the nearest copy.
+ */
+public final class Gateway implements ObjectStore {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+
+  private final GatewayContext context;
+  private final BucketClient buckets;
+  private final IndexClient index;
+  private final IndexAccess indexAccess;
+  private final Regions regions;
+  private final Uploads uploads;
+  private final Reads reads;
+  private final Copies copies;
+  private Cancellable maintenanceTimer = () -> {};
+  private volatile boolean isReadyForUploads;
+  private volatile boolean isReadyForReads;
+
+  /** {@code index}, {@code catalog} and {@code reader} belong to the context's scheduler. */
+  public Gateway(
+      GatewaySettings settings,
+      GatewayContext context,
+      BucketClient buckets,
+      IndexClient index,
+      ExtentCatalogClient catalog,
+      ExtentReader reader) {
+    this.context = context;
+    this.buckets = buckets;
+    this.index = index;
+    indexAccess = new IndexAccess(context);
+    regions = new Regions(context);
+    uploads = new Uploads(settings, context, index, indexAccess, catalog, regions);
+    reads = new Reads(settings, context, index, indexAccess, new SourceReader(reader, catalog));
+    copies = new Copies(context, regions, uploads);
+  }
+
+  /** Starts opening sessions and registering extents. Any thread may call it. */
+  public void start() {
+    context
+        .getScheduler()
+        .execute(
+            () -> {
+              maintenanceTimer =
+                  context
+                      .getScheduler()
+                      .scheduleRepeatedly(MAINTENANCE_INTERVAL, this::runMaintenance);
+              runMaintenance();
+            });
+  }
+
+  /**
+   * Fails the uploads that still run, seals every extent and closes the sessions. Completes within
+   * a few seconds; recovery does what is left. Any thread may call it.
+   */
+  public CompletableFuture<Void> shutDown() {
+    return Futures.startOn(
+        context.getScheduler(),
+        () -> {
+          maintenanceTimer.cancel();
+          isReadyForUploads = false;
+          isReadyForReads = false;
+          return uploads
+              .closeSessions()
+              .acceptEither(Futures.sleep(context.getScheduler(), SHUTDOWN_TIMEOUT), _ -> {});
+        });
+  }
+
+  /** Returns whether home is reachable and the nearby disks have room. Any thread may call it. */
+  public boolean isReadyForUploads() {
+    return isReadyForUploads;
+  }
+
+  /** Returns whether every bucket's home region is reachable. Any thread may call it. */
+  public boolean isReadyForReads() {
+    return isReadyForReads;
+  }
+
+  @Override
+  public CompletableFuture<Optional<AccessKey>> findAccessKey(String accessKeyId) {
+    return findInMap(snapshot -> snapshot.findAccessKey(accessKeyId));
+  }
+
+  @Override
+  public CompletableFuture<Bucket> findBucket(String name) {
+    return findInMap(snapshot -> snapshot.findBucket(name))
+        .thenApply(bucket -> bucket.orElseThrow(() -> IndexAccess.createNoSuchBucket(name)));
+  }
+
+  @Override
+  public CompletableFuture<List<Bucket>> listBuckets() {
+    return indexAccess.refreshMap().thenApply(ClusterSnapshot::getBuckets);
+  }
+
+  @Override
+  public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+    return adoptMapChange(
+        buckets
+            .createBucket(name, homeRegion)
+            .exceptionallyCompose(
+                failure ->
+                    CompletableFuture.failedFuture(
+                        Futures.unwrap(failure) instanceof ClusterException e
+                                && e.getReason() == ClusterException.Reason.INVALID_ARGUMENT
+                            ? new ObjectStoreException(
+                                Reason.INVALID_HOME_REGION, String.valueOf(e.getMessage()))
+                            : failure)));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteBucket(Bucket bucket) {
+    return adoptMapChange(buckets.deleteBucket(bucket.getName()));
+  }
+
+  @Override
+  public CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml) {
+    return adoptMapChange(buckets.setCors(bucket.getName(), corsXml));
+  }
+
+  @Override
+  public CompletableFuture<Void> setBucketPolicy(Bucket bucket, String policyJson) {
+    return adoptMapChange(buckets.setPolicy(bucket.getName(), policyJson));
+  }
+
+  @Override
+  public CompletableFuture<UploadSink<ObjectInfo>> beginObject(
+      BucketAccess access,
+      String key,
+      long maxSize,
+      ObjectMetadata metadata,
+      WriteCondition condition) {
+    return beginUpload(
+        access,
+        maxSize,
+        /* isLaterPart= */ false,
+        Committers.forObject(index, key, metadata, condition));
+  }
+
+  @Override
+  public CompletableFuture<UploadSink<PartInfo>> beginPart(
+      BucketAccess access, String key, String uploadId, int partNumber, long size) {
+    return beginUpload(
+        access, size, partNumber > 1, Committers.forPart(index, key, uploadId, partNumber));
+  }
+
+  @Override
+  public CompletableFuture<ObjectReader> openObject(
+      BucketAccess access, String key, ByteSelection selection, boolean prefetch) {
+    return reads.openObject(access, key, selection, true, prefetch);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObject(
+      BucketAccess access, String key, WriteCondition condition) {
+    var delete = DeleteObject.newBuilder().setKey(key).setCondition(condition).build();
+    return uploads.callInSession(
+        access,
+        (sessionId, bucket) ->
+            index
+                .deleteObjects(sessionId, bucket, List.of(delete))
+                .thenAccept(
+                    statuses -> {
+                      if (statuses.getFirst() != IndexStatus.INDEX_STATUS_OK) {
+                        throw new IndexException(statuses.getFirst(), "");
+                      }
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> copyObject(
+      ObjectReader source,
+      BucketAccess access,
+      String key,
+      ObjectMetadata metadata,
+      ChecksumAlgorithm checksumAlgorithm,
+      WriteCondition condition) {
+    return copies.copyBytes(
+        (VersionReader) source,
+        access,
+        /* isLaterPart= */ false,
+        checksumAlgorithm,
+        Committers.forObject(index, key, metadata, condition));
+  }
+
+  @Override
+  public CompletableFuture<PartInfo> copyPart(
+      ObjectReader source,
+      BucketAccess access,
+      String key,
+      String uploadId,
+      int partNumber,
+      ChecksumAlgorithm checksumAlgorithm) {
+    return copies.copyBytes(
+        (VersionReader) source,
+        access,
+        partNumber > 1,
+        checksumAlgorithm,
+        Committers.forPart(index, key, uploadId, partNumber));
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query) {
+    return indexAccess.call(access, bucket -> index.listObjects(bucket, query));
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query) {
+    return indexAccess.call(access, bucket -> index.listUploads(bucket, query));
+  }
+
+  @Override
+  public CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload) {
+    return uploads.callInSession(
+        access, (sessionId, bucket) -> index.createUpload(sessionId, bucket, upload));
+  }
+
+  @Override
+  public CompletableFuture<PartPage> listParts(
+      BucketAccess access, String key, String uploadId, int afterPartNumber, int maxPartCount) {
+    ListPartsRequest request =
+        ListPartsRequest.newBuilder()
+            .setKey(key)
+            .setUploadId(uploadId)
+            .setPartNumberMarker(afterPartNumber)
+            .setMaxPartCount(maxPartCount)
+            .build();
+    return indexAccess.call(access, bucket -> index.listParts(bucket, request));
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> completeUpload(
+      BucketAccess access, String key, UploadCompletion completion) {
+    return uploads.callInSession(
+        access, (sessionId, bucket) -> index.completeUpload(sessionId, bucket, key, completion));
+  }
+
+  @Override
+  public CompletableFuture<Void> abortUpload(BucketAccess access, String key, String uploadId) {
+    return uploads.callInSession(
+        access, (sessionId, bucket) -> index.abortUpload(sessionId, bucket, key, uploadId));
+  }
+
+  private <T> CompletableFuture<UploadSink<T>> beginUpload(
+      BucketAccess access, long maxSize, boolean isLaterPart, Committer<T> committer) {
+    return uploads
+        .beginUpload(
+            access, () -> regions.selectRegion(access.bucket()), maxSize, isLaterPart, committer)
+        .thenApply(upload -> upload);
+  }
+
+  /** This node's copy may lag, so only a linearizable read can show that an entry is absent. */
+  private <T> CompletableFuture<Optional<T>> findInMap(
+      Function<ClusterSnapshot, Optional<T>> findEntry) {
+    Optional<T> entry = findEntry.apply(context.clusterView().getSnapshot());
+    return entry.isPresent()
+        ? CompletableFuture.completedFuture(entry)
+        : indexAccess.refreshMap().thenApply(findEntry);
+  }
+
+  private <T> CompletableFuture<T> adoptMapChange(CompletableFuture<T> change) {
+    return Failures.translate(Futures.completeOn(context.getScheduler(), change));
+  }
+
+  private void runMaintenance() {
+    ClusterSnapshot snapshot = context.clusterView().getSnapshot();
+    List<String> homeRegions =
+        Stream.concat(
+                Stream.of(snapshot.getMap().getDefaultHomeRegion()),
+                snapshot.getBuckets().stream().map(Bucket::getHomeRegion))
+            .distinct()
+            .filter(region -> !snapshot.getShards(region).isEmpty())
+            .toList();
+    boolean areHomesReachable = homeRegions.stream().allMatch(index::isReachable);
+    isReadyForReads = areHomesReachable;
+    isReadyForUploads = uploads.maintainSessions(snapshot, homeRegions) && areHomesReachable;
+  }
+}
