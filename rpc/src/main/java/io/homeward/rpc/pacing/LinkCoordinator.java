@@ -12,8 +12,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Gives out one link's time to all senders of a region, at the rate of a {@link RateController},
@@ -22,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 final class LinkCoordinator {
   private static final Duration PROBE_PERIOD = Duration.ofMillis(10);
   private static final CallOptions PROBE_CALL =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
+      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
   private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Time lost to a late timer is made up to this limit. */
@@ -32,7 +34,8 @@ final class LinkCoordinator {
   private static final double READ_BYTES_PER_BULK_BYTE = 0.2;
   private static final double MAX_READ_CREDIT_SECONDS = 0.05;
 
-  private record Waiter(int sizeBytes, CompletableFuture<GrantResponse> response) {}
+  private record Waiter(
+      int sizeBytes, int targetNodeId, CompletableFuture<GrantResponse> response) {}
 
   private final RpcClient client;
   private final Scheduler scheduler;
@@ -45,9 +48,11 @@ final class LinkCoordinator {
   private long nextGrantNanos;
   private boolean isTimerArmed;
   private boolean isProbing;
-  private int latestTargetNodeId;
   private int probeTargetNodeId;
   private int probeGeneration;
+
+  /** Bulk bytes wait for a probe response, or the controller would take a full queue for empty. */
+  private boolean isBulkAllowed;
 
   LinkCoordinator(
       GrantRequest firstRequest,
@@ -59,6 +64,7 @@ final class LinkCoordinator {
     this.fixedBitsPerSecond = fixedBitsPerSecond;
     nextGrantNanos = scheduler.getNanoTime();
     controller = new RateController(firstRequest.getKnownBytesPerSecond(), nextGrantNanos);
+    isBulkAllowed = fixedBitsPerSecond.isPresent();
     probeTargetNodeId = firstRequest.getTargetNodeId();
     Tags tags = Tags.of("target_region", firstRequest.getTargetRegion());
     grantedBytes = metrics.counter("homeward.link.paced.bytes", tags);
@@ -68,9 +74,9 @@ final class LinkCoordinator {
   }
 
   CompletableFuture<GrantResponse> enqueue(GrantRequest request) {
-    var waiter = new Waiter(request.getSizeBytes(), new CompletableFuture<>());
+    var waiter =
+        new Waiter(request.getSizeBytes(), request.getTargetNodeId(), new CompletableFuture<>());
     (request.getIsRead() ? readWaiters : bulkWaiters).add(waiter);
-    latestTargetNodeId = request.getTargetNodeId();
     if (!isProbing && fixedBitsPerSecond.isEmpty()) {
       sendProbe();
     }
@@ -95,7 +101,7 @@ final class LinkCoordinator {
     isTimerArmed = true;
     long nowNanos = scheduler.getNanoTime();
     nextGrantNanos = Math.max(nextGrantNanos, nowNanos - MAX_CATCH_UP_NANOS);
-    while (hasWaiters()) {
+    while (!readWaiters.isEmpty() || (isBulkAllowed && !bulkWaiters.isEmpty())) {
       long dueNanos = Math.max(nextGrantNanos, controller.getResumeNanos());
       if (dueNanos > nowNanos) {
         scheduler.schedule(
@@ -113,7 +119,7 @@ final class LinkCoordinator {
   }
 
   private Waiter takeNextWaiter(double rate) {
-    if (bulkWaiters.isEmpty()) {
+    if (bulkWaiters.isEmpty() || !isBulkAllowed) {
       return readWaiters.remove();
     }
     if (!readWaiters.isEmpty() && readCreditBytes >= 0) {
@@ -137,15 +143,41 @@ final class LinkCoordinator {
               }
               if (failure == null) {
                 controller.recordProbe(probe, response.getReceivedNanos(), scheduler.getNanoTime());
+                if (!isBulkAllowed) {
+                  allowBulk();
+                }
               } else {
-                // Delays to different nodes, or to one before and after a restart, do not compare.
-                probeGeneration++;
-                probeTargetNodeId = latestTargetNodeId;
-                controller.forgetDelays();
+                replaceProbeTarget();
               }
             });
     isProbing = true;
     scheduler.schedule(PROBE_PERIOD, this::continueProbing);
+  }
+
+  private void allowBulk() {
+    isBulkAllowed = true;
+    if (!isTimerArmed) {
+      grantDue();
+    }
+  }
+
+  private void replaceProbeTarget() {
+    probeGeneration++;
+    isBulkAllowed = false;
+    List<Integer> candidates =
+        Stream.concat(readWaiters.stream(), bulkWaiters.stream())
+            .map(Waiter::targetNodeId)
+            .distinct()
+            .toList();
+    if (!candidates.isEmpty()) {
+      int nextNodeId =
+          candidates.get((candidates.indexOf(probeTargetNodeId) + 1) % candidates.size());
+      if (nextNodeId != probeTargetNodeId) {
+        // Delays to different nodes are measured against different clocks.
+        controller.forgetDelays();
+      }
+      probeTargetNodeId = nextNodeId;
+    }
   }
 
   private void continueProbing() {
