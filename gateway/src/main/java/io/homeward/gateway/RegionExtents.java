@@ -28,7 +28,6 @@ final class RegionExtents {
   private static final int MIN_EXTENTS_PER_DISK = 32;
 
   private final GatewaySettings settings;
-  private final GatewayContext context;
   private final Session session;
   private final RegionStatus region;
   private final StorageClient storage;
@@ -43,7 +42,6 @@ final class RegionExtents {
       RegionStatus region,
       Runnable onRegistered) {
     this.settings = settings;
-    this.context = context;
     this.session = session;
     this.region = region;
     storage = new StorageClient(context.rpc());
