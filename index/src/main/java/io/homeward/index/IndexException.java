@@ -5,13 +5,27 @@ import io.homeward.protocol.index.IndexStatus;
 /** An index request that ended with a status other than OK. The message is fit for a client. */
 public final class IndexException extends RuntimeException {
   private final IndexStatus status;
+  private final String description;
 
-  public IndexException(IndexStatus status, String message) {
-    super(message.isEmpty() ? status.name() : message, null, false, false);
+  public IndexException(IndexStatus status, String description) {
+    super(description, null, false, false);
     this.status = status;
+    this.description = description;
+  }
+
+  /** Throws unless {@code status} is OK. */
+  public static void checkStatus(IndexStatus status, String description) {
+    if (status != IndexStatus.INDEX_STATUS_OK) {
+      throw new IndexException(status, description);
+    }
   }
 
   public IndexStatus getStatus() {
     return status;
+  }
+
+  /** Returns the message, which is never null. */
+  public String getDescription() {
+    return description;
   }
 }

@@ -1,0 +1,59 @@
+package io.homeward.index.client;
+
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.Write;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+
+/** How a request travels, and how much longer than a small one it may take before it is hedged. */
+enum RequestClass {
+  SMALL(TrafficClass.CONTROL, 0),
+  /** The leader consults other shards, or reads many rows. */
+  COMPOUND(TrafficClass.CONTROL, 300),
+  /** The response is large, and shares the link with other reads. */
+  LARGE(TrafficClass.READ, 500),
+  /** The leader holds the request until something happens. */
+  WAITING(TrafficClass.CONTROL, 1200);
+
+  private final TrafficClass trafficClass;
+  private final long extraDelayNanos;
+
+  RequestClass(TrafficClass trafficClass, int extraDelayMillis) {
+    this.trafficClass = trafficClass;
+    extraDelayNanos = Duration.ofMillis(extraDelayMillis).toNanos();
+  }
+
+  static RequestClass classify(ShardRequest request) {
+    if (request.hasCommand()) {
+      Write write = request.getCommand().getWrite();
+      boolean isCompound =
+          write.hasCompleteUpload()
+              || write.getPutObject().getVerifyDurability()
+              || write.getPutPart().getVerifyDurability()
+              || write.getDeleteObjects().getObjectsCount() > 1;
+      return isCompound ? COMPOUND : SMALL;
+    }
+    Query query = request.getQuery();
+    return switch (query.getKindCase()) {
+      case LOOKUP -> query.getLookup().getMaxInlineBytes() > 0 ? LARGE : SMALL;
+      case LIST, LIST_PARTS -> LARGE;
+      case CATALOG -> isWaiting(query.getCatalog()) ? WAITING : COMPOUND;
+      case FIND_KEYS -> WAITING;
+      default -> COMPOUND;
+    };
+  }
+
+  TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  long getExtraDelayNanos() {
+    return extraDelayNanos;
+  }
+
+  private static boolean isWaiting(CatalogRequest request) {
+    return request.hasAcquireTask() || request.hasRelocateHomeExtentId();
+  }
+}

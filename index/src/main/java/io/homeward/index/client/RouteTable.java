@@ -1,0 +1,119 @@
+package io.homeward.index.client;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.index.IndexMethods;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.GetLeadersRequest;
+import io.homeward.protocol.index.GetLeadersResponse;
+import io.homeward.protocol.index.ShardLeader;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes to all shards. It keeps their connections open and polls the leaders of idle shards,
+ * so that the first commit after a pause also takes only one round trip.
+ */
+final class RouteTable implements Cancellable {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(2);
+  private static final CallOptions POLL_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
+
+  private final RpcClient rpcClient;
+  private final Scheduler scheduler;
+  private final ClusterView clusterView;
+  private final ClusterHealth health;
+  private final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
+  private final Set<Integer> polledNodeIds = new HashSet<>();
+  private final Cancellable timer;
+  private long mapVersion = -1;
+
+  RouteTable(RpcClient rpcClient, ClusterView clusterView, ClusterHealth health) {
+    this.rpcClient = rpcClient;
+    this.clusterView = clusterView;
+    this.health = health;
+    scheduler = rpcClient.getScheduler();
+    timer = scheduler.scheduleRepeatedly(TICK_INTERVAL, this::pollIdleShards);
+  }
+
+  /** Returns null if this node's map lacks the shard. */
+  @Nullable ShardRoute findRoute(int shardId) {
+    followMap();
+    return routesByShardId.get(shardId);
+  }
+
+  /** Asks {@code nodeId} for the leaders that it knows, and for its clocks. */
+  void pollNode(int nodeId) {
+    if (!polledNodeIds.add(nodeId)) {
+      return;
+    }
+    long sentNanos = scheduler.getNanoTime();
+    rpcClient
+        .call(
+            nodeId, IndexMethods.GET_LEADERS, GetLeadersRequest.getDefaultInstance(), POLL_OPTIONS)
+        .exceptionally(_ -> GetLeadersResponse.getDefaultInstance())
+        .thenAccept(response -> finishPoll(nodeId, sentNanos, response));
+  }
+
+  @Override
+  public void cancel() {
+    timer.cancel();
+  }
+
+  private void finishPoll(int nodeId, long sentNanos, GetLeadersResponse response) {
+    polledNodeIds.remove(nodeId);
+    long nowNanos = scheduler.getNanoTime();
+    Map<Integer, ShardLeader> leaders = new TreeMap<>();
+    response.getLeadersList().forEach(leader -> leaders.put(leader.getShardId(), leader));
+    for (ShardRoute route : routesByShardId.values()) {
+      ShardLeader leader = leaders.get(route.getShardId());
+      if (leader != null && leader.hasTime()) {
+        route.observeLeader(leader, sentNanos, nowNanos);
+        route.observeLatency(nowNanos - sentNanos);
+      } else if (!route.getClock().hasSampleSince(sentNanos)) {
+        // A follower's hint must not override what a leader has said in the meantime.
+        if (leader == null) {
+          route.doubtLeader(nodeId);
+        } else {
+          route.observeLeader(leader, sentNanos, nowNanos);
+        }
+      }
+    }
+  }
+
+  private void pollIdleShards() {
+    followMap();
+    long oldestNanos = scheduler.getNanoTime() - MAX_SAMPLE_AGE.toNanos();
+    for (ShardRoute route : routesByShardId.values()) {
+      if (!route.getClock().hasSampleSince(oldestNanos)) {
+        pollNode(route.getPreferredNodeId());
+      }
+    }
+  }
+
+  private void followMap() {
+    ClusterSnapshot snapshot = clusterView.getSnapshot();
+    if (snapshot.getVersion() == mapVersion) {
+      return;
+    }
+    mapVersion = snapshot.getVersion();
+    routesByShardId.keySet().removeIf(shardId -> snapshot.findShard(shardId).isEmpty());
+    for (Shard shard : snapshot.getShards()) {
+      ShardRoute route =
+          routesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardRoute(shard, health));
+      route.updatePlacement(shard);
+      route.getHostNodeIds().forEach(id -> rpcClient.keepConnected(id, TrafficClass.CONTROL));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.homeward.index.client;
+
+import io.homeward.cluster.ShardControl;
+import io.homeward.common.Futures;
+import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends the requests of the map's leader through a router. */
+record RoutedShardControl(IndexRouter router) implements ShardControl {
+  @Override
+  public CompletableFuture<Boolean> isBucketEmpty(int shardId, long bucketId) {
+    return Futures.startOn(
+            router.getScheduler(),
+            () -> router.runQuery(shardId, Query.newBuilder().setEmptyBucketId(bucketId)))
+        .thenApply(QueryResult::getIsBucketEmpty);
+  }
+
+  @Override
+  public CompletableFuture<Void> closeBucket(int shardId, long bucketId, long attempt) {
+    return submit(shardId, Command.newBuilder().setCloseBucket(createAttempt(bucketId, attempt)));
+  }
+
+  @Override
+  public CompletableFuture<Void> reopenBucket(int shardId, long bucketId, long attempt) {
+    return submit(shardId, Command.newBuilder().setReopenBucket(createAttempt(bucketId, attempt)));
+  }
+
+  @Override
+  public CompletableFuture<Void> raiseMinimumMapVersion(int shardId, long version) {
+    return submit(shardId, Command.newBuilder().setMinimumMapVersion(version));
+  }
+
+  private CompletableFuture<Void> submit(int shardId, Command.Builder command) {
+    return Futures.startOn(router.getScheduler(), () -> router.submitCommand(shardId, command));
+  }
+
+  private static BucketAttempt createAttempt(long bucketId, long attempt) {
+    return BucketAttempt.newBuilder().setBucketId(bucketId).setAttempt(attempt).build();
+  }
+}

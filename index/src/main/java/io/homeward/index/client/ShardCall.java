@@ -1,0 +1,122 @@
+package io.homeward.index.client;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.index.IndexException;
+import io.homeward.index.IndexMethods;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one idempotent request until the shard's leader answers or a deadline passes. The first
+ * attempt goes to the presumed leader. When an attempt fails or is late, the next goes to another
+ * replica, which forwards it to whichever node leads by then.
+ */
+final class ShardCall {
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final RpcClient rpcClient;
+  private final Scheduler scheduler;
+  private final ShardRoute route;
+  private final Supplier<ShardRequest> createRequest;
+  private final long deadlineNanos;
+  private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
+  private Cancellable timer = () -> {};
+  private int lastNodeId;
+  private int attemptCount;
+  private int timedAttemptCount;
+
+  /** {@code createRequest} runs for each attempt, so that it can use the latest clock sample. */
+  ShardCall(
+      RpcClient rpcClient,
+      ShardRoute route,
+      Supplier<ShardRequest> createRequest,
+      long deadlineNanos) {
+    this.rpcClient = rpcClient;
+    this.route = route;
+    this.createRequest = createRequest;
+    this.deadlineNanos = deadlineNanos;
+    scheduler = rpcClient.getScheduler();
+  }
+
+  /** The result fails with {@code UNAVAILABLE}, and never before the deadline. */
+  CompletableFuture<Envelope<ShardResponse>> start() {
+    sendAttempt();
+    return result;
+  }
+
+  private void sendAttempt() {
+    long sentNanos = scheduler.getNanoTime();
+    if (sentNanos - deadlineNanos >= 0) {
+      result.completeExceptionally(
+          new IndexException(
+              IndexStatus.INDEX_STATUS_UNAVAILABLE,
+              "Index shard %d in the home region did not answer in time"
+                  .formatted(route.getShardId())));
+      return;
+    }
+    lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
+    int attempt = ++attemptCount;
+    ShardRequest request = createRequest.get();
+    RequestClass requestClass = RequestClass.classify(request);
+    var options =
+        new CallOptions(
+            requestClass.getTrafficClass(), Duration.ofNanos(deadlineNanos - sentNanos));
+    scheduleAttempt(
+        route.getHedgeDelayNanos()
+            + requestClass.getExtraDelayNanos()
+            + timedAttemptCount * RETRY_DELAY_NANOS);
+    rpcClient
+        .callWithPayload(lastNodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
+        .whenComplete((response, _) -> finishAttempt(attempt, requestClass, sentNanos, response));
+  }
+
+  private void finishAttempt(
+      int attempt,
+      RequestClass requestClass,
+      long sentNanos,
+      @Nullable Envelope<ShardResponse> response) {
+    if (response != null) {
+      long nowNanos = scheduler.getNanoTime();
+      route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
+      if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
+        if (requestClass == RequestClass.SMALL && attempt == 1) {
+          route.observeLatency(nowNanos - sentNanos);
+        }
+        timer.cancel();
+        if (!result.complete(response)) {
+          response.payload().release();
+        }
+        return;
+      }
+    }
+    if (result.isDone() || attempt != attemptCount) {
+      return;
+    }
+    timer.cancel();
+    if (attemptCount < route.getHostNodeIds().size()) {
+      sendAttempt();
+    } else {
+      scheduleAttempt(RETRY_DELAY_NANOS);
+    }
+  }
+
+  private void scheduleAttempt(long delayNanos) {
+    long remainingNanos = deadlineNanos - scheduler.getNanoTime();
+    timer =
+        scheduler.schedule(
+            Duration.ofNanos(Math.max(0, Math.min(delayNanos, remainingNanos))),
+            () -> {
+              timedAttemptCount++;
+              sendAttempt();
+            });
+  }
+}

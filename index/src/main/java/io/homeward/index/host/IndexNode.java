@@ -1,0 +1,164 @@
+package io.homeward.index.host;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.GroupRegistry;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.GroupHost;
+import io.homeward.index.IndexMethods;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.GetLeadersResponse;
+import io.homeward.protocol.index.ShardLeader;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcServer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The index role: runs a replica of each shard that the cluster map places on this node, and passes
+ * requests to them. Its own state belongs to the first loop. Any thread may start and stop it.
+ */
+public final class IndexNode {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexNode.class);
+
+  /** A replica, which is opened on its scheduler once any predecessor has stopped. */
+  private record HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
+    <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
+      return scheduler.isCurrentThread() && replica.isDone()
+          ? replica.thenCompose(operation)
+          : replica.thenComposeAsync(operation, scheduler);
+    }
+  }
+
+  private final int nodeId;
+  private final GroupHost groupHost;
+  private final GroupRegistry registry;
+  private final List<ShardLoop> loops;
+  private final IndexSettings settings;
+  private final Scheduler scheduler;
+  private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
+  private CompletableFuture<?> removals = CompletableFuture.completedFuture(null);
+  private Cancellable mapSubscription = () -> {};
+  private int openedCount;
+
+  /** The shards are spread over {@code loops}. */
+  public IndexNode(
+      int nodeId,
+      GroupHost groupHost,
+      GroupRegistry registry,
+      List<ShardLoop> loops,
+      IndexSettings settings) {
+    this.nodeId = nodeId;
+    this.groupHost = groupHost;
+    this.registry = registry;
+    this.loops = List.copyOf(loops);
+    this.settings = settings;
+    scheduler = loops.getFirst().router().getScheduler();
+  }
+
+  /** Returns at once. Requests wait, briefly, until their shard has a leader. */
+  public void start(RpcServer rpcServer) {
+    ClusterView view = loops.getFirst().router().getClusterView();
+    scheduler.dispatch(
+        () -> {
+          mapSubscription = view.addListener(scheduler, _ -> followMap(view.getSnapshot()));
+          followMap(view.getSnapshot());
+        });
+    rpcServer.registerWithPayload(
+        IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message()));
+    rpcServer.register(IndexMethods.GET_LEADERS, scheduler, (_, _) -> getLeaders());
+  }
+
+  /** Stops the replicas and keeps their data. */
+  public CompletableFuture<Void> shutDown() {
+    return Futures.startOn(
+        scheduler,
+        () -> {
+          mapSubscription.cancel();
+          List<CompletableFuture<Void>> stops =
+              shardsById.values().stream()
+                  .map(shard -> shard.call(replica -> replica.stop(/* deletesData= */ false)))
+                  .toList();
+          shardsById.clear();
+          return Futures.collectAll(stops).thenApply(_ -> null);
+        });
+  }
+
+  private CompletableFuture<Envelope<ShardResponse>> callShard(ShardRequest request) {
+    HostedShard shard = shardsById.get(request.getShardId());
+    return shard == null
+        ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()))
+        : shard.call(replica -> replica.handleRequest(request));
+  }
+
+  private CompletableFuture<GetLeadersResponse> getLeaders() {
+    List<CompletableFuture<ShardLeader>> leaders =
+        shardsById.values().stream()
+            .filter(shard -> shard.replica().isDone())
+            .map(
+                shard ->
+                    shard.call(each -> CompletableFuture.completedFuture(each.describeLeader())))
+            .toList();
+    return Futures.collectAll(leaders)
+        .thenApply(
+            all ->
+                GetLeadersResponse.newBuilder()
+                    .addAllLeaders(all.stream().filter(leader -> leader.getNodeId() != 0).toList())
+                    .build());
+  }
+
+  private void followMap(ClusterSnapshot snapshot) {
+    for (Shard shard : snapshot.getShards()) {
+      if (isHosted(shard) && !shardsById.containsKey(shard.getId())) {
+        shardsById.put(shard.getId(), openShard(shard));
+      }
+    }
+    for (int shardId : List.copyOf(shardsById.keySet())) {
+      if (snapshot.findShard(shardId).filter(this::isHosted).isEmpty()) {
+        removeShard(shardId);
+      }
+    }
+  }
+
+  private boolean isHosted(Shard shard) {
+    return ClusterSnapshot.getHostNodeIds(shard.getPlacement()).contains(nodeId);
+  }
+
+  private HostedShard openShard(Shard shard) {
+    ShardLoop loop = loops.get(openedCount++ % loops.size());
+    Scheduler shardScheduler = loop.router().getScheduler();
+    CompletableFuture<ShardReplica> replica =
+        removals.thenApplyAsync(
+            _ -> new ShardReplica(nodeId, shard, loop, groupHost, registry, settings),
+            shardScheduler);
+    logFailure(replica, "open", shard.getId());
+    return new HostedShard(shardScheduler, replica);
+  }
+
+  private void removeShard(int shardId) {
+    HostedShard shard = shardsById.remove(shardId);
+    if (shard != null) {
+      LOG.info("Deleting the replica of shardId={}, which has moved away", shardId);
+      var removal = shard.call(replica -> replica.stop(/* deletesData= */ true));
+      removals = CompletableFuture.allOf(removals, logFailure(removal, "delete", shardId));
+    }
+  }
+
+  private static CompletableFuture<?> logFailure(
+      CompletableFuture<?> operation, String verb, int shardId) {
+    return operation.exceptionally(
+        failure -> {
+          LOG.error("Failed to {} the replica of shardId={}", verb, shardId, failure);
+          return null;
+        });
+  }
+}

@@ -1,0 +1,159 @@
+package io.homeward.index.host;
+
+import io.homeward.common.Futures;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.leader.CatalogLeader;
+import io.homeward.extents.leader.ShardHandle;
+import io.homeward.index.IndexException;
+import io.homeward.index.shard.ShardStateMachine;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.Envelope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * Serves a shard's requests and runs its background work, for one term in which a replica leads.
+ */
+final class LeaderService implements AutoCloseable {
+  private final String homeRegion;
+  private final ShardLoop loop;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final ShardStateMachine stateMachine;
+  private final WriteProposer writes;
+  private final CatalogLeader catalog;
+  private final ReleaseDelivery releases;
+  private final UploadExpiry uploadExpiry;
+
+  LeaderService(
+      Shard shard,
+      ShardLoop loop,
+      ReplicatedGroup<Command, CommandResult> group,
+      ShardStateMachine stateMachine,
+      IndexSettings settings) {
+    this.loop = loop;
+    this.group = group;
+    this.stateMachine = stateMachine;
+    homeRegion = shard.getHomeRegion();
+    writes = new WriteProposer(shard.getId(), loop, group);
+    catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
+    releases = new ReleaseDelivery(loop, group);
+    uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());
+    getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
+  }
+
+  void handleQueuedRelease(int targetShardId) {
+    releases.scheduleDelivery(targetShardId);
+  }
+
+  CompletableFuture<Envelope<ShardResponse.Builder>> serveRequest(ShardRequest request) {
+    if (request.hasQuery()) {
+      return serveQuery(request.getQuery())
+          .thenApply(
+              result ->
+                  new Envelope<>(
+                      ShardResponse.newBuilder().setQueryResult(result.message()),
+                      result.payload()));
+    }
+    Command command = request.getCommand();
+    if (command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
+      // Logging it would stop every replica of this release.
+      throw new IllegalArgumentException("The command needs a newer release");
+    }
+    CompletableFuture<CommandResult> proposal =
+        command.hasWrite()
+            ? writes.proposeWrite(command.getWrite()).orElse(null)
+            : group.propose(command);
+    return proposal == null
+        ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()))
+        : proposal.thenApply(
+            result -> Envelope.of(ShardResponse.newBuilder().setCommandResult(result)));
+  }
+
+  @Override
+  public void close() {
+    catalog.close();
+    releases.cancel();
+    uploadExpiry.cancel();
+  }
+
+  private CompletableFuture<Envelope<QueryResult>> serveQuery(Query query) {
+    return switch (query.getKindCase()) {
+      case CATALOG ->
+          catalog
+              .handle(query.getCatalog())
+              .thenApply(
+                  response -> Envelope.of(QueryResult.newBuilder().setCatalog(response).build()));
+      case LIST -> listPage(query).thenApply(Envelope::of);
+      default ->
+          group
+              .read(store -> stateMachine.runQuery(store, query))
+              .thenCompose(result -> enrichLookup(query.getLookup(), result));
+    };
+  }
+
+  private CompletableFuture<Envelope<QueryResult>> enrichLookup(
+      LookupRequest request, QueryResult result) {
+    if (result.getLookup().getFragmentsCount() == 0) {
+      return CompletableFuture.completedFuture(Envelope.of(result));
+    }
+    return new LookupEnricher(loop, homeRegion, request, result.getLookup())
+        .start()
+        .thenApply(
+            lookup ->
+                new Envelope<>(
+                    QueryResult.newBuilder().setLookup(lookup.message()).build(),
+                    lookup.payload()));
+  }
+
+  private CompletableFuture<QueryResult> listPage(Query query) {
+    return new ListingMerge(loop.router(), query)
+        .mergeShards(getRegionShards())
+        .thenApply(page -> QueryResult.newBuilder().setPage(page).build())
+        .exceptionally(
+            failure -> {
+              if (!(Futures.unwrap(failure) instanceof IndexException refusal)) {
+                throw new CompletionException(failure);
+              }
+              return QueryResult.newBuilder()
+                  .setStatus(refusal.getStatus())
+                  .setMessage(refusal.getDescription())
+                  .build();
+            });
+  }
+
+  private List<Shard> getRegionShards() {
+    return loop.router().getClusterView().getSnapshot().getShards(homeRegion);
+  }
+
+  private record CatalogHandle(ReplicatedGroup<Command, CommandResult> group)
+      implements ShardHandle {
+    @Override
+    public CompletableFuture<CatalogResponse> propose(CatalogCommand command) {
+      return group
+          .propose(Command.newBuilder().setCatalog(command).build())
+          .thenApply(CommandResult::getCatalog);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
+      return group.read(query);
+    }
+
+    @Override
+    public KeyValueReader getLocalState() {
+      return group.getLocalState();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.homeward.index.host;
+
+import io.homeward.common.Cancellable;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.rpc.Envelope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Adds extent locations and the first bytes to a lookup's result, which saves a distant reader two
+ * round trips. Both are optional, so a slow catalog shard or disk delays the reply only briefly.
+ */
+final class LookupEnricher {
+  private static final int MAX_LOCATION_COUNT = 64;
+  private static final int MAX_INLINE_BYTES = 1 << 20;
+  private static final Duration TIMEOUT = Duration.ofMillis(200);
+
+  private final ShardLoop loop;
+  private final String homeRegion;
+  private final LookupRequest request;
+  private final LookupResult.Builder result;
+  private final CompletableFuture<Envelope<LookupResult>> reply = new CompletableFuture<>();
+
+  LookupEnricher(ShardLoop loop, String homeRegion, LookupRequest request, LookupResult result) {
+    this.loop = loop;
+    this.homeRegion = homeRegion;
+    this.request = request;
+    this.result = result.toBuilder();
+  }
+
+  CompletableFuture<Envelope<LookupResult>> start() {
+    Cancellable timer = loop.router().getScheduler().schedule(TIMEOUT, this::replyWithoutBytes);
+    List<Long> extentIds =
+        result.getFragmentsList().stream()
+            .map(Fragment::getExtentId)
+            .distinct()
+            .limit(MAX_LOCATION_COUNT)
+            .toList();
+    loop.createCatalogClient()
+        .locateExtents(extentIds)
+        .thenCompose(this::addLocationsAndBytes)
+        .whenComplete(
+            (_, _) -> {
+              timer.cancel();
+              replyWithoutBytes();
+            });
+    return reply;
+  }
+
+  private CompletableFuture<Void> addLocationsAndBytes(List<ExtentLocation> locations) {
+    result.addAllLocations(locations);
+    List<Fragment> fragments = selectInlineFragments(locations);
+    if (fragments.isEmpty() || reply.isDone()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return loop.firstBytesReader()
+        .readFirstBytes(fragments, locations)
+        .thenAccept(
+            bytes -> {
+              if (!reply.complete(new Envelope<>(result.build(), bytes))) {
+                bytes.release();
+              }
+            });
+  }
+
+  private List<Fragment> selectInlineFragments(List<ExtentLocation> locations) {
+    List<Fragment> selected = new ArrayList<>();
+    long remainingBytes =
+        request.getCachedVersion() == result.getInfo().getVersion()
+            ? 0
+            : Math.min(request.getMaxInlineBytes(), MAX_INLINE_BYTES);
+    for (Fragment fragment : result.getFragmentsList()) {
+      if (remainingBytes <= 0 || !isAtHome(fragment, locations)) {
+        break;
+      }
+      selected.add(
+          fragment.toBuilder().setLength(Math.min(fragment.getLength(), remainingBytes)).build());
+      remainingBytes -= fragment.getLength();
+    }
+    return selected;
+  }
+
+  private boolean isAtHome(Fragment fragment, List<ExtentLocation> locations) {
+    return locations.stream()
+        .anyMatch(
+            location ->
+                location.getExtentId() == fragment.getExtentId()
+                    && location.getRegion().equals(homeRegion));
+  }
+
+  private void replyWithoutBytes() {
+    if (!reply.isDone()) {
+      reply.complete(Envelope.of(result.build()));
+    }
+  }
+}

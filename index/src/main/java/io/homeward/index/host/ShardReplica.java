@@ -1,0 +1,123 @@
+package io.homeward.index.host;
+
+import io.homeward.cluster.GroupRegistry;
+import io.homeward.common.Cancellable;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.extents.catalog.ExtentCatalog;
+import io.homeward.index.shard.ShardStateMachine;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.ShardLeader;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.Envelope;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one shard. Construct and call it on its loop's scheduler. */
+final class ShardReplica {
+  private final int nodeId;
+  private final Shard shard;
+  private final ShardLoop loop;
+  private final IndexSettings settings;
+  private final ShardStateMachine stateMachine;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final LeaderRelay relay;
+  private final Cancellable registration;
+  private final Cancellable leadershipSubscription;
+  private @Nullable LeaderService leaderService;
+  private long leaderServiceTerm;
+
+  ShardReplica(
+      int nodeId,
+      Shard shard,
+      ShardLoop loop,
+      GroupHost groupHost,
+      GroupRegistry registry,
+      IndexSettings settings) {
+    this.nodeId = nodeId;
+    this.shard = shard;
+    this.loop = loop;
+    this.settings = settings;
+    var scheduler = loop.router().getScheduler();
+    var catalog = new ExtentCatalog(shard.getId(), shard.getHomeRegion());
+    stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
+    group =
+        groupHost.openGroup(
+            GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
+            scheduler,
+            stateMachine);
+    relay =
+        new LeaderRelay(
+            nodeId, loop.router().getRpcClient(), group::getLeadership, this::serveLocally);
+    registration = registry.register(shard.getId(), scheduler, group);
+    leadershipSubscription = group.addLeadershipListener(this::handleLeadership);
+    handleLeadership(group.getLeadership());
+  }
+
+  CompletableFuture<Envelope<ShardResponse>> handleRequest(ShardRequest request) {
+    return relay.relayRequest(request);
+  }
+
+  /** Returns the leader that this replica knows, with its clock if it is this one. */
+  ShardLeader describeLeader() {
+    var leader =
+        ShardLeader.newBuilder()
+            .setShardId(shard.getId())
+            .setNodeId(group.getLeadership().leaderNodeId());
+    WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
+    return leader.build();
+  }
+
+  CompletableFuture<Void> stop(boolean deletesData) {
+    registration.cancel();
+    leadershipSubscription.cancel();
+    stopLeaderService();
+    return deletesData ? group.destroy() : group.close();
+  }
+
+  private CompletableFuture<Envelope<ShardResponse>> serveLocally(ShardRequest request) {
+    if (leaderService == null) {
+      return CompletableFuture.failedFuture(
+          new ConsensusException(ConsensusException.Reason.NOT_LEADER, "shardId=" + shard.getId()));
+    }
+    return leaderService
+        .serveRequest(request)
+        .thenApply(
+            response ->
+                new Envelope<>(
+                    response.message().setLeader(describeLeader()).build(), response.payload()));
+  }
+
+  private void handleLeadership(Leadership leadership) {
+    if (!leadership.isLeader() || leadership.term() != leaderServiceTerm) {
+      stopLeaderService();
+    }
+    if (leadership.isLeader() && leaderService == null) {
+      leaderService = new LeaderService(shard, loop, group, stateMachine, settings);
+      leaderServiceTerm = leadership.term();
+    }
+    if (leadership.isLeader()) {
+      loop.router().sampleLeader(nodeId);
+    }
+    relay.handleLeadershipChange();
+  }
+
+  private void stopLeaderService() {
+    LeaderService stopped = leaderService;
+    leaderService = null;
+    if (stopped != null) {
+      stopped.close();
+    }
+  }
+
+  private void handleQueuedRelease(int targetShardId) {
+    if (leaderService != null) {
+      leaderService.handleQueuedRelease(targetShardId);
+    }
+  }
+}

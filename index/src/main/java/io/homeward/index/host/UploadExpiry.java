@@ -1,0 +1,89 @@
+package io.homeward.index.host;
+
+import com.google.common.collect.Comparators;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.index.client.IndexRouter;
+import io.homeward.index.shard.UploadTable;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.UploadRow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Removes a leader's expired multipart uploads, and those of deleted buckets. It scans them in
+ * rotation, a page at a time.
+ */
+final class UploadExpiry implements Cancellable {
+  private static final Duration MAX_ROTATION_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PAGE_INTERVAL = Duration.ofMillis(250);
+  private static final int PAGE_SIZE = 256;
+
+  private final IndexRouter router;
+  private final Scheduler scheduler;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final Duration expiry;
+  private final Duration rotationInterval;
+  private long nextNumber;
+  private boolean isCancelled;
+
+  UploadExpiry(IndexRouter router, ReplicatedGroup<Command, CommandResult> group, Duration expiry) {
+    this.router = router;
+    this.group = group;
+    this.expiry = expiry;
+    scheduler = router.getScheduler();
+    rotationInterval = Comparators.min(expiry.dividedBy(4), MAX_ROTATION_INTERVAL);
+    scheduler.schedule(rotationInterval, this::expirePage);
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  private void expirePage() {
+    if (isCancelled) {
+      return;
+    }
+    List<UploadRow> page = UploadTable.readUploads(group.getLocalState(), nextNumber, PAGE_SIZE);
+    boolean isLastPage = page.size() < PAGE_SIZE;
+    nextNumber = isLastPage ? 0 : UploadTable.getNumber(page.getLast()) + 1;
+    findSnapshot(page)
+        .thenCompose(snapshot -> expireUploads(page, snapshot))
+        .whenComplete(
+            (_, _) ->
+                scheduler.schedule(
+                    isLastPage ? rotationInterval : PAGE_INTERVAL, this::expirePage));
+  }
+
+  /** A map copy that lacks a bucket may only be older than the bucket, unless it is refreshed. */
+  private CompletableFuture<ClusterSnapshot> findSnapshot(List<UploadRow> page) {
+    ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
+    return page.stream().allMatch(upload -> snapshot.findBucket(upload.getBucketId()).isPresent())
+        ? CompletableFuture.completedFuture(snapshot)
+        : Futures.completeOn(scheduler, router.getClusterView().refresh());
+  }
+
+  private CompletableFuture<List<CommandResult>> expireUploads(
+      List<UploadRow> page, ClusterSnapshot snapshot) {
+    long oldestMillis = scheduler.getEpochMillis() - expiry.toMillis();
+    List<CompletableFuture<CommandResult>> removals = new ArrayList<>();
+    for (UploadRow upload : page) {
+      long changedMillis =
+          Math.max(
+              upload.getInfo().getInitiatedMillis(),
+              upload.getCompletedObject().getLastModifiedMillis());
+      if (changedMillis < oldestMillis || snapshot.findBucket(upload.getBucketId()).isEmpty()) {
+        var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));
+        removals.add(group.propose(command.build()));
+      }
+    }
+    return Futures.collectAll(removals);
+  }
+}

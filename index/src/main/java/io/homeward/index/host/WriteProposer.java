@@ -1,0 +1,112 @@
+package io.homeward.index.host;
+
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.index.shard.UploadTable;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.ShardTime;
+import io.homeward.protocol.index.Write;
+import io.homeward.protocol.storage.Fragment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a leader does before it logs a client's write: it moves the deadline to its own clock, and
+ * checks that old bytes still survive two losses.
+ */
+final class WriteProposer {
+  private static final Duration REPAIR_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** How long before its deadline a write stops waiting for repair, so that the refusal arrives. */
+  private static final long REFUSAL_MARGIN_MILLIS = 700;
+
+  private final int shardId;
+  private final ShardLoop loop;
+  private final Scheduler scheduler;
+  private final ReplicatedGroup<Command, CommandResult> group;
+
+  WriteProposer(int shardId, ShardLoop loop, ReplicatedGroup<Command, CommandResult> group) {
+    this.shardId = shardId;
+    this.loop = loop;
+    this.group = group;
+    scheduler = loop.router().getScheduler();
+  }
+
+  static Optional<ShardTime> readLeaderTime(ReplicatedGroup<?, ?> group) {
+    return group
+        .readLeaderClock()
+        .map(
+            clock ->
+                ShardTime.newBuilder()
+                    .setTerm(clock.term())
+                    .setMillis(clock.stampMillis())
+                    .build());
+  }
+
+  /** Returns nothing if the deadline is on a clock that this leader knows nothing about. */
+  Optional<CompletableFuture<CommandResult>> proposeWrite(Write write) {
+    if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET) {
+      return Optional.of(logWrite(write));
+    }
+    return readLeaderTime(group)
+        .flatMap(now -> moveDeadline(write, now))
+        .map(moved -> logWhenDurable(moved, findOldFragments(moved)));
+  }
+
+  private Optional<Write> moveDeadline(Write write, ShardTime now) {
+    if (write.getDeadline().getTerm() == now.getTerm()) {
+      return Optional.of(write);
+    }
+    return loop.router()
+        .translateDeadline(shardId, write.getDeadline(), now)
+        .map(deadline -> write.toBuilder().setDeadline(deadline).build());
+  }
+
+  private List<Fragment> findOldFragments(Write write) {
+    if (write.getPutObject().getVerifyDurability()) {
+      return write.getPutObject().getFragmentsList();
+    }
+    if (write.getPutPart().getVerifyDurability()) {
+      return write.getPutPart().getFragmentsList();
+    }
+    return write.hasCompleteUpload()
+        ? UploadTable.readNamedFragments(
+            group.getLocalState(), write.getCompleteUpload().getCompletion())
+        : List.of();
+  }
+
+  private CompletableFuture<CommandResult> logWhenDurable(Write write, List<Fragment> fragments) {
+    if (fragments.isEmpty()) {
+      return logWrite(write);
+    }
+    return loop.createCatalogClient()
+        .isRedundant(fragments)
+        .exceptionally(_ -> false)
+        .thenCompose(
+            isRedundant -> {
+              if (isRedundant) {
+                return logWrite(write);
+              }
+              // The refusal is logged, because another copy of this write may have passed.
+              return hasTimeForRepair(write.getDeadline())
+                  ? Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
+                      .thenCompose(_ -> logWhenDurable(write, findOldFragments(write)))
+                  : logWrite(write.toBuilder().setIsNotDurable(true).build());
+            });
+  }
+
+  private boolean hasTimeForRepair(ShardTime deadline) {
+    return readLeaderTime(group)
+        .filter(now -> now.getTerm() == deadline.getTerm())
+        .filter(now -> now.getMillis() + REFUSAL_MARGIN_MILLIS < deadline.getMillis())
+        .isPresent();
+  }
+
+  private CompletableFuture<CommandResult> logWrite(Write write) {
+    return group.propose(Command.newBuilder().setWrite(write).build());
+  }
+}

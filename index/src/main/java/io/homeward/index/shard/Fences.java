@@ -1,0 +1,116 @@
+package io.homeward.index.shard;
+
+import com.google.common.primitives.Ints;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.SessionIds;
+import io.homeward.index.IndexException;
+import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.BucketRow;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ShardHeader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The rows that make a shard refuse requests: fenced sessions, closed buckets, and the header with
+ * the minimum map version. Every request checks them, so they are also held in memory.
+ */
+final class Fences {
+  private static final int FORMAT_VERSION = 1;
+  private static final byte[] HEADER_KEY = RowKeys.createKey(RowKeys.HEADER);
+
+  private final Map<Integer, Integer> fencedIncarnationsBySlot = new HashMap<>();
+  private final Set<Long> closedBucketIds = new HashSet<>();
+  private ShardHeader header = ShardHeader.getDefaultInstance();
+
+  void reloadState(KeyValueReader store) {
+    ShardHeader stored = Rows.findRow(store, ShardHeader.parser(), HEADER_KEY);
+    header = stored == null ? ShardHeader.getDefaultInstance() : stored;
+    if (header.getFormatVersion() > FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "The shard has format_version=%d, but this release reads up to %d"
+              .formatted(header.getFormatVersion(), FORMAT_VERSION));
+    }
+    fencedIncarnationsBySlot.clear();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.FENCE))) {
+      for (; cursor.isValid(); cursor.next()) {
+        fencedIncarnationsBySlot.put(
+            (int) RowKeys.getFirstNumber(cursor.getKey()), Ints.fromByteArray(cursor.getValue()));
+      }
+    }
+    closedBucketIds.clear();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.BUCKET))) {
+      for (; cursor.isValid(); cursor.next()) {
+        if (Rows.parseRow(BucketRow.parser(), cursor.getValue()).getIsClosed()) {
+          closedBucketIds.add(RowKeys.getFirstNumber(cursor.getKey()));
+        }
+      }
+    }
+  }
+
+  void createHeaderIfAbsent(KeyValueBatch batch) {
+    if (header.getFormatVersion() == 0) {
+      putHeader(batch, header.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+    }
+  }
+
+  void raiseMinimumMapVersion(KeyValueBatch batch, long version) {
+    if (version > header.getMinimumMapVersion()) {
+      putHeader(batch, header.toBuilder().setMinimumMapVersion(version).build());
+    }
+  }
+
+  void fenceSession(KeyValueBatch batch, long sessionId) {
+    int slot = SessionIds.getSlot(sessionId);
+    int incarnation =
+        fencedIncarnationsBySlot.merge(slot, SessionIds.getIncarnation(sessionId), Math::max);
+    batch.put(RowKeys.createKey(RowKeys.FENCE, slot), Ints.toByteArray(incarnation));
+  }
+
+  /** Within one attempt a reopen is final, so that a late close has no effect. */
+  void setBucketClosed(KeyValueBatch batch, BucketAttempt attempt, boolean isClosed) {
+    byte[] rowKey = RowKeys.createKey(RowKeys.BUCKET, attempt.getBucketId());
+    BucketRow row = Rows.findRow(batch, BucketRow.parser(), rowKey);
+    if (row != null
+        && (attempt.getAttempt() < row.getAttempt()
+            || (attempt.getAttempt() == row.getAttempt() && isClosed))) {
+      return;
+    }
+    var changed = BucketRow.newBuilder().setAttempt(attempt.getAttempt()).setIsClosed(isClosed);
+    batch.put(rowKey, changed.build().toByteArray());
+    if (isClosed) {
+      closedBucketIds.add(attempt.getBucketId());
+    } else {
+      closedBucketIds.remove(attempt.getBucketId());
+    }
+  }
+
+  void checkSession(long sessionId) {
+    int fencedIncarnation = fencedIncarnationsBySlot.getOrDefault(SessionIds.getSlot(sessionId), 0);
+    if (SessionIds.getIncarnation(sessionId) <= fencedIncarnation) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_SESSION_FENCED, "sessionId=%x has expired".formatted(sessionId));
+    }
+  }
+
+  void checkAccess(long bucketId, long mapVersion) {
+    if (mapVersion < header.getMinimumMapVersion()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_STALE_MAP,
+          "mapVersion=%d is below minimumMapVersion=%d"
+              .formatted(mapVersion, header.getMinimumMapVersion()));
+    }
+    if (closedBucketIds.contains(bucketId)) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The bucket is deleted or being deleted");
+    }
+  }
+
+  private void putHeader(KeyValueBatch batch, ShardHeader changed) {
+    header = changed;
+    batch.put(HEADER_KEY, changed.toByteArray());
+  }
+}

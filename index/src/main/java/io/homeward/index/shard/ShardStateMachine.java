@@ -1,0 +1,176 @@
+package io.homeward.index.shard;
+
+import com.google.protobuf.Parser;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.SessionIds;
+import io.homeward.extents.catalog.ExtentCatalog;
+import io.homeward.index.IndexException;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ResultRow;
+import io.homeward.protocol.index.Write;
+import java.util.function.IntConsumer;
+
+/** One index shard's rows as a function of its log, and the queries on them. */
+public final class ShardStateMachine implements StateMachine<Command, CommandResult> {
+  private final NumberAllocator numbers = new NumberAllocator();
+  private final Fences fences = new Fences();
+  private final ExtentCatalog catalog;
+  private final ObjectTable objects;
+  private final UploadTable uploads;
+
+  /** {@code onReleaseQueued} receives the id of the catalog shard for which a release waits. */
+  public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
+    this.catalog = catalog;
+    var ownership = new RangeOwnership(numbers, onReleaseQueued);
+    objects = new ObjectTable(numbers, ownership);
+    uploads = new UploadTable(numbers, ownership, objects);
+  }
+
+  @Override
+  public Parser<Command> getCommandParser() {
+    return Command.parser();
+  }
+
+  @Override
+  public void reloadState(KeyValueReader store) {
+    fences.reloadState(store);
+    numbers.reloadState(store);
+  }
+
+  @Override
+  public CommandResult applyCommand(KeyValueBatch batch, EntryContext context, Command command) {
+    fences.createHeaderIfAbsent(batch);
+    numbers.observeEntry(context);
+    switch (command.getKindCase()) {
+      case WRITE -> {
+        return applyWriteOnce(batch, context, command.getWrite());
+      }
+      case CATALOG -> {
+        return CommandResult.newBuilder()
+            .setCatalog(catalog.apply(batch, context, command.getCatalog()))
+            .build();
+      }
+      case FENCE_SESSION_ID -> fences.fenceSession(batch, command.getFenceSessionId());
+      case CLOSE_BUCKET -> fences.setBucketClosed(batch, command.getCloseBucket(), true);
+      case REOPEN_BUCKET -> fences.setBucketClosed(batch, command.getReopenBucket(), false);
+      case MINIMUM_MAP_VERSION ->
+          fences.raiseMinimumMapVersion(batch, command.getMinimumMapVersion());
+      case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
+      case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
+      case KIND_NOT_SET ->
+          throw new IllegalStateException(
+              "The command at index=" + context.index() + " needs a newer release");
+    }
+    return CommandResult.getDefaultInstance();
+  }
+
+  /** Runs a query that needs only this shard's own rows. */
+  public QueryResult runQuery(KeyValueReader store, Query query) {
+    var result = QueryResult.newBuilder();
+    long bucketId = query.getBucketId();
+    try {
+      if (bucketId != 0) {
+        fences.checkAccess(bucketId, query.getMapVersion());
+      }
+      switch (query.getKindCase()) {
+        case LOOKUP ->
+            result.setLookup(ObjectLookup.lookUpObject(store, bucketId, query.getLookup()));
+        case LIST_PARTS ->
+            result.setParts(UploadTable.listParts(store, bucketId, query.getListParts()));
+        case SCAN -> result.setScan(new KeyScanner(bucketId, query.getScan()).scan(store));
+        case OWNED_RANGES ->
+            result.setOwnedRanges(RangeOwnership.listOwnedRanges(store, query.getOwnedRanges()));
+        case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
+        case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
+        case CATALOG, LIST, KIND_NOT_SET ->
+            throw new IllegalArgumentException("Unsupported query kind=" + query.getKindCase());
+      }
+    } catch (IndexException refusal) {
+      result.setStatus(refusal.getStatus()).setMessage(refusal.getDescription());
+    }
+    return result.build();
+  }
+
+  /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
+  private CommandResult applyWriteOnce(KeyValueBatch batch, EntryContext context, Write write) {
+    int incarnation = SessionIds.getIncarnation(write.getSessionId());
+    long slots =
+        (long) SessionIds.getSlot(write.getSessionId()) << Integer.SIZE | write.getRequestSlot();
+    byte[] rowKey = RowKeys.createKey(RowKeys.RESULT, slots);
+    ResultRow last = Rows.findRow(batch, ResultRow.parser(), rowKey);
+    if (last != null) {
+      int order =
+          incarnation != last.getIncarnation()
+              ? Integer.compare(incarnation, last.getIncarnation())
+              : Long.compare(write.getSequence(), last.getSequence());
+      if (order == 0) {
+        return last.getResult();
+      }
+      if (order < 0) {
+        // This copy has no effect, but an earlier one may have had: its result is overwritten.
+        return createRefusal(
+            new IndexException(
+                IndexStatus.INDEX_STATUS_UNAVAILABLE, "A later write has superseded this one"));
+      }
+    }
+    CommandResult result;
+    try {
+      result = applyWrite(batch, context, write);
+    } catch (IndexException refusal) {
+      result = createRefusal(refusal);
+    }
+    var row = ResultRow.newBuilder().setIncarnation(incarnation).setSequence(write.getSequence());
+    batch.put(rowKey, row.setResult(result).build().toByteArray());
+    return result;
+  }
+
+  private CommandResult applyWrite(KeyValueBatch batch, EntryContext context, Write write) {
+    fences.checkSession(write.getSessionId());
+    // Entries are logged in the order of (term, stamp). So a write that passes this check precedes
+    // every write that began after its gateway stopped waiting.
+    if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET
+        || context.term() != write.getDeadline().getTerm()
+        || context.stampMillis() > write.getDeadline().getMillis()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_EXPIRED,
+          "The write did not reach the index before its deadline");
+    }
+    long bucketId = write.getBucketId();
+    long nowMillis = context.epochMillis();
+    fences.checkAccess(bucketId, write.getMapVersion());
+    return switch (write.getMutationCase()) {
+      case PUT_OBJECT -> objects.putObject(batch, nowMillis, bucketId, write.getPutObject());
+      case DELETE_OBJECTS -> objects.deleteObjects(batch, bucketId, write.getDeleteObjects());
+      case CREATE_UPLOAD ->
+          uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());
+      case PUT_PART -> uploads.putPart(batch, nowMillis, bucketId, write.getPutPart());
+      case COMPLETE_UPLOAD ->
+          uploads.completeUpload(batch, nowMillis, bucketId, write.getCompleteUpload());
+      case ABORT_UPLOAD -> uploads.abortUpload(batch, bucketId, write.getAbortUpload());
+      case IS_NOT_DURABLE, MUTATION_NOT_SET ->
+          throw new IndexException(
+              IndexStatus.INDEX_STATUS_NOT_DURABLE,
+              "Some of the uploaded bytes have too few copies until their repair ends");
+    };
+  }
+
+  private static boolean isEmpty(KeyValueReader store, long bucketId) {
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
+      return !cursor.isValid();
+    }
+  }
+
+  private static CommandResult createRefusal(IndexException refusal) {
+    return CommandResult.newBuilder()
+        .setStatus(refusal.getStatus())
+        .setMessage(refusal.getDescription())
+        .build();
+  }
+}
