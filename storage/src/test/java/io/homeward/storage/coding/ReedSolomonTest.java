@@ -2,6 +2,7 @@ package io.homeward.storage.coding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the code with a bit-by-bit implementation that shares no table with it. */
+/** Compares the code with ISA-L, and with a bit-by-bit implementation that has no tables. */
 class ReedSolomonTest {
   private final Random random = new Random(1);
 
@@ -90,5 +91,36 @@ class ReedSolomonTest {
         assertThat(output.array()).isEqualTo(buffers.get(lostIndex));
       }
     }
+  }
+
+  /**
+   * The digests are of ISA-L 2.32.1's {@code ec_encode_data} with {@code gf_gen_cauchy1_matrix}.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "4,ff92484ecd5a58a16c36ac25731aca4ff633b280f6164f7089e2b0409dd8c2c6",
+    "6,9290cfd161bfd5be09b718be0c305d82d386b9b7db4b07327e3e9fb1852a2f02"
+  })
+  void parityMatchesIntelIsaL(int dataCount, String expectedDigest) {
+    int length = 10_007;
+    List<ByteBuffer> data = new ArrayList<>();
+    for (int i = 0; i < dataCount; i++) {
+      data.add(ByteBuffer.allocate(length));
+      for (int j = 0; j < length; j++) {
+        data.get(i).put(j, (byte) (j * j + j / 251 + i * 37 + i * j));
+      }
+    }
+    ByteBuffer parity = ByteBuffer.allocate(2 * length);
+
+    for (int i = 0; i < 2; i++) {
+      new ReedSolomon(dataCount, 2)
+          .computeBuffer(
+              IntStream.range(0, dataCount).toArray(),
+              data,
+              dataCount + i,
+              parity.slice(i * length, length));
+    }
+
+    assertThat(Hashing.sha256().hashBytes(parity)).hasToString(expectedDigest);
   }
 }
