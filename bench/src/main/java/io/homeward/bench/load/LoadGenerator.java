@@ -125,9 +125,7 @@ public final class LoadGenerator {
   }
 
   private void followUpload(String key, Content content, long dueNanos, S3Response upload) {
-    if (dueNanos >= measureNanos) {
-      report.recordUpload(content.size());
-    }
+    report.recordUpload(content.size(), dueNanos >= measureNanos);
     if (isOverwriting()) {
       acknowledgementNanos.put(content.id(), upload.endNanos());
     }

@@ -21,6 +21,10 @@ public final class LoadReport {
   private final Map<String, Long> errorCounts = new TreeMap<>();
   private long uploadCount;
   private long uploadedBytes;
+
+  /** Includes the warm-up. */
+  private long totalUploadCount;
+
   private long wrongAnswerCount;
 
   LoadReport(double durationSeconds, double roundTripMillis) {
@@ -33,6 +37,7 @@ public final class LoadReport {
     var report =
         new LoadReport(json.required("duration_s").asDouble(), json.required("rtt_ms").asDouble());
     report.uploadCount = json.required("upload_count").asLong();
+    report.totalUploadCount = json.required("total_upload_count").asLong();
     report.uploadedBytes = json.required("uploaded_bytes").asLong();
     report.wrongAnswerCount = json.required("wrong_answer_count").asLong();
     json.required("errors")
@@ -51,9 +56,12 @@ public final class LoadReport {
     }
   }
 
-  void recordUpload(long sizeBytes) {
-    uploadCount++;
-    uploadedBytes += sizeBytes;
+  void recordUpload(long sizeBytes, boolean isMeasured) {
+    totalUploadCount++;
+    if (isMeasured) {
+      uploadCount++;
+      uploadedBytes += sizeBytes;
+    }
   }
 
   void recordWrongAnswer(String cause) {
@@ -73,6 +81,7 @@ public final class LoadReport {
   public LoadReport add(LoadReport other) {
     other.latencies.forEach((name, record) -> getLatencies(name).add(record));
     other.errorCounts.forEach((cause, count) -> errorCounts.merge(cause, count, Long::sum));
+    totalUploadCount += other.totalUploadCount;
     uploadCount += other.uploadCount;
     uploadedBytes += other.uploadedBytes;
     wrongAnswerCount += other.wrongAnswerCount;
@@ -114,6 +123,7 @@ public final class LoadReport {
             .put("duration_s", durationSeconds)
             .put("rtt_ms", roundTripMillis)
             .put("upload_count", uploadCount)
+            .put("total_upload_count", totalUploadCount)
             .put("uploaded_bytes", uploadedBytes)
             .put("wrong_answer_count", wrongAnswerCount);
     errorCounts.forEach(json.putObject("errors")::put);

@@ -1,0 +1,64 @@
+# shellcheck shell=bash
+# Shared by the benchmark scripts. Needs Linux and jq.
+# Variables: WORK_DIRECTORY (parent of the cluster's state; default: $TMPDIR), BASE_PORT (9100),
+# DEV_OPTIONS (more flags for "homeward dev").
+
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+homeward=$root/bin/homeward
+export AWS_EC2_METADATA_DISABLED=true
+command -v jq >/dev/null || {
+  echo "The benchmarks need jq" >&2
+  exit 1
+}
+
+# Prints the comment at the top of the calling script if the argument asks for help.
+print_help_if_requested() {
+  if [[ ${1:-} == --help || ${1:-} == -h ]]; then
+    sed -n '2,/^[^#]/s/^# \?//p' "$0"
+    exit
+  fi
+}
+
+# Starts a local cluster in $cluster_directory, which is stopped and deleted when the script ends.
+start_cluster() {
+  local options
+  read -r -a options <<<"${DEV_OPTIONS:-}"
+  cluster_directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/homeward-benchmark.XXXXXX")
+  trap stop_cluster EXIT
+  "$homeward" dev --detach --dir "$cluster_directory" --base-port "${BASE_PORT:-9100}" \
+    "${options[@]}" "$@" >/dev/null
+}
+
+stop_cluster() {
+  trap - EXIT
+  "$homeward" dev stop --dir "$cluster_directory" >/dev/null || true
+  rm -rf "$cluster_directory"
+}
+
+# Runs a homeward command against the cluster.
+run_homeward() {
+  "$homeward" "$@" --dir "$cluster_directory"
+}
+
+# Returns once every acknowledged byte is home, or fails after $1 seconds (default: 600).
+wait_for_drain() {
+  local deadline=$((SECONDS + ${1:-600}))
+  until run_homeward status --json | jq -e 'all(.regions[]; .pending_bytes == 0)' >/dev/null; do
+    ((SECONDS < deadline)) || {
+      echo "The backlog did not drain within ${1:-600} s" >&2
+      return 1
+    }
+    sleep 1
+  done
+}
+
+list_node_pids() {
+  jq -r '.nodes[].pid' "$cluster_directory/cluster.json"
+}
+
+# Prints the user and system CPU time, in milliseconds, of the processes with the given ids.
+get_cpu_millis() {
+  local pid
+  for pid; do sed 's/.*) //' "/proc/$pid/stat"; done |
+    awk -v ticks="$(getconf CLK_TCK)" '{ sum += $12 + $13 } END { printf "%.0f\n", sum * 1000 / ticks }'
+}
