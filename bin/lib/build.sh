@@ -4,6 +4,11 @@
 lib_directory=$root/cli/target/lib
 
 run_maven() {
+  # The protobuf plugin leaves the classes of removed messages behind, which then fail to compile.
+  local generated=$root/protocol/target
+  if [[ -d $generated && -n $(find "$root/protocol/src" -name '*.proto' -newer "$generated") ]]; then
+    rm -rf "$generated"
+  fi
   (cd "$root" && ./mvnw --batch-mode --no-transfer-progress "$@")
 }
 
