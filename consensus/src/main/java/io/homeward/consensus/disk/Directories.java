@@ -1,0 +1,50 @@
+package io.homeward.consensus.disk;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Directory operations that survive a power loss. */
+final class Directories {
+  private Directories() {}
+
+  static void createSynced(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createSynced(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  static void deleteIfExists(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  static List<Path> listChildren(Path directory) throws IOException {
+    return Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.of();
+  }
+
+  /** Returns the highest {@code N} among the children named {@code prefix + N}. */
+  static Optional<Long> findHighestNumber(Path directory, String prefix) throws IOException {
+    return listChildren(directory).stream()
+        .map(child -> child.getFileName().toString())
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> Long.parseLong(name.substring(prefix.length())))
+        .max(Comparator.naturalOrder());
+  }
+}

@@ -1,0 +1,159 @@
+package io.homeward.consensus.disk;
+
+import io.homeward.consensus.store.EntryCursor;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueCursor;
+import io.homeward.consensus.store.KeyValueStore;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A state machine's rows. They bypass the write-ahead log: a crash returns the store to the end of
+ * an earlier batch, and the Raft log supplies the rest.
+ */
+public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
+  private final Path directory;
+  private final RocksDB database;
+  private final WriteOptions writeOptions;
+  private final WriteBatch writeBatch;
+
+  RocksKeyValueStore(Options options, Path directory) throws RocksDBException {
+    this.directory = directory;
+    database = RocksDB.open(options, directory.toString());
+    writeOptions = new WriteOptions().setDisableWAL(true);
+    writeBatch = new WriteBatch();
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return database.get(key);
+    } catch (RocksDBException e) {
+      throw RocksResources.wrapFailure(e);
+    }
+  }
+
+  @Override
+  public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
+    var cursor = new RocksCursor(startKey, endKey);
+    try {
+      cursor.seek(startKey);
+    } catch (RuntimeException e) {
+      cursor.close();
+      throw e;
+    }
+    return cursor;
+  }
+
+  @Override
+  public void write(KeyValueBatch batch) {
+    try {
+      batch.forEachChange(this::addChange);
+      database.write(writeOptions, writeBatch);
+    } catch (RocksDBException e) {
+      throw RocksResources.wrapFailure(e);
+    } finally {
+      writeBatch.clear();
+    }
+  }
+
+  /** Returns the size of the table files. */
+  public long getSizeBytes() {
+    try {
+      return database.getLongProperty("rocksdb.live-sst-files-size");
+    } catch (RocksDBException e) {
+      throw RocksResources.wrapFailure(e);
+    }
+  }
+
+  /**
+   * Writes a synced copy, mostly of hard links, to the new directory {@code target}. It may run
+   * beside writes, and includes at least those that came before the call.
+   */
+  public void createCheckpoint(Path target) {
+    try (Checkpoint checkpoint = Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(target.toString());
+    } catch (RocksDBException e) {
+      throw RocksResources.wrapFailure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    writeBatch.close();
+    writeOptions.close();
+  }
+
+  private void addChange(byte[] key, byte @Nullable [] value) {
+    try {
+      if (value == null) {
+        writeBatch.delete(key);
+      } else {
+        writeBatch.put(key, value);
+      }
+    } catch (RocksDBException e) {
+      throw RocksResources.wrapFailure(e);
+    }
+  }
+
+  private final class RocksCursor extends EntryCursor {
+    private final Slice upperBound;
+    private final ReadOptions readOptions;
+    private final RocksIterator iterator;
+
+    RocksCursor(byte[] startKey, byte[] endKey) {
+      super(startKey, endKey);
+      // Without the bound, the iterator would skip every tombstone beyond the range.
+      upperBound = new Slice(endKey);
+      readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+      iterator = database.newIterator(readOptions);
+    }
+
+    @Override
+    protected Map.@Nullable Entry<byte[], byte[]> findCeiling(byte[] key) {
+      iterator.seek(key);
+      return readEntry();
+    }
+
+    @Override
+    protected Map.@Nullable Entry<byte[], byte[]> findHigher(byte[] currentKey) {
+      iterator.next();
+      return readEntry();
+    }
+
+    private Map.@Nullable Entry<byte[], byte[]> readEntry() {
+      if (iterator.isValid()) {
+        return Map.entry(iterator.key(), iterator.value());
+      }
+      try {
+        // A read error also invalidates the iterator, and must not pass for the end of the range.
+        iterator.status();
+      } catch (RocksDBException e) {
+        throw RocksResources.wrapFailure(e);
+      }
+      return null;
+    }
+
+    @Override
+    public void close() {
+      iterator.close();
+      readOptions.close();
+      upperBound.close();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.homeward.consensus.disk;
+
+import io.homeward.consensus.ConsensusSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.TablePropertiesCollectorFactory;
+
+/** The RocksDB options and block cache of one node. */
+final class RocksResources implements AutoCloseable {
+  /** Writing back in small steps keeps flushes and compactions from stalling the log's fsync. */
+  private static final long WRITE_BACK_BYTES = 512 << 10;
+
+  private static final long LOG_WRITE_BUFFER_BYTES = 4 << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int DELETION_WINDOW_KEY_COUNT = 10_000;
+  private static final int DELETION_TRIGGER_KEY_COUNT = 5_000;
+
+  private final Cache blockCache;
+  private final Filter bloomFilter;
+  private final Options logOptions;
+  private final Options rowOptions;
+
+  RocksResources(ConsensusSettings settings) {
+    RocksDB.loadLibrary();
+    blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.5);
+    bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    logOptions =
+        createCommonOptions()
+            .setWriteBufferSize(LOG_WRITE_BUFFER_BYTES)
+            .setMaxWriteBufferNumber(8)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            // Overwriting an old file syncs without a file system journal commit.
+            .setRecycleLogFileNum(4)
+            // A writer that waits for another's fsync must sleep, not spin.
+            .setEnableWriteThreadAdaptiveYield(false)
+            .setAllowConcurrentMemtableWrite(false)
+            .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(blockCache));
+    rowOptions =
+        createCommonOptions()
+            .setWriteBufferSize(settings.writeBufferBytes())
+            .setMaxWriteBufferNumber(4)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(blockCache)
+                    .setFilterPolicy(bloomFilter)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true)
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                    .setPinL0FilterAndIndexBlocksInCache(true));
+    // Scans slow down over runs of tombstones, which queues and mass deletes leave behind.
+    rowOptions.setTablePropertiesCollectorFactory(
+        List.of(
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                DELETION_WINDOW_KEY_COUNT, DELETION_TRIGGER_KEY_COUNT, 0)));
+  }
+
+  static UncheckedIOException wrapFailure(RocksDBException failure) {
+    return new UncheckedIOException(new IOException(failure));
+  }
+
+  Options getLogOptions() {
+    return logOptions;
+  }
+
+  Options getRowOptions() {
+    return rowOptions;
+  }
+
+  private static Options createCommonOptions() {
+    return new Options()
+        .setCreateIfMissing(true)
+        .setAllowFAllocate(false)
+        .setBytesPerSync(WRITE_BACK_BYTES)
+        .setMaxBackgroundJobs(4)
+        .setMaxFileOpeningThreads(2)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2)
+        .setMaxLogFileSize(1 << 20);
+  }
+
+  @Override
+  public void close() {
+    logOptions.close();
+    rowOptions.close();
+    bloomFilter.close();
+    blockCache.close();
+  }
+}

@@ -1,0 +1,92 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.protocol.consensus.RaftResponse;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcMethod;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The threads and the network that the JRaft nodes of one host share. */
+public final class JraftRuntime {
+  public static final RpcMethod<RaftRequest, RaftResponse> RAFT_METHOD =
+      new RpcMethod<>(100, "consensus.raft", RaftRequest.parser(), RaftResponse.parser());
+
+  private static final AtomicInteger HOST_COUNT = new AtomicInteger();
+  private static final int MAX_BLOCKING_THREAD_COUNT = 2048;
+
+  static {
+    // JRaft sizes its static pools by the core count, and we use few of them.
+    System.setProperty("jraft.available_processors", "1");
+    System.setProperty("jraft.append.entries.threads.send", "1");
+    // JRaft's messages were generated before protobuf 22. Only authenticated peers can send them.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  private final int hostNumber = HOST_COUNT.incrementAndGet();
+  private final RpcClient rpcClient;
+  private final ThreadPoolExecutor blockingExecutor = new GroupThreadPool();
+  private final Map<Integer, String> groupNames = new ConcurrentHashMap<>();
+
+  public JraftRuntime(RpcClient rpcClient) {
+    this.rpcClient = rpcClient;
+  }
+
+  public RpcClient getRpcClient() {
+    return rpcClient;
+  }
+
+  /** Returns the thread that sends and receives all appends. */
+  public Scheduler getNetworkScheduler() {
+    return rpcClient.getScheduler();
+  }
+
+  /** Returns threads for tasks that wait for the disk or for each other. They end when idle. */
+  public Executor getBlockingExecutor() {
+    return blockingExecutor;
+  }
+
+  /** JRaft keeps thread pools in a static map by this name, which no receiver compares. */
+  String getGroupName(int groupId) {
+    return groupNames.computeIfAbsent(
+        groupId,
+        _ -> {
+          String name = "group" + groupId + "-" + hostNumber;
+          ThreadPoolsFactory.registerThreadPool(name, blockingExecutor);
+          return name;
+        });
+  }
+
+  private final class GroupThreadPool extends ThreadPoolExecutor {
+    GroupThreadPool() {
+      super(
+          0,
+          MAX_BLOCKING_THREAD_COUNT,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("raft-blocking-", 1).factory());
+    }
+
+    /**
+     * The log manager submits one task per follower for every new entry. They only build a request,
+     * so they run on the thread that sends it, which saves four wake-ups per entry.
+     */
+    @Override
+    public Future<?> submit(Runnable task) {
+      return task.getClass().getNestHost() == LogManagerImpl.class
+          ? CompletableFuture.runAsync(task, getNetworkScheduler())
+          : super.submit(task);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.common.io.MoreFiles;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.jraft.RaftListener.CommittedEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Translates JRaft's callbacks for a {@link RaftListener}. */
+final class ListenerStateMachine extends StateMachineAdapter {
+  private static final String CHECKPOINT_NAME = "rows";
+
+  /** Keeps a replay from occupying the scheduler in one long task. */
+  private static final int MAX_DELIVERY_BYTES = 64 << 10;
+
+  private final int nodeId;
+  private final RaftListener listener;
+  private long term;
+
+  ListenerStateMachine(int nodeId, RaftListener listener) {
+    this.nodeId = nodeId;
+    this.listener = listener;
+  }
+
+  @Override
+  public void onApply(Iterator iterator) {
+    while (iterator.hasNext()) {
+      List<CommittedEntry> entries = new ArrayList<>();
+      for (int byteCount = 0; iterator.hasNext() && byteCount < MAX_DELIVERY_BYTES; ) {
+        // The buffer is shared with the log and the replicators.
+        var data = iterator.getData().slice();
+        entries.add(
+            new CommittedEntry(iterator.getTerm(), iterator.getIndex(), data, iterator.done()));
+        byteCount += data.remaining();
+        iterator.next();
+      }
+      try {
+        listener.onCommitted(entries);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    Path checkpoint = Path.of(writer.getPath(), CHECKPOINT_NAME);
+    listener
+        .saveCheckpoint(checkpoint)
+        .thenRun(() -> addFiles(writer, checkpoint))
+        .whenComplete(
+            (_, failure) ->
+                done.run(failure == null ? Status.OK() : new Status(RaftError.EIO, "%s", failure)));
+  }
+
+  private static void addFiles(SnapshotWriter writer, Path checkpoint) {
+    try {
+      for (Path file : MoreFiles.listFiles(checkpoint)) {
+        if (Files.size(file) > 0) {
+          writer.addFile(CHECKPOINT_NAME + "/" + file.getFileName());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    try {
+      listener.loadCheckpoint(
+          Path.of(reader.getPath(), CHECKPOINT_NAME), reader.load().getLastIncludedIndex());
+      return true;
+    } catch (IOException | UncheckedIOException e) {
+      listener.onFailure(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long leaderTerm) {
+    term = leaderTerm;
+    listener.onLeadershipChanged(new Leadership(term, nodeId, true));
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    reportLeaderLoss(status);
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext context) {
+    term = context.getTerm();
+    int leaderNodeId = Members.fromEndpoint(context.getLeaderId().getEndpoint()).getNodeId();
+    listener.onLeadershipChanged(new Leadership(term, leaderNodeId, false));
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext context) {
+    reportLeaderLoss(context.getStatus());
+  }
+
+  private void reportLeaderLoss(Status status) {
+    listener.onLeadershipChanged(new Leadership(term, Leadership.NO_LEADER, false));
+    if (status.getRaftError() == RaftError.ERAFTTIMEDOUT) {
+      listener.onTimeout();
+    }
+  }
+
+  @Override
+  public void onConfigurationCommitted(Configuration configuration) {
+    // Callers read the latest configuration from the node.
+  }
+
+  @Override
+  public void onError(RaftException failure) {
+    listener.onFailure(new IOException(failure.getStatus().toString(), failure));
+  }
+}

@@ -1,0 +1,37 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import io.homeward.consensus.Leadership;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the events of a {@link RaftNode} on one thread, in log order. No method may wait for a
+ * scheduler, which may itself be waiting for room in that thread's queue.
+ */
+public interface RaftListener {
+  /** A committed entry. {@code proposal} is what this node proposed it with, if it did. */
+  record CommittedEntry(long term, long index, ByteBuffer data, @Nullable Closure proposal) {}
+
+  void onCommitted(List<CommittedEntry> entries) throws IOException;
+
+  /** Writes a checkpoint that includes at least every entry delivered so far. */
+  CompletableFuture<Void> saveCheckpoint(Path directory);
+
+  void loadCheckpoint(Path directory, long lastIncludedIndex) throws IOException;
+
+  void onLeadershipChanged(Leadership leadership);
+
+  /** Reports that a follower gave up on its leader, or a leader on its quorum. */
+  void onTimeout();
+
+  /** Any thread may call it. */
+  boolean isApplyQueueFull();
+
+  /** Any thread may call it. */
+  void onFailure(Throwable failure);
+}

@@ -1,0 +1,254 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.protocol.consensus.RaftResponse;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+
+/**
+ * A JRaft node that runs under one {@link Member} identity, once. Any thread may call it. Its
+ * futures complete on arbitrary threads.
+ */
+public final class RaftNode {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofHours(6);
+
+  private final JraftRuntime runtime;
+  private final Member member;
+  private final GroupDisk disk;
+  private final NodeImpl node;
+  private final NodeOptions options;
+  private final RaftReceiver receiver;
+  private final ReadIndexRequest readIndexRequest;
+
+  /** Held for reading while a request may touch the disk, which is closed after {@link #stop}. */
+  private final ReadWriteLock stopLock = new ReentrantReadWriteLock();
+
+  private volatile boolean isStopped;
+
+  public RaftNode(
+      JraftRuntime runtime, int groupId, Member member, GroupDisk disk, RaftListener listener) {
+    this.runtime = runtime;
+    this.member = member;
+    this.disk = disk;
+    node = new NodeImpl(runtime.getGroupName(groupId), Members.toPeerId(member));
+    receiver = new RaftReceiver(node, disk, listener::isApplyQueueFull);
+    readIndexRequest =
+        ReadIndexRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(node.getServerId().toString())
+            .build();
+    options = new RaftSender.RoutedNodeOptions(runtime, groupId);
+    options.setFsm(new ListenerStateMachine(member.getNodeId(), listener));
+    options.setServiceFactory(new SharedLogServices(disk.getLog(), listener::onFailure));
+    options.setSnapshotUri(disk.getSnapshotDirectory().toString());
+    options.setSnapshotIntervalSecs(0);
+    options.setRpcInstallSnapshotTimeout((int) SNAPSHOT_INSTALL_TIMEOUT.toMillis());
+    options.setRpcProcessorThreadPoolSize(3);
+    options.setDisableCli(true);
+    options.setRaftOptions(createRaftOptions());
+  }
+
+  private static RaftOptions createRaftOptions() {
+    var raftOptions = new RaftOptions();
+    raftOptions.setSync(true);
+    raftOptions.setSyncMeta(true);
+    raftOptions.setEnableLogEntryChecksum(true);
+    raftOptions.setMaxElectionDelayMs(300);
+    raftOptions.setDisruptorBufferSize(1024);
+    raftOptions.setMaxByteCountPerRpc(1 << 20);
+    raftOptions.setOpenStatistics(false);
+    // Together they bound what a catch-up reads in one task of the network thread.
+    raftOptions.setMaxBodySize(128 << 10);
+    raftOptions.setMaxReplicatorInflightMsgs(16);
+    return raftOptions;
+  }
+
+  /** Blocks until the node has loaded its snapshot. It is in no configuration yet. */
+  public void start(Duration electionTimeout) throws IOException {
+    options.setElectionTimeoutMs((int) electionTimeout.toMillis());
+    fixHeartbeatInterval(electionTimeout);
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    if (!node.init(options)) {
+      throw new IOException("JRaft cannot start " + node.getNodeId() + "; see its log messages");
+    }
+  }
+
+  /** Blocks until the node acknowledges nothing more and has finished with the disk. */
+  public void stop() {
+    isStopped = true;
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("Interrupted while stopping " + node.getNodeId(), e);
+    }
+    stopLock.writeLock().lock();
+    try {
+      NodeManager.getInstance().removeAddress(node.getServerId().getEndpoint());
+    } finally {
+      stopLock.writeLock().unlock();
+    }
+  }
+
+  /** Makes this node, and no other, a candidate among {@code voters}. Blocks. */
+  public void campaign(List<Member> voters) throws IOException {
+    Status status = node.resetPeers(new Configuration(Members.toPeerIds(voters)));
+    if (!status.isOk()) {
+      throw new IOException("JRaft refused the resumed configuration: " + status);
+    }
+    String self = node.getServerId().toString();
+    node.handleTimeoutNowRequest(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(self)
+            .setPeerId(self)
+            .setTerm(disk.getLog().getTerm())
+            .build(),
+        RaftReceiver.createClosure(new CompletableFuture<>()));
+  }
+
+  /** Call it on the network scheduler, which keeps appends in order. */
+  public CompletableFuture<RaftResponse> handleRequest(RaftRequest request) {
+    var response = new CompletableFuture<RaftResponse>();
+    if (request.getKind() == RaftRequest.Kind.KIND_APPEND_ENTRIES) {
+      receiver.handleRequest(request, response);
+    } else {
+      runtime.getBlockingExecutor().execute(() -> handleBlockingRequest(request, response));
+    }
+    return response;
+  }
+
+  private void handleBlockingRequest(
+      RaftRequest request, CompletableFuture<RaftResponse> response) {
+    stopLock.readLock().lock();
+    try {
+      if (isStopped) {
+        response.completeExceptionally(new IOException("The replica has stopped"));
+      } else {
+        receiver.handleRequest(request, response);
+      }
+    } finally {
+      stopLock.readLock().unlock();
+    }
+  }
+
+  public Member getMember() {
+    return member;
+  }
+
+  /** {@code proposal} runs only on a failure. A success arrives with the committed entry. */
+  public void propose(long expectedTerm, byte[] data, Closure proposal) {
+    node.apply(new Task(ByteBuffer.wrap(data), proposal, expectedTerm));
+  }
+
+  /** Returns whether a majority, asked after this call, still follows this node in {@code term}. */
+  public CompletableFuture<Boolean> confirmLeadership(long term) {
+    var isConfirmed = new CompletableFuture<Boolean>();
+    node.handleReadIndexRequest(
+        readIndexRequest,
+        new RpcResponseClosureAdapter<ReadIndexResponse>() {
+          @Override
+          public void run(Status status) {
+            isConfirmed.complete(
+                status.isOk() && getResponse().getSuccess() && disk.getLog().getTerm() == term);
+          }
+        });
+    return isConfirmed;
+  }
+
+  public void setElectionTimeout(Duration electionTimeout) {
+    fixHeartbeatInterval(electionTimeout);
+    node.resetElectionTimeoutMs((int) electionTimeout.toMillis());
+  }
+
+  /** Heartbeats must suit a follower whose timeout is shorter than the leader's. */
+  private void fixHeartbeatInterval(Duration electionTimeout) {
+    long factor = Math.max(5, electionTimeout.dividedBy(HEARTBEAT_INTERVAL));
+    options.getRaftOptions().setElectionHeartbeatFactor((int) factor);
+  }
+
+  /** Returns the voters of the latest configuration in the log, committed or not. */
+  public List<Member> listVoters() {
+    return Members.fromPeerIds(node.getCurrentConf().getPeers());
+  }
+
+  public List<Member> listLearners() {
+    return Members.fromPeerIds(node.getCurrentConf().getLearners());
+  }
+
+  /** Returns the voters that answered within the election timeout, or none on a follower. */
+  public List<Member> listLiveVoters() {
+    try {
+      return Members.fromPeerIds(node.listAlivePeers());
+    } catch (IllegalStateException notLeader) {
+      return List.of();
+    }
+  }
+
+  public CompletableFuture<Void> addVoter(Member voter) {
+    return runOperation(done -> node.addPeer(Members.toPeerId(voter), done));
+  }
+
+  public CompletableFuture<Void> removeVoter(Member voter) {
+    return runOperation(done -> node.removePeer(Members.toPeerId(voter), done));
+  }
+
+  public CompletableFuture<Void> setLearners(List<Member> learners) {
+    List<PeerId> peers = Members.toPeerIds(learners);
+    return runOperation(
+        done -> {
+          if (peers.isEmpty()) {
+            node.removeLearners(node.listLearners(), done);
+          } else {
+            node.resetLearners(peers, done);
+          }
+        });
+  }
+
+  public CompletableFuture<Void> transferLeadership(Member voter) {
+    return runOperation(done -> done.run(node.transferLeadershipTo(Members.toPeerId(voter))));
+  }
+
+  public CompletableFuture<Void> takeSnapshot() {
+    return runOperation(node::snapshot);
+  }
+
+  private CompletableFuture<Void> runOperation(Consumer<Closure> operation) {
+    var result = new CompletableFuture<Status>();
+    return CompletableFuture.runAsync(
+            () -> operation.accept(result::complete), runtime.getBlockingExecutor())
+        .thenCompose(_ -> result)
+        .handle(
+            (status, failure) -> {
+              if (failure != null || !status.isOk()) {
+                throw new ConsensusException(
+                    ConsensusException.Reason.REFUSED,
+                    String.valueOf(failure == null ? status : failure));
+              }
+              return null;
+            });
+  }
+}

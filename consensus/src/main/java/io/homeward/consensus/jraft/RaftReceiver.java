@@ -1,0 +1,123 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.protocol.consensus.RaftResponse;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Passes requests from the network to one JRaft node. */
+final class RaftReceiver {
+  private final NodeImpl node;
+  private final GroupDisk disk;
+  private final BooleanSupplier isApplyQueueFull;
+
+  RaftReceiver(NodeImpl node, GroupDisk disk, BooleanSupplier isApplyQueueFull) {
+    this.node = node;
+    this.disk = disk;
+    this.isApplyQueueFull = isApplyQueueFull;
+  }
+
+  static RpcRequestClosure createClosure(CompletableFuture<RaftResponse> response) {
+    return new RpcRequestClosure(new ResponseContext(response));
+  }
+
+  /** Blocks, unless {@code request} appends entries. */
+  void handleRequest(RaftRequest request, CompletableFuture<RaftResponse> response) {
+    RpcRequestClosure closure = createClosure(response);
+    try {
+      Message immediateResponse = dispatchRequest(request, closure);
+      if (immediateResponse != null) {
+        closure.sendResponse(immediateResponse);
+      }
+    } catch (IOException | RuntimeException e) {
+      response.completeExceptionally(e);
+    }
+  }
+
+  private @Nullable Message dispatchRequest(RaftRequest request, RpcRequestClosure closure)
+      throws IOException {
+    ByteString body = request.getBody();
+    return switch (request.getKind()) {
+      case KIND_APPEND_ENTRIES -> handleAppend(AppendEntriesRequest.parseFrom(body), closure);
+      case KIND_REQUEST_VOTE -> handleVote(RequestVoteRequest.parseFrom(body));
+      case KIND_TIMEOUT_NOW ->
+          node.handleTimeoutNowRequest(TimeoutNowRequest.parseFrom(body), closure);
+      case KIND_INSTALL_SNAPSHOT ->
+          node.handleInstallSnapshot(InstallSnapshotRequest.parseFrom(body), closure);
+      case KIND_GET_FILE ->
+          FileService.getInstance().handleGetFile(GetFileRequest.parseFrom(body), closure);
+      case KIND_UNSPECIFIED, UNRECOGNIZED ->
+          throw new IOException("Unknown kind=" + request.getKindValue());
+    };
+  }
+
+  private @Nullable Message handleAppend(AppendEntriesRequest request, RpcRequestClosure closure) {
+    if (request.getEntriesCount() > 0 && isApplyQueueFull.getAsBoolean()) {
+      return ErrorResponse.newBuilder().setErrorCode(RaftError.EBUSY.getNumber()).build();
+    }
+    return node.handleAppendEntriesRequest(request, closure);
+  }
+
+  private Message handleVote(RequestVoteRequest request) throws IOException {
+    if (!request.getPreVote()) {
+      return node.handleRequestVoteRequest(request);
+    }
+    // JRaft refuses a pre-vote to a candidate that is missing from the local configuration. That is
+    // true of every candidate on a replica that lags behind a resume, which would block all
+    // elections. Pre-votes only prevent disruption; the vote itself guarantees safety.
+    if (node.handlePreVoteRequest(request) instanceof RequestVoteResponse response) {
+      if (response.getGranted()
+          || response.hasErrorResponse()
+          || node.getLeaderId() != null
+          || node.getCurrentConf().contains(PeerId.parsePeer(request.getServerId()))) {
+        return response;
+      }
+      var candidateLogId = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+      return response.toBuilder()
+          .setGranted(candidateLogId.compareTo(disk.readSummary().lastId()) >= 0)
+          .build();
+    }
+    throw new IOException("The replica is stopping");
+  }
+
+  private record ResponseContext(CompletableFuture<RaftResponse> response) implements RpcContext {
+    @Override
+    public void sendResponse(Object message) {
+      response.complete(
+          RaftResponse.newBuilder()
+              .setIsError(message instanceof ErrorResponse)
+              .setBody(((Message) message).toByteString())
+              .build());
+    }
+
+    @Override
+    public Connection getConnection() {
+      throw new UnsupportedOperationException("Only JRaft's own server has connections");
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "peer";
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.protocol.consensus.RaftRequest.Kind;
+import io.homeward.protocol.consensus.RaftResponse;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one JRaft node's requests. It never blocks, because JRaft calls it under its locks. */
+final class RaftSender implements RpcClient {
+  /** The only way to pass state through JRaft to its client. */
+  static final class RoutedNodeOptions extends NodeOptions {
+    private final JraftRuntime runtime;
+    private final int groupId;
+
+    RoutedNodeOptions(JraftRuntime runtime, int groupId) {
+      this.runtime = runtime;
+      this.groupId = groupId;
+    }
+  }
+
+  private record MessageType(Kind kind, Parser<? extends Message> responseParser) {}
+
+  /** JRaft would discard a heartbeat response after half an election timeout, yet it is valid. */
+  private static final long MIN_TIMEOUT_MILLIS = 2000;
+
+  private @Nullable RoutedNodeOptions options;
+
+  @Override
+  public boolean init(RpcOptions rpcOptions) {
+    options = (RoutedNodeOptions) rpcOptions;
+    return true;
+  }
+
+  @Override
+  public void invokeAsync(
+      Endpoint endpoint,
+      Object request,
+      @Nullable InvokeContext context,
+      InvokeCallback callback,
+      long timeoutMillis)
+      throws RemotingException {
+    JraftRuntime runtime = Objects.requireNonNull(options).runtime;
+    MessageType type = getMessageType(request);
+    Member target = Members.fromEndpoint(endpoint);
+    RaftRequest wrapped =
+        RaftRequest.newBuilder()
+            .setGroupId(options.groupId)
+            .setTargetIncarnation(target.getIncarnation())
+            .setKind(type.kind())
+            .setBody(((Message) request).toByteString())
+            .build();
+    var callOptions =
+        new CallOptions(
+            type.kind() == Kind.KIND_GET_FILE ? TrafficClass.WRITE : TrafficClass.CONSENSUS,
+            Duration.ofMillis(Math.max(timeoutMillis, MIN_TIMEOUT_MILLIS)));
+    // Only the responses to appends are frequent, and only the others wait for the disk.
+    Executor executor =
+        type.kind() == Kind.KIND_APPEND_ENTRIES ? Runnable::run : runtime.getBlockingExecutor();
+    // Always queued, so that requests from different threads keep their order.
+    runtime
+        .getNetworkScheduler()
+        .execute(
+            () ->
+                runtime
+                    .getRpcClient()
+                    .call(target.getNodeId(), JraftRuntime.RAFT_METHOD, wrapped, callOptions)
+                    .thenApply(response -> parseResponse(type, response))
+                    .whenCompleteAsync(callback::complete, executor));
+  }
+
+  private static MessageType getMessageType(Object request) throws RemotingException {
+    return switch (request) {
+      case RpcRequests.AppendEntriesRequest _ ->
+          new MessageType(Kind.KIND_APPEND_ENTRIES, RpcRequests.AppendEntriesResponse.parser());
+      case RpcRequests.RequestVoteRequest _ ->
+          new MessageType(Kind.KIND_REQUEST_VOTE, RpcRequests.RequestVoteResponse.parser());
+      case RpcRequests.TimeoutNowRequest _ ->
+          new MessageType(Kind.KIND_TIMEOUT_NOW, RpcRequests.TimeoutNowResponse.parser());
+      case RpcRequests.InstallSnapshotRequest _ ->
+          new MessageType(Kind.KIND_INSTALL_SNAPSHOT, RpcRequests.InstallSnapshotResponse.parser());
+      case RpcRequests.GetFileRequest _ ->
+          new MessageType(Kind.KIND_GET_FILE, RpcRequests.GetFileResponse.parser());
+      // A deposed leader tries to forward its reads, which must fail instead.
+      default -> throw new RemotingException("Unsupported request " + request.getClass());
+    };
+  }
+
+  private static Message parseResponse(MessageType type, RaftResponse response) {
+    try {
+      return response.getIsError()
+          ? RpcRequests.ErrorResponse.parseFrom(response.getBody())
+          : type.responseParser().parseFrom(response.getBody());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Object invokeSync(
+      Endpoint endpoint, Object request, @Nullable InvokeContext context, long timeoutMillis)
+      throws RemotingException {
+    throw new RemotingException("JRaft needs a blocking call only if checkConnection fails");
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+    return true;
+  }
+
+  @Override
+  public void closeConnection(Endpoint endpoint) {
+    // Connections belong to the node, not to a group.
+  }
+
+  @Override
+  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
+    // A replicator retries with every heartbeat.
+  }
+
+  @Override
+  public void shutdown() {
+    // Connections belong to the node, not to a group.
+  }
+}

@@ -1,0 +1,164 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.homeward.consensus.disk.GroupLog;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives JRaft a {@link GroupLog} in place of a log and a vote file of its own. */
+final class SharedLogServices extends DefaultJRaftServiceFactory {
+  private final GroupLog log;
+  private final Consumer<Throwable> onFailure;
+  private volatile boolean hasFailed;
+
+  SharedLogServices(GroupLog log, Consumer<Throwable> onFailure) {
+    this.log = log;
+    this.onFailure = onFailure;
+  }
+
+  @Override
+  public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+    return new EntryStorage();
+  }
+
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+    return new TermStorage();
+  }
+
+  /**
+   * Returns false on a failure, the only signal after which JRaft acknowledges nothing. The failure
+   * is final: a later fsync could succeed although the kernel has dropped the earlier pages.
+   */
+  private boolean tryWrite(Runnable write) {
+    try {
+      if (!hasFailed) {
+        write.run();
+      }
+    } catch (UncheckedIOException e) {
+      hasFailed = true;
+      onFailure.accept(e);
+    }
+    return !hasFailed;
+  }
+
+  private final class EntryStorage implements LogStorage {
+    @Override
+    public boolean init(LogStorageOptions options) {
+      for (LogEntry entry : log.listConfigurationEntries()) {
+        Configuration previous =
+            entry.getOldPeers() == null
+                ? new Configuration()
+                : new Configuration(entry.getOldPeers(), entry.getOldLearners());
+        var current = new Configuration(entry.getPeers(), entry.getLearners());
+        options
+            .getConfigurationManager()
+            .add(new ConfigurationEntry(entry.getId().copy(), current, previous));
+      }
+      return true;
+    }
+
+    @Override
+    public long getFirstLogIndex() {
+      LogEntry entry = log.findFirstEntry();
+      return entry == null ? 1 : entry.getId().getIndex();
+    }
+
+    @Override
+    public long getLastLogIndex() {
+      LogEntry entry = log.findLastEntry();
+      return entry == null ? 0 : entry.getId().getIndex();
+    }
+
+    @Override
+    public @Nullable LogEntry getEntry(long index) {
+      return log.findEntry(index);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The interface requires it.
+    public long getTerm(long index) {
+      LogEntry entry = getEntry(index);
+      return entry == null ? 0 : entry.getId().getTerm();
+    }
+
+    @Override
+    public boolean appendEntry(LogEntry entry) {
+      return appendEntries(List.of(entry)) == 1;
+    }
+
+    @Override
+    public int appendEntries(List<LogEntry> entries) {
+      return tryWrite(() -> log.appendEntries(entries)) ? entries.size() : 0;
+    }
+
+    @Override
+    public boolean truncatePrefix(long firstIndexKept) {
+      return tryWrite(() -> log.deleteEntries(0, firstIndexKept));
+    }
+
+    @Override
+    public boolean truncateSuffix(long lastIndexKept) {
+      return tryWrite(() -> log.deleteEntries(lastIndexKept + 1, Long.MAX_VALUE));
+    }
+
+    @Override
+    public boolean reset(long nextLogIndex) {
+      return truncateSuffix(0);
+    }
+
+    @Override
+    public void shutdown() {
+      // The log outlives this JRaft node.
+    }
+  }
+
+  /** Stores no votes: an identity ends with its JRaft node, so it cannot vote twice in a term. */
+  private final class TermStorage implements RaftMetaStorage {
+    @Override
+    public boolean init(RaftMetaStorageOptions options) {
+      return true;
+    }
+
+    @Override
+    public long getTerm() {
+      return log.getTerm();
+    }
+
+    @Override
+    public boolean setTerm(long term) {
+      return tryWrite(() -> log.raiseTerm(term));
+    }
+
+    @Override
+    public PeerId getVotedFor() {
+      return PeerId.emptyPeer();
+    }
+
+    @Override
+    public boolean setVotedFor(PeerId peerId) {
+      return !hasFailed;
+    }
+
+    @Override
+    public boolean setTermAndVotedFor(long term, PeerId peerId) {
+      return setTerm(term);
+    }
+
+    @Override
+    public void shutdown() {
+      // The log outlives this JRaft node.
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.homeward.consensus.jraft;
+
+import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.util.SPI;
+import com.alipay.sofa.jraft.util.timer.RaftTimerFactory;
+import com.alipay.sofa.jraft.util.timer.Timeout;
+import com.alipay.sofa.jraft.util.timer.Timer;
+import com.alipay.sofa.jraft.util.timer.TimerTask;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Timers for all groups on three threads that sleep until a task is due. JRaft's own timers tick
+ * every millisecond. JRaft finds this class as a service.
+ */
+@SPI(priority = 1)
+public final class SleepingTimerFactory implements RaftTimerFactory {
+  /**
+   * JRaft looks at the leader's silence only once per election timeout, so a failover would take up
+   * to two. This many looks per timeout bring it close to one.
+   */
+  private static final int CHECKS_PER_ELECTION_TIMEOUT = 4;
+
+  /** Election tasks wait for the disk, so they do not share a thread with the heartbeats. */
+  private static final ScheduledThreadPoolExecutor ELECTIONS = createExecutor("raft-election-", 2);
+
+  private static final ScheduledThreadPoolExecutor HEARTBEATS =
+      createExecutor("raft-heartbeat-", 1);
+
+  @Override
+  public Timer getElectionTimer(boolean shared, String name) {
+    return new SleepingTimer(CHECKS_PER_ELECTION_TIMEOUT);
+  }
+
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    return createTimer(name);
+  }
+
+  @Override
+  public Timer getStepDownTimer(boolean shared, String name) {
+    return createTimer(name);
+  }
+
+  @Override
+  public Timer getSnapshotTimer(boolean shared, String name) {
+    return createTimer(name);
+  }
+
+  @Override
+  public Timer createTimer(String name) {
+    return new SleepingTimer(1);
+  }
+
+  @Override
+  public Scheduler getRaftScheduler(boolean shared, int workerCount, String name) {
+    return createScheduler(workerCount, name);
+  }
+
+  @Override
+  public Scheduler createScheduler(int workerCount, String name) {
+    return new HeartbeatScheduler();
+  }
+
+  private static ScheduledThreadPoolExecutor createExecutor(String prefix, int threadCount) {
+    var executor =
+        new ScheduledThreadPoolExecutor(
+            threadCount, Thread.ofPlatform().daemon().name(prefix, 1).factory());
+    executor.setRemoveOnCancelPolicy(true);
+    return executor;
+  }
+
+  private record SleepingTimer(int delayDivisor) implements Timer {
+    @Override
+    public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+      var timeout = new CompletableFuture<Timeout>();
+      Future<?> future =
+          ELECTIONS.schedule(
+              () -> {
+                task.run(timeout.join());
+                return null;
+              },
+              unit.toNanos(delay) / delayDivisor,
+              TimeUnit.NANOSECONDS);
+      timeout.complete(new FutureTimeout(this, task, future));
+      return timeout.join();
+    }
+
+    @Override
+    public Set<Timeout> stop() {
+      return Set.of();
+    }
+  }
+
+  private record FutureTimeout(Timer timer, TimerTask task, Future<?> future) implements Timeout {
+    @Override
+    public boolean isExpired() {
+      return future.isDone() && !future.isCancelled();
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return future.isCancelled();
+    }
+
+    @Override
+    public boolean cancel() {
+      return future.cancel(false);
+    }
+  }
+
+  private static final class HeartbeatScheduler implements Scheduler {
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+      return HEARTBEATS.schedule(task, delay, unit);
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleAtFixedRate(
+        Runnable task, long initialDelay, long period, TimeUnit unit) {
+      return HEARTBEATS.scheduleAtFixedRate(task, initialDelay, period, unit);
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleWithFixedDelay(
+        Runnable task, long initialDelay, long delay, TimeUnit unit) {
+      return HEARTBEATS.scheduleWithFixedDelay(task, initialDelay, delay, unit);
+    }
+
+    @Override
+    public void shutdown() {
+      // The thread serves every group of the process.
+    }
+  }
+}

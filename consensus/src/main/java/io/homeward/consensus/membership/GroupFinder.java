@@ -1,0 +1,168 @@
+package io.homeward.consensus.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.Terms;
+import io.homeward.protocol.consensus.JoinRequest;
+import io.homeward.protocol.consensus.ReplicaReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Works until the local replica is a voter with a leader. It surveys the group's nodes, and then
+ * asks their leader to admit the replica or, if none can be elected, resumes the group.
+ */
+public final class GroupFinder {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupFinder.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration JOIN_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(250);
+
+  /** The interval while nothing is expected to change, which includes ordinary elections. */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+  /** A resume is always safe, so it also ends a series of elections that should succeed. */
+  private static final Duration MAX_ELECTION_DURATION = Duration.ofSeconds(30);
+
+  private final int nodeId;
+  private final LocalReplica replica;
+  private final GroupPeers peers;
+  private final Scheduler scheduler;
+  private final ResumeCoordinator coordinator;
+
+  /** The nodes that the last survey named, through which a group that has moved is found. */
+  private final Set<Integer> reportedNodeIds = new TreeSet<>();
+
+  private @Nullable ReplicaReport leaderReport;
+  private @Nullable List<Integer> awaitedNodeIds;
+  private long lastLeaderNanos;
+  private boolean isClosed;
+
+  public GroupFinder(int nodeId, LocalReplica replica, GroupPeers peers) {
+    this.nodeId = nodeId;
+    this.replica = replica;
+    this.peers = peers;
+    scheduler = peers.scheduler();
+    coordinator = new ResumeCoordinator(peers);
+    lastLeaderNanos = scheduler.getNanoTime();
+  }
+
+  public void start() {
+    if (!isClosed) {
+      runStep()
+          .whenComplete(
+              (delay, failure) -> {
+                if (failure != null) {
+                  LOG.debug("Group {} is not found yet", peers.groupId(), failure);
+                  leaderReport = null;
+                }
+                scheduler.schedule(failure == null ? delay : SURVEY_INTERVAL, this::start);
+              });
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  /** Returns the voters that do not answer, if the group cannot elect a leader. */
+  public Optional<List<Integer>> findAwaitedNodeIds() {
+    return Optional.ofNullable(awaitedNodeIds);
+  }
+
+  public CompletableFuture<Void> forceResume() {
+    return surveyGroup()
+        .thenCompose(_ -> surveyGroup())
+        .thenCompose(survey -> coordinator.resumeGroup(survey, true));
+  }
+
+  /** Returns the delay before the next step. */
+  private CompletableFuture<Duration> runStep() {
+    if (replica.isVoter() && replica.getLeadership().leaderNodeId() != Leadership.NO_LEADER) {
+      noteLeader(null);
+      return completedFuture(IDLE_INTERVAL);
+    }
+    if (leaderReport != null) {
+      return joinLeader(leaderReport);
+    }
+    return surveyGroup()
+        .thenCompose(
+            survey -> {
+              Optional<ReplicaReport> leader = survey.findLeader();
+              return leader.isPresent() ? joinLeader(leader.get()) : handleLeaderless(survey);
+            });
+  }
+
+  private void noteLeader(@Nullable ReplicaReport report) {
+    leaderReport = report;
+    awaitedNodeIds = null;
+    lastLeaderNanos = scheduler.getNanoTime();
+  }
+
+  private CompletableFuture<Duration> joinLeader(ReplicaReport leader) {
+    noteLeader(leader);
+    return replica
+        .prepareToJoin(leader.getLastLogTerm())
+        .thenCompose(
+            member ->
+                peers.call(
+                    leader.getMember().getNodeId(),
+                    MembershipMethods.JOIN,
+                    JoinRequest.newBuilder()
+                        .setGroupId(peers.groupId())
+                        .setMember(member)
+                        .setAppliedIndex(replica.getAppliedState().getAppliedIndex())
+                        .setForcedResumeCount(Terms.getForcedResumeCount(leader.getLastLogTerm()))
+                        .build(),
+                    CALL_TIMEOUT))
+        .thenApply(response -> response.getIsAdmitted() ? JOIN_INTERVAL : IDLE_INTERVAL);
+  }
+
+  private CompletableFuture<Duration> handleLeaderless(Survey survey) {
+    boolean isElectionExpected = survey.isResuming() || survey.canElectLeader();
+    awaitedNodeIds = isElectionExpected ? null : survey.listAbsentNodeIds();
+    boolean isOverdue = scheduler.getNanoTime() - lastLeaderNanos > MAX_ELECTION_DURATION.toNanos();
+    // Every voter must answer anyway, so the one with the lowest id can coordinate.
+    if (survey.isComplete()
+        && survey.getVoterNodeIds().getFirst() == nodeId
+        && (!isElectionExpected || (isOverdue && !survey.isResuming()))) {
+      lastLeaderNanos = scheduler.getNanoTime();
+      return coordinator.resumeGroup(survey, false).thenApply(_ -> SURVEY_INTERVAL);
+    }
+    return completedFuture(isOverdue ? IDLE_INTERVAL : SURVEY_INTERVAL);
+  }
+
+  private CompletableFuture<Survey> surveyGroup() {
+    List<Integer> initialNodeIds = replica.getOptions().voterNodeIds();
+    Set<Integer> nodeIds = new TreeSet<>(reportedNodeIds);
+    nodeIds.add(nodeId);
+    nodeIds.addAll(initialNodeIds);
+    nodeIds.addAll(replica.getAppliedState().getTargetVoterNodeIdsList());
+    replica.listVoters().forEach(voter -> nodeIds.add(voter.getNodeId()));
+    return peers
+        .collectReports(nodeIds, MembershipMethods.INSPECT, CALL_TIMEOUT)
+        .thenApply(
+            reports -> {
+              if (reports.isEmpty()) {
+                throw new ConsensusException(
+                    ConsensusException.Reason.REFUSED, "None of nodeIds=" + nodeIds + " answers");
+              }
+              var survey = new Survey(reports, initialNodeIds);
+              reportedNodeIds.clear();
+              reportedNodeIds.addAll(survey.getVoterNodeIds());
+              reports.values().forEach(report -> reportedNodeIds.add(report.getLeaderNodeId()));
+              reportedNodeIds.remove(Leadership.NO_LEADER);
+              return survey;
+            });
+  }
+}

@@ -1,0 +1,29 @@
+package io.homeward.consensus.membership;
+
+import io.homeward.consensus.GroupOptions;
+import io.homeward.consensus.Leadership;
+import io.homeward.protocol.consensus.AppliedState;
+import io.homeward.protocol.consensus.Member;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link GroupFinder} needs from the replica that it serves. */
+public interface LocalReplica {
+  GroupOptions getOptions();
+
+  Leadership getLeadership();
+
+  AppliedState getAppliedState();
+
+  /** Returns the voters in the running replica's log, or none if it is stopped. */
+  List<Member> listVoters();
+
+  /** Returns whether the replica runs under an identity that its own log lists as a voter. */
+  boolean isVoter();
+
+  /**
+   * Makes the replica run in the history that has {@code leaderTerm}, and returns its identity. A
+   * stopped replica starts under a new one. One from before a forced resume is erased first.
+   */
+  CompletableFuture<Member> prepareToJoin(long leaderTerm);
+}

@@ -1,0 +1,27 @@
+package io.homeward.consensus.membership;
+
+import io.homeward.protocol.consensus.JoinRequest;
+import io.homeward.protocol.consensus.JoinResponse;
+import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ReportRequest;
+import io.homeward.protocol.consensus.ResumeRequest;
+import io.homeward.protocol.consensus.ResumeResponse;
+import io.homeward.rpc.RpcMethod;
+
+/** The calls with which replicas find, join and resume their group. */
+public final class MembershipMethods {
+  public static final RpcMethod<ReportRequest, ReplicaReport> INSPECT =
+      new RpcMethod<>(101, "consensus.inspect", ReportRequest.parser(), ReplicaReport.parser());
+
+  /** Stops a replica that knows no leader, reserves a new identity, and reports its final log. */
+  public static final RpcMethod<ReportRequest, ReplicaReport> FREEZE =
+      new RpcMethod<>(102, "consensus.freeze", ReportRequest.parser(), ReplicaReport.parser());
+
+  public static final RpcMethod<ResumeRequest, ResumeResponse> RESUME =
+      new RpcMethod<>(103, "consensus.resume", ResumeRequest.parser(), ResumeResponse.parser());
+
+  public static final RpcMethod<JoinRequest, JoinResponse> JOIN =
+      new RpcMethod<>(104, "consensus.join", JoinRequest.parser(), JoinResponse.parser());
+
+  private MembershipMethods() {}
+}

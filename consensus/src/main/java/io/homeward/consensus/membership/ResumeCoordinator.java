@@ -1,0 +1,122 @@
+package io.homeward.consensus.membership;
+
+import io.homeward.common.Futures;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.Terms;
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ResumeRequest;
+import io.homeward.protocol.consensus.ResumeResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restarts a group that cannot elect a leader, or starts a new one.
+ *
+ * <ol>
+ *   <li>Each voter freezes: it ends its identity, reserves a new one and reports its final log.
+ *   <li>All start under their reserved identities, in a term above all reported.
+ *   <li>Only the replica with the best log learns the new configuration. The others receive it as
+ *       an entry behind that whole log, so nobody with a worse log can become a candidate.
+ * </ol>
+ *
+ * <p>Concurrent attempts are safe. An identity belongs to one attempt and ends with the next
+ * freeze, so whatever an attempt commits is in the reports of any attempt that outlives it.
+ */
+final class ResumeCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(ResumeCoordinator.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final GroupPeers peers;
+
+  ResumeCoordinator(GroupPeers peers) {
+    this.peers = peers;
+  }
+
+  /** With {@code isForced}, a majority of the voters is enough. */
+  CompletableFuture<Void> resumeGroup(Survey survey, boolean isForced) {
+    requireResumable(survey, isForced);
+    List<Integer> nodeIds =
+        survey.getVoterNodeIds().stream().filter(survey.reports()::containsKey).toList();
+    return peers
+        .collectReports(nodeIds, MembershipMethods.FREEZE, CALL_TIMEOUT)
+        .thenCompose(
+            reports -> {
+              if (reports.size() < nodeIds.size()) {
+                throw createRefusal("not all of nodeIds=" + nodeIds + " stopped");
+              }
+              var frozen = new Survey(reports, survey.initialNodeIds());
+              requireResumable(frozen, isForced);
+              return startReplicas(frozen);
+            });
+  }
+
+  private void requireResumable(Survey survey, boolean isForced) {
+    if (survey.findLeader().isPresent()) {
+      throw createRefusal("it has a leader");
+    }
+    if (survey.isComplete() || (isForced && survey.hasMajority())) {
+      return;
+    }
+    throw createRefusal(
+        survey.isEveryLogEmpty()
+            ? "no replica that answered has a log"
+            : "nodeIds=%s of the voters %s do not answer"
+                .formatted(survey.listAbsentNodeIds(), survey.getVoterNodeIds()));
+  }
+
+  private CompletableFuture<Void> startReplicas(Survey frozen) {
+    ReplicaReport best = frozen.getBestReport();
+    Map<Integer, ReplicaReport> reports = frozen.reports();
+    // An absent node stays a voter, under an identity that never runs, so that the quorum is as
+    // large as before.
+    List<Member> voters =
+        frozen.getVoterNodeIds().stream()
+            .map(
+                nodeId ->
+                    reports.containsKey(nodeId)
+                        ? reports.get(nodeId).getMember()
+                        : Member.newBuilder().setNodeId(nodeId).build())
+            .toList();
+    long term =
+        frozen.isComplete()
+            ? frozen.getHighestTerm() + 1
+            : Terms.getTermAfterForcedResume(frozen.getHighestTerm());
+    LOG.info(
+        "Group {} starts from the log of nodeId={} at index={}, without nodeIds={}",
+        peers.groupId(),
+        best.getMember().getNodeId(),
+        best.getLastLogIndex(),
+        frozen.listAbsentNodeIds());
+    ResumeRequest request =
+        ResumeRequest.newBuilder()
+            .setGroupId(peers.groupId())
+            .setTerm(term)
+            .setBestLogTerm(best.getLastLogTerm())
+            .build();
+    List<CompletableFuture<ResumeResponse>> starts =
+        voters.stream()
+            .filter(voter -> reports.containsKey(voter.getNodeId()))
+            .map(
+                voter -> {
+                  var builder = request.toBuilder().setMember(voter);
+                  if (voter.equals(best.getMember())) {
+                    builder.addAllVoters(voters);
+                  }
+                  return peers.call(
+                      voter.getNodeId(), MembershipMethods.RESUME, builder.build(), CALL_TIMEOUT);
+                })
+            .toList();
+    return Futures.collectAll(starts).thenApply(_ -> null);
+  }
+
+  private ConsensusException createRefusal(String cause) {
+    return new ConsensusException(
+        ConsensusException.Reason.REFUSED,
+        "Cannot resume groupId=%d: %s".formatted(peers.groupId(), cause));
+  }
+}

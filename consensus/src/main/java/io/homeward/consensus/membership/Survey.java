@@ -1,0 +1,95 @@
+package io.homeward.consensus.membership;
+
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.ReplicaReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The reports of a group's replicas, and what follows from them.
+ *
+ * @param reports by node id; not empty
+ * @param initialNodeIds the voters of the group if it has never existed
+ */
+record Survey(Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds) {
+  /** Returns the report of the replica that claims the leadership in the highest term. */
+  Optional<ReplicaReport> findLeader() {
+    return reports.values().stream()
+        .filter(Survey::isLeader)
+        .max(Comparator.comparingLong(ReplicaReport::getTerm));
+  }
+
+  static boolean isLeader(ReplicaReport report) {
+    return report.getLeaderNodeId() == report.getMember().getNodeId();
+  }
+
+  /** Returns the report with the highest last term, then the highest last index. */
+  ReplicaReport getBestReport() {
+    return reports.values().stream()
+        .max(
+            Comparator.comparingLong(ReplicaReport::getLastLogTerm)
+                .thenComparingLong(ReplicaReport::getLastLogIndex)
+                .thenComparingInt(report -> report.getMember().getNodeId()))
+        .orElseThrow();
+  }
+
+  boolean isEveryLogEmpty() {
+    return getBestReport().getLastLogIndex() == 0;
+  }
+
+  long getHighestTerm() {
+    return reports.values().stream().mapToLong(ReplicaReport::getTerm).max().orElseThrow();
+  }
+
+  /** Returns the nodes that may hold a commit which the best log lacks, and that log's node. */
+  SortedSet<Integer> getVoterNodeIds() {
+    if (isEveryLogEmpty()) {
+      return new TreeSet<>(initialNodeIds);
+    }
+    ReplicaReport best = getBestReport();
+    var nodeIds = new TreeSet<Integer>();
+    Stream.of(best.getVotersList(), best.getOldVotersList(), List.of(best.getMember()))
+        .flatMap(List::stream)
+        .forEach(member -> nodeIds.add(member.getNodeId()));
+    return nodeIds;
+  }
+
+  List<Integer> listAbsentNodeIds() {
+    return getVoterNodeIds().stream().filter(nodeId -> !reports.containsKey(nodeId)).toList();
+  }
+
+  /** Returns whether the best log is known to hold every commit that any disk still has. */
+  boolean isComplete() {
+    return listAbsentNodeIds().isEmpty()
+        && (!isEveryLogEmpty() || reports.values().stream().allMatch(ReplicaReport::getMayCreate));
+  }
+
+  /** Returns whether the voters that answered are enough to commit, and to stop the others. */
+  boolean hasMajority() {
+    return !isEveryLogEmpty() && 2 * listAbsentNodeIds().size() < getVoterNodeIds().size();
+  }
+
+  boolean isResuming() {
+    return reports.values().stream().anyMatch(ReplicaReport::getIsResuming);
+  }
+
+  /** Returns whether enough voters still run under their identities to elect a leader. */
+  boolean canElectLeader() {
+    ReplicaReport best = getBestReport();
+    return hasRunningMajority(best.getVotersList())
+        && (best.getOldVotersCount() == 0 || hasRunningMajority(best.getOldVotersList()));
+  }
+
+  private boolean hasRunningMajority(List<Member> voters) {
+    long runningCount =
+        reports.values().stream()
+            .filter(report -> report.getIsRunning() && voters.contains(report.getMember()))
+            .count();
+    return 2 * runningCount > voters.size();
+  }
+}

@@ -1,0 +1,215 @@
+package io.homeward.consensus.raft;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.LeadershipTracker;
+import io.homeward.consensus.Terms;
+import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.consensus.jraft.RaftListener;
+import io.homeward.consensus.jraft.RaftNode;
+import io.homeward.consensus.membership.MembershipReconciler;
+import io.homeward.protocol.consensus.JoinRequest;
+import io.homeward.protocol.consensus.JoinResponse;
+import io.homeward.protocol.consensus.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica while it runs under one identity. The {@link RaftListener} methods run on JRaft's
+ * thread, and all others on the group's scheduler.
+ */
+final class Incarnation<C extends MessageLite, R> implements RaftListener {
+  /** The parts of a replica that outlive its incarnations. */
+  record Context<C extends MessageLite, R>(
+      HostContext host,
+      int groupId,
+      Scheduler scheduler,
+      LeadershipTracker tracker,
+      LogApplier<C, R> applier,
+      ElectionBackoff backoff,
+      Consumer<Throwable> onFailure) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+
+  /** A large store keeps a long log, so that a restart needs no copy of the whole store. */
+  private static final int MAX_SNAPSHOT_INTERVAL_FACTOR = 16;
+
+  /** A joiner would have to start over if the log behind its snapshot were dropped. */
+  private static final int SNAPSHOT_POSTPONEMENT_FACTOR = 8;
+
+  private final Context<C, R> context;
+  private final Scheduler scheduler;
+  private final GroupDisk disk;
+  private final int forcedResumeCount;
+  private final RaftNode node;
+  private final ProposalQueue<C, R> proposals;
+  private final ReadBarrier readBarrier;
+  private @Nullable MembershipReconciler reconciler;
+  private long snapshotAppliedBytes;
+  private boolean isTakingSnapshot;
+  private boolean isStopped;
+
+  /** {@code term} is any term of the history that the replica belongs to. */
+  Incarnation(Context<C, R> context, GroupDisk disk, Member member, long term) {
+    this.context = context;
+    this.disk = disk;
+    scheduler = context.scheduler();
+    forcedResumeCount = Terms.getForcedResumeCount(term);
+    node = new RaftNode(context.host().runtime(), context.groupId(), member, disk, this);
+    proposals =
+        new ProposalQueue<>(
+            scheduler, context.tracker(), node, context.host().settings().batchInterval());
+    readBarrier = new ReadBarrier(scheduler, context.tracker(), node);
+  }
+
+  RaftNode getNode() {
+    return node;
+  }
+
+  ProposalQueue<C, R> getProposals() {
+    return proposals;
+  }
+
+  ReadBarrier getReadBarrier() {
+    return readBarrier;
+  }
+
+  int getForcedResumeCount() {
+    return forcedResumeCount;
+  }
+
+  JoinResponse handleJoin(JoinRequest request) {
+    if (reconciler == null || request.getForcedResumeCount() != forcedResumeCount) {
+      throw context.tracker().createNotLeaderError();
+    }
+    return reconciler.handleJoin(request);
+  }
+
+  /** Runs about once a second. */
+  void runMaintenance() {
+    if (reconciler != null) {
+      reconciler.reconcile();
+    }
+    if (context.backoff().decay(scheduler.getNanoTime())) {
+      node.setElectionTimeout(context.backoff().getTimeout());
+    }
+    if (isSnapshotDue()) {
+      isTakingSnapshot = true;
+      long appliedBytes = context.applier().getAppliedBytes();
+      Futures.completeOn(scheduler, node.takeSnapshot())
+          .whenComplete(
+              (_, failure) -> {
+                isTakingSnapshot = false;
+                snapshotAppliedBytes = failure == null ? appliedBytes : snapshotAppliedBytes;
+              });
+    }
+  }
+
+  private boolean isSnapshotDue() {
+    long minBytes = context.host().settings().snapshotIntervalBytes();
+    long newBytes = context.applier().getAppliedBytes() - snapshotAppliedBytes;
+    // A resumed candidate's configuration must reach a snapshot only through the log.
+    if (isTakingSnapshot
+        || newBytes < minBytes
+        || context.tracker().getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
+      return false;
+    }
+    long dueBytes =
+        Math.clamp(
+            context.applier().getStoreSizeBytes(),
+            minBytes,
+            minBytes * MAX_SNAPSHOT_INTERVAL_FACTOR);
+    boolean isPostponed = reconciler != null && reconciler.hasLaggingJoiner();
+    return newBytes >= dueBytes * (isPostponed ? SNAPSHOT_POSTPONEMENT_FACTOR : 1);
+  }
+
+  /** Ends the leadership at once. The future completes when the log is final. */
+  CompletableFuture<Void> stop() {
+    changeLeadership(
+        new Leadership(context.tracker().getLeadership().term(), Leadership.NO_LEADER, false));
+    isStopped = true;
+    proposals.failInFlight();
+    return context.host().runBlocking(node::stop);
+  }
+
+  private void changeLeadership(Leadership leadership) {
+    if (isStopped) {
+      return;
+    }
+    if (reconciler != null) {
+      reconciler.close();
+      reconciler = null;
+    }
+    if (leadership.isLeader()) {
+      LOG.info("Group {} has its leader here, in term={}", context.groupId(), leadership.term());
+      reconciler =
+          new MembershipReconciler(
+              context.groupId(), scheduler, node, context.applier()::getAppliedState);
+      if (context.applier().getAppliedState().getTargetVoterNodeIdsCount() == 0) {
+        proposals.addTargetVoters(
+            node.listVoters().stream().map(Member::getNodeId).sorted().toList());
+      }
+    }
+    context.tracker().setLeadership(leadership);
+    if (!leadership.isLeader()) {
+      proposals.failWaiting();
+      readBarrier.failAll();
+    }
+  }
+
+  @Override
+  public void onCommitted(List<CommittedEntry> entries) throws IOException {
+    context.applier().queueEntries(entries);
+  }
+
+  @Override
+  public CompletableFuture<Void> saveCheckpoint(Path directory) {
+    return context.applier().saveCheckpoint(directory);
+  }
+
+  @Override
+  public void loadCheckpoint(Path directory, long lastIncludedIndex) throws IOException {
+    context.applier().loadCheckpoint(disk, directory, lastIncludedIndex);
+  }
+
+  @Override
+  public void onLeadershipChanged(Leadership leadership) {
+    scheduler.execute(() -> changeLeadership(leadership));
+  }
+
+  @Override
+  public void onTimeout() {
+    scheduler.execute(
+        () -> {
+          // A joiner hears nothing between two membership changes, which is no sign of overload.
+          if (!isStopped
+              && node.listVoters().contains(node.getMember())
+              && context.backoff().recordTimeout(scheduler.getNanoTime())) {
+            node.setElectionTimeout(context.backoff().getTimeout());
+          }
+        });
+  }
+
+  @Override
+  public boolean isApplyQueueFull() {
+    return context.applier().isQueueFull();
+  }
+
+  @Override
+  public void onFailure(Throwable failure) {
+    scheduler.execute(
+        () -> {
+          if (!isStopped) {
+            context.onFailure().accept(failure);
+          }
+        });
+  }
+}

@@ -1,0 +1,228 @@
+package io.homeward.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.consensus.disk.RocksKeyValueStore;
+import io.homeward.consensus.jraft.RaftListener.CommittedEntry;
+import io.homeward.consensus.store.EmptyReader;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.store.Keys;
+import io.homeward.protocol.consensus.AppliedState;
+import io.homeward.protocol.consensus.LogBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns a replica's rows, and runs its state machine on the group's scheduler. The methods that
+ * supply entries or rows run on other threads, one at a time, and queue their work in that order.
+ */
+final class LogApplier<C extends MessageLite, R> {
+  private static final byte[] APPLIED_STATE_KEY = {Keys.RESERVED_PREFIX};
+  private static final int FORMAT_VERSION = 1;
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private record ParsedEntry<C extends MessageLite, R>(
+      EntryContext context,
+      List<C> commands,
+      List<Integer> targetVoterNodeIds,
+      ProposalQueue<C, R>.@Nullable Proposal proposal) {}
+
+  private final HostContext host;
+  private final Scheduler scheduler;
+  private final StateMachine<C, R> stateMachine;
+  private final Consumer<Throwable> onFailure;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** The applied index once the scheduler has run everything queued. */
+  private volatile long queuedIndex;
+
+  private @Nullable RocksKeyValueStore store;
+  private AppliedState appliedState = AppliedState.getDefaultInstance();
+  private long appliedBytes;
+  private boolean hasFailed;
+
+  LogApplier(
+      HostContext host,
+      Scheduler scheduler,
+      StateMachine<C, R> stateMachine,
+      Consumer<Throwable> onFailure) {
+    this.host = host;
+    this.scheduler = scheduler;
+    this.stateMachine = stateMachine;
+    this.onFailure = onFailure;
+  }
+
+  KeyValueReader getRows() {
+    return store == null ? new EmptyReader() : store;
+  }
+
+  AppliedState getAppliedState() {
+    return appliedState;
+  }
+
+  /** Returns the size of the entries applied by this process. */
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  long getStoreSizeBytes() {
+    return store == null ? 0 : store.getSizeBytes();
+  }
+
+  boolean isQueueFull() {
+    return queuedBytes.get() > MAX_QUEUED_BYTES;
+  }
+
+  /** Detaches the rows at once, and closes them in the background. */
+  CompletableFuture<Void> closeRows() {
+    RocksKeyValueStore closed = store;
+    store = null;
+    appliedState = AppliedState.getDefaultInstance();
+    return closed == null
+        ? CompletableFuture.completedFuture(null)
+        : host.runBlocking(closed::close);
+  }
+
+  void openRows(GroupDisk disk) throws IOException {
+    queueRows(disk, disk.openRows());
+  }
+
+  void loadCheckpoint(GroupDisk disk, Path checkpoint, long lastIncludedIndex) throws IOException {
+    if (lastIncludedIndex > queuedIndex) {
+      queueRows(disk, disk.restoreRows(checkpoint));
+    }
+  }
+
+  /** The checkpoint may be ahead of its snapshot; its applied index makes a replay skip that. */
+  CompletableFuture<Void> saveCheckpoint(Path directory) {
+    return CompletableFuture.supplyAsync(this::getHealthyStore, scheduler)
+        .thenCompose(rows -> host.runBlocking(() -> rows.createCheckpoint(directory)));
+  }
+
+  void queueEntries(List<CommittedEntry> entries) throws IOException {
+    List<ParsedEntry<C, R>> parsed = new ArrayList<>(entries.size());
+    long byteCount = 0;
+    for (CommittedEntry entry : entries) {
+      if (entry.index() > queuedIndex) {
+        byteCount += entry.data().remaining();
+        parsed.add(parseEntry(entry));
+        queuedIndex = entry.index();
+      } else if (entry.proposal() != null) {
+        throw new IOException(
+            "The rows have appliedIndex=%d, but the log was lost from index=%d on"
+                .formatted(queuedIndex, entry.index()));
+      }
+    }
+    if (!parsed.isEmpty()) {
+      long parsedBytes = byteCount;
+      queuedBytes.addAndGet(parsedBytes);
+      queueTask(() -> applyEntries(parsed, parsedBytes));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Only this group's ProposalQueue proposes entries.
+  private ParsedEntry<C, R> parseEntry(CommittedEntry entry) throws IOException {
+    LogBatch batch = LogBatch.parseFrom(entry.data());
+    requireVersion("A log entry", batch.getFormatVersion(), ProposalQueue.FORMAT_VERSION);
+    var proposal = (ProposalQueue<C, R>.Proposal) entry.proposal();
+    List<C> commands = proposal == null ? new ArrayList<>() : proposal.getCommands();
+    if (proposal == null) {
+      for (ByteString command : batch.getCommandsList()) {
+        commands.add(stateMachine.getCommandParser().parseFrom(command));
+      }
+    }
+    var context =
+        new EntryContext(
+            entry.term(), entry.index(), batch.getStampMillis(), batch.getEpochMillis());
+    return new ParsedEntry<>(context, commands, batch.getTargetVoterNodeIdsList(), proposal);
+  }
+
+  private void applyEntries(List<ParsedEntry<C, R>> entries, long byteCount) {
+    RocksKeyValueStore rows = getHealthyStore();
+    KeyValueBatch batch = rows.createBatch();
+    AppliedState.Builder state = appliedState.toBuilder().setFormatVersion(FORMAT_VERSION);
+    List<Runnable> completions = new ArrayList<>();
+    for (ParsedEntry<C, R> entry : entries) {
+      List<R> results = new ArrayList<>(entry.commands().size());
+      for (C command : entry.commands()) {
+        results.add(stateMachine.applyCommand(batch, entry.context(), command));
+      }
+      state.setAppliedIndex(entry.context().index());
+      if (!entry.targetVoterNodeIds().isEmpty()) {
+        state.clearTargetVoterNodeIds().addAllTargetVoterNodeIds(entry.targetVoterNodeIds());
+      }
+      var proposal = entry.proposal();
+      if (proposal != null) {
+        completions.add(() -> proposal.complete(results));
+      }
+    }
+    appliedState = state.build();
+    batch.put(APPLIED_STATE_KEY, appliedState.toByteArray());
+    rows.write(batch);
+    queuedBytes.addAndGet(-byteCount);
+    appliedBytes += byteCount;
+    stateMachine.onApplied(rows);
+    completions.forEach(Runnable::run);
+  }
+
+  private void queueRows(GroupDisk disk, RocksKeyValueStore rows) throws IOException {
+    byte[] encoded = rows.get(APPLIED_STATE_KEY);
+    AppliedState state =
+        encoded == null ? AppliedState.getDefaultInstance() : AppliedState.parseFrom(encoded);
+    requireVersion("The state machine's store", state.getFormatVersion(), FORMAT_VERSION);
+    queuedIndex = state.getAppliedIndex();
+    queueTask(
+        () -> {
+          RocksKeyValueStore previous = store;
+          store = rows;
+          appliedState = state;
+          if (previous != null) {
+            host.runBlocking(() -> disk.deleteRows(previous));
+          }
+          stateMachine.reloadState(rows);
+        });
+  }
+
+  private void queueTask(Runnable task) {
+    scheduler.execute(
+        () -> {
+          try {
+            if (!hasFailed) {
+              task.run();
+            }
+          } catch (RuntimeException | Error e) {
+            // No later entry may be applied on top of the missing one.
+            hasFailed = true;
+            onFailure.accept(e);
+          }
+        });
+  }
+
+  private RocksKeyValueStore getHealthyStore() {
+    if (hasFailed) {
+      throw new IllegalStateException("The state machine has failed");
+    }
+    return Objects.requireNonNull(store);
+  }
+
+  private static void requireVersion(String subject, int version, int maxVersion)
+      throws IOException {
+    if (version > maxVersion) {
+      throw new IOException(
+          "%s has formatVersion=%d, but this release reads up to %d"
+              .formatted(subject, version, maxVersion));
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.homeward.consensus.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.ConsensusException.Reason;
+import io.homeward.consensus.LeaderClock;
+import io.homeward.consensus.LeadershipTracker;
+import io.homeward.consensus.jraft.RaftNode;
+import io.homeward.protocol.consensus.LogBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Packs a leader's commands into log entries. An idle group proposes at once; a busy one collects
+ * commands while earlier entries are in flight.
+ */
+final class ProposalQueue<C extends MessageLite, R> {
+  static final int FORMAT_VERSION = 1;
+
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+  private static final int TARGET_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_WAITING_ENTRY_COUNT = 128;
+
+  /** The commands of one entry, and those who wait for them. */
+  final class Proposal implements Closure {
+    private final List<C> commands = new ArrayList<>();
+    private final List<CompletableFuture<R>> results = new ArrayList<>();
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private List<Integer> targetVoterNodeIds = List.of();
+    private int byteCount;
+
+    List<C> getCommands() {
+      return commands;
+    }
+
+    void complete(List<R> values) {
+      finishProposal(this);
+      for (int i = 0; i < values.size(); i++) {
+        results.get(i).complete(values.get(i));
+      }
+      completion.complete(null);
+    }
+
+    private void fail(ConsensusException failure) {
+      finishProposal(this);
+      results.forEach(result -> result.completeExceptionally(failure));
+      completion.completeExceptionally(failure);
+    }
+
+    @Override
+    public void run(Status status) {
+      scheduler.execute(
+          () -> fail(new ConsensusException(Reason.OUTCOME_UNKNOWN, status.toString())));
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final LeadershipTracker tracker;
+  private final RaftNode node;
+  private final long batchIntervalNanos;
+  private final Deque<Proposal> waiting = new ArrayDeque<>();
+  private final Deque<Proposal> inFlight = new ArrayDeque<>();
+  private long nextEntryNanos;
+  private boolean isFlushScheduled;
+
+  ProposalQueue(
+      Scheduler scheduler, LeadershipTracker tracker, RaftNode node, Duration batchInterval) {
+    this.scheduler = scheduler;
+    this.tracker = tracker;
+    this.node = node;
+    batchIntervalNanos = batchInterval.toNanos();
+    nextEntryNanos = scheduler.getNanoTime();
+  }
+
+  CompletableFuture<R> addCommand(C command) {
+    if (waiting.size() >= MAX_WAITING_ENTRY_COUNT) {
+      return CompletableFuture.failedFuture(
+          new ConsensusException(Reason.OVERLOADED, "waitingEntryCount=" + waiting.size()));
+    }
+    Proposal proposal = getOpenProposal();
+    var result = new CompletableFuture<R>();
+    proposal.commands.add(command);
+    proposal.results.add(result);
+    proposal.byteCount += command.getSerializedSize() + Integer.BYTES;
+    return result;
+  }
+
+  CompletableFuture<Void> addTargetVoters(List<Integer> nodeIds) {
+    Proposal proposal = getOpenProposal();
+    proposal.targetVoterNodeIds = nodeIds;
+    return proposal.completion.copy();
+  }
+
+  /** Fails the commands that JRaft has not seen. Those in flight may still be committed. */
+  void failWaiting() {
+    ConsensusException failure = tracker.createNotLeaderError();
+    List<Proposal> failed = List.copyOf(waiting);
+    waiting.clear();
+    failed.forEach(proposal -> proposal.fail(failure));
+  }
+
+  void failInFlight() {
+    var failure = new ConsensusException(Reason.OUTCOME_UNKNOWN, "The replica has stopped");
+    List.copyOf(inFlight).forEach(proposal -> proposal.fail(failure));
+  }
+
+  private Proposal getOpenProposal() {
+    if (waiting.isEmpty() || waiting.getLast().byteCount >= TARGET_ENTRY_BYTES) {
+      waiting.addLast(new Proposal());
+      scheduleFlush();
+    }
+    return waiting.getLast();
+  }
+
+  private void finishProposal(Proposal proposal) {
+    inFlight.remove(proposal);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (isFlushScheduled || waiting.isEmpty() || inFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+      return;
+    }
+    isFlushScheduled = true;
+    long delayNanos = nextEntryNanos - scheduler.getNanoTime();
+    if (delayNanos > 0 && waiting.size() == 1) {
+      scheduler.schedule(Duration.ofNanos(delayNanos), this::flush);
+    } else {
+      // Commands that arrive in the same pass of the event loop share the entry.
+      scheduler.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    tracker.readLeaderClock().filter(_ -> !waiting.isEmpty()).ifPresent(this::proposeNext);
+  }
+
+  private void proposeNext(LeaderClock clock) {
+    Proposal proposal = waiting.removeFirst();
+    inFlight.addLast(proposal);
+    nextEntryNanos = scheduler.getNanoTime() + batchIntervalNanos;
+    LogBatch.Builder batch =
+        LogBatch.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setStampMillis(clock.stampMillis())
+            .setEpochMillis(scheduler.getEpochMillis())
+            .addAllTargetVoterNodeIds(proposal.targetVoterNodeIds);
+    proposal.commands.forEach(command -> batch.addCommands(command.toByteString()));
+    node.propose(clock.term(), batch.build().toByteArray(), proposal);
+    scheduleFlush();
+  }
+}

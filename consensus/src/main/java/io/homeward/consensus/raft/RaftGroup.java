@@ -1,0 +1,320 @@
+package io.homeward.consensus.raft;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.GroupOptions;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.GroupStatus.State;
+import io.homeward.consensus.LeaderClock;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.LeadershipTracker;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.membership.GroupFinder;
+import io.homeward.consensus.membership.GroupPeers;
+import io.homeward.consensus.membership.LocalReplica;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.consensus.AppliedState;
+import io.homeward.protocol.consensus.JoinRequest;
+import io.homeward.protocol.consensus.JoinResponse;
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.protocol.consensus.RaftResponse;
+import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ResumeRequest;
+import io.homeward.protocol.consensus.ResumeResponse;
+import io.homeward.rpc.TrafficClass;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link ReplicatedGroup} on JRaft. */
+final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>, LocalReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+  private final HostContext host;
+  private final Scheduler scheduler;
+  private final LeadershipTracker tracker;
+  private final LogApplier<C, R> applier;
+  private final ReplicaLifecycle<C, R> lifecycle;
+  private final GroupFinder finder;
+  private final Counter commandCounter;
+  private final Counter electionCounter;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private GroupOptions options;
+  private Cancellable maintenance = () -> {};
+  private volatile boolean isClosing;
+  private boolean hasFailed;
+
+  RaftGroup(
+      HostContext host,
+      GroupOptions options,
+      Scheduler scheduler,
+      StateMachine<C, R> stateMachine,
+      CompletableFuture<Void> predecessorClosed) {
+    this.host = host;
+    this.options = options;
+    this.scheduler = scheduler;
+    int groupId = options.groupId();
+    tracker = new LeadershipTracker(scheduler);
+    applier = new LogApplier<>(host, scheduler, stateMachine, this::fail);
+    var backoff = new ElectionBackoff(host.settings().electionTimeout(), scheduler.getNanoTime());
+    lifecycle =
+        new ReplicaLifecycle<>(
+            new Incarnation.Context<>(
+                host, groupId, scheduler, tracker, applier, backoff, this::fail),
+            predecessorClosed);
+    finder =
+        new GroupFinder(
+            host.nodeId(), this, new GroupPeers(groupId, host.runtime().getRpcClient(), scheduler));
+    commandCounter = host.meters().counter("homeward.consensus.commands", "group", "" + groupId);
+    electionCounter =
+        host.meters().counter("homeward.consensus.elections.won", "group", "" + groupId);
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Any thread may call it. */
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  CompletableFuture<Void> getClosedFuture() {
+    return closed;
+  }
+
+  /** Must be the first task that the group runs on its scheduler. */
+  void start() {
+    lifecycle.open();
+    if (!isClosing) {
+      tracker.addListener(leadership -> electionCounter.increment(leadership.isLeader() ? 1 : 0));
+      finder.start();
+      maintenance = scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL, this::runMaintenance);
+    }
+  }
+
+  private void runMaintenance() {
+    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    if (incarnation != null) {
+      incarnation.runMaintenance();
+    }
+    // Followers talk to each other only in an election, which must not wait for handshakes.
+    for (int nodeId : getAppliedState().getTargetVoterNodeIdsList()) {
+      host.runtime().getRpcClient().keepConnected(nodeId, TrafficClass.CONSENSUS);
+    }
+  }
+
+  /** Runs on the network scheduler. */
+  CompletableFuture<RaftResponse> handleRaftRequest(RaftRequest request) {
+    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    if (incarnation == null
+        || incarnation.getNode().getMember().getIncarnation() != request.getTargetIncarnation()) {
+      return failedFuture(
+          new ConsensusException(
+              ConsensusException.Reason.REFUSED, "The request's incarnation is not running"));
+    }
+    return incarnation.getNode().handleRequest(request);
+  }
+
+  CompletableFuture<ReplicaReport> handleInspect() {
+    return lifecycle.inspect().thenApply(this::completeReport);
+  }
+
+  CompletableFuture<ReplicaReport> handleFreeze() {
+    return lifecycle.freeze().thenApply(this::completeReport);
+  }
+
+  private ReplicaReport completeReport(ReplicaReport.Builder report) {
+    return report.setMayCreate(options.mayCreate()).build();
+  }
+
+  CompletableFuture<ResumeResponse> handleResume(ResumeRequest request) {
+    return lifecycle.resume(request).thenApply(_ -> ResumeResponse.getDefaultInstance());
+  }
+
+  CompletableFuture<JoinResponse> handleJoin(JoinRequest request) {
+    return callAsLeader(leader -> CompletableFuture.completedFuture(leader.handleJoin(request)));
+  }
+
+  @Override
+  public CompletableFuture<R> propose(C command) {
+    commandCounter.increment();
+    return callAsLeader(leader -> leader.getProposals().addCommand(command));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
+    return callAsLeader(leader -> leader.getReadBarrier().awaitConfirmation())
+        .thenApply(_ -> query.apply(applier.getRows()));
+  }
+
+  @Override
+  public CompletableFuture<Void> setVoters(List<Integer> nodeIds) {
+    List<Integer> sorted = new GroupOptions(options.groupId(), nodeIds, false).voterNodeIds();
+    return callAsLeader(leader -> leader.getProposals().addTargetVoters(sorted));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(int nodeId) {
+    return callAsLeader(
+        leader ->
+            leader.getNode().listLiveVoters().stream()
+                .filter(voter -> voter.getNodeId() == nodeId)
+                .findFirst()
+                .map(
+                    voter ->
+                        Futures.completeOn(scheduler, leader.getNode().transferLeadership(voter)))
+                .orElseGet(
+                    () ->
+                        failedFuture(
+                            new ConsensusException(
+                                ConsensusException.Reason.REFUSED,
+                                "nodeId=" + nodeId + " is not a live voter"))));
+  }
+
+  private <T> CompletableFuture<T> callAsLeader(
+      Function<Incarnation<C, R>, CompletableFuture<T>> operation) {
+    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    return incarnation != null && getLeadership().isLeader()
+        ? operation.apply(incarnation)
+        : failedFuture(tracker.createNotLeaderError());
+  }
+
+  @Override
+  public CompletableFuture<Void> forceResume() {
+    return finder.forceResume();
+  }
+
+  @Override
+  public KeyValueReader getLocalState() {
+    return applier.getRows();
+  }
+
+  @Override
+  public Leadership getLeadership() {
+    return tracker.getLeadership();
+  }
+
+  @Override
+  public Cancellable addLeadershipListener(Consumer<Leadership> listener) {
+    return tracker.addListener(listener);
+  }
+
+  @Override
+  public Optional<LeaderClock> readLeaderClock() {
+    return tracker.readLeaderClock();
+  }
+
+  @Override
+  public GroupStatus getStatus() {
+    List<Integer> targetNodeIds = getAppliedState().getTargetVoterNodeIdsList();
+    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    State state = isVoter() ? State.FOLLOWER : State.JOINING;
+    List<Integer> unavailableNodeIds = List.of();
+    if (hasFailed) {
+      state = State.FAILED;
+    } else if (incarnation != null && getLeadership().isLeader()) {
+      state = State.LEADER;
+      List<Integer> liveNodeIds = listNodeIds(incarnation.getNode().listLiveVoters());
+      unavailableNodeIds = targetNodeIds.stream().filter(id -> !liveNodeIds.contains(id)).toList();
+    } else if (getLeadership().leaderNodeId() == Leadership.NO_LEADER
+        && finder.findAwaitedNodeIds().isPresent()) {
+      state = State.AWAITING_VOTERS;
+      unavailableNodeIds = finder.findAwaitedNodeIds().orElseThrow();
+    }
+    return new GroupStatus(
+        state,
+        getLeadership(),
+        getAppliedState().getAppliedIndex(),
+        listNodeIds(listVoters()),
+        targetNodeIds,
+        unavailableNodeIds);
+  }
+
+  private static List<Integer> listNodeIds(List<Member> members) {
+    return members.stream().map(Member::getNodeId).distinct().sorted().toList();
+  }
+
+  @Override
+  public void updateOptions(GroupOptions changed) {
+    options = changed;
+  }
+
+  @Override
+  public GroupOptions getOptions() {
+    return options;
+  }
+
+  @Override
+  public AppliedState getAppliedState() {
+    return applier.getAppliedState();
+  }
+
+  @Override
+  public List<Member> listVoters() {
+    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    return incarnation == null ? List.of() : incarnation.getNode().listVoters();
+  }
+
+  @Override
+  public boolean isVoter() {
+    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    return incarnation != null && listVoters().contains(incarnation.getNode().getMember());
+  }
+
+  @Override
+  public CompletableFuture<Member> prepareToJoin(long leaderTerm) {
+    return lifecycle.prepareToJoin(leaderTerm);
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return shutDown(false);
+  }
+
+  @Override
+  public CompletableFuture<Void> destroy() {
+    return shutDown(true);
+  }
+
+  private CompletableFuture<Void> shutDown(boolean shouldErase) {
+    if (!isClosing) {
+      isClosing = true;
+      finder.close();
+      maintenance.cancel();
+      lifecycle.close(shouldErase).whenComplete((_, failure) -> finishClosing(failure));
+    }
+    return closed.copy();
+  }
+
+  private void finishClosing(@Nullable Throwable failure) {
+    if (failure != null) {
+      LOG.warn("Group {} did not close cleanly", options.groupId(), failure);
+    }
+    closed.complete(null);
+  }
+
+  private void fail(Throwable failure) {
+    if (!isClosing) {
+      LOG.error("The replica of group {} has failed", options.groupId(), failure);
+      hasFailed = true;
+      close();
+      host.onFatalError().accept(failure);
+    }
+  }
+}

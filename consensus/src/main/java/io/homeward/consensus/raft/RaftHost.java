@@ -1,0 +1,138 @@
+package io.homeward.consensus.raft;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.GroupOptions;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.disk.NodeDisk;
+import io.homeward.consensus.jraft.JraftRuntime;
+import io.homeward.consensus.membership.MembershipMethods;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcServer;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs a node's replicas on JRaft, with one shared log and a RocksDB store each. */
+public final class RaftHost implements GroupHost, AutoCloseable {
+  private final HostContext context;
+  private final Map<Integer, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
+  private boolean isClosed;
+
+  /**
+   * Returns at once, and opens {@code directory} in the background.
+   *
+   * @param rpcClient its scheduler sends and receives the Raft messages of all groups
+   * @param onFatalError is told when a replica has stopped after a disk error or a state machine
+   *     exception. Only a restart of the process brings the replica back.
+   */
+  public RaftHost(
+      int nodeId,
+      Path directory,
+      ConsensusSettings settings,
+      RpcClient rpcClient,
+      RpcServer rpcServer,
+      MeterRegistry meters,
+      Consumer<Throwable> onFatalError) {
+    var disk = new CompletableFuture<NodeDisk>();
+    context =
+        new HostContext(nodeId, settings, new JraftRuntime(rpcClient), disk, meters, onFatalError);
+    context
+        .runBlocking(() -> disk.complete(new NodeDisk(directory, settings)))
+        .exceptionally(
+            failure -> {
+              disk.completeExceptionally(failure);
+              return null;
+            });
+    registerHandlers(rpcServer, rpcClient.getScheduler());
+  }
+
+  private void registerHandlers(RpcServer server, Scheduler scheduler) {
+    server.register(
+        JraftRuntime.RAFT_METHOD,
+        scheduler,
+        (_, request) ->
+            findGroup(request.getGroupId()).thenCompose(group -> group.handleRaftRequest(request)));
+    server.register(
+        MembershipMethods.INSPECT,
+        scheduler,
+        (_, request) -> callGroup(request.getGroupId(), RaftGroup::handleInspect));
+    server.register(
+        MembershipMethods.FREEZE,
+        scheduler,
+        (_, request) -> callGroup(request.getGroupId(), RaftGroup::handleFreeze));
+    server.register(
+        MembershipMethods.RESUME,
+        scheduler,
+        (_, request) -> callGroup(request.getGroupId(), group -> group.handleResume(request)));
+    server.register(
+        MembershipMethods.JOIN,
+        scheduler,
+        (_, request) -> callGroup(request.getGroupId(), group -> group.handleJoin(request)));
+  }
+
+  @Override
+  public synchronized <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
+      GroupOptions options, Scheduler scheduler, StateMachine<C, R> stateMachine) {
+    RaftGroup<?, ?> predecessor = groups.get(options.groupId());
+    if (isClosed || (predecessor != null && !predecessor.isClosing())) {
+      throw new IllegalStateException(
+          "groupId=" + options.groupId() + " is already open, or its host is closed");
+    }
+    CompletableFuture<Void> predecessorClosed =
+        predecessor == null
+            ? CompletableFuture.completedFuture(null)
+            : predecessor.getClosedFuture();
+    var group = new RaftGroup<>(context, options, scheduler, stateMachine, predecessorClosed);
+    scheduler.execute(group::start);
+    groups.put(options.groupId(), group);
+    return group;
+  }
+
+  /**
+   * Stops all replicas; a leader first asks another voter to take over. It blocks, and needs the
+   * schedulers of the groups and of the RPC client to be running.
+   */
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    List<CompletableFuture<Void>> closings =
+        groups.values().stream()
+            .map(group -> Futures.startOn(group.getScheduler(), group::close))
+            .toList();
+    Futures.collectAll(closings).join();
+    context.disk().thenAccept(NodeDisk::close).exceptionally(_ -> null).join();
+  }
+
+  private <T> CompletableFuture<T> callGroup(
+      int groupId, Function<RaftGroup<?, ?>, CompletableFuture<T>> operation) {
+    // Queued even on the same thread, so that it follows the group's start.
+    return findGroup(groupId)
+        .thenCompose(
+            group ->
+                CompletableFuture.supplyAsync(() -> operation.apply(group), group.getScheduler()))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<RaftGroup<?, ?>> findGroup(int groupId) {
+    RaftGroup<?, ?> group = groups.get(groupId);
+    return group != null
+        ? CompletableFuture.completedFuture(group)
+        : CompletableFuture.failedFuture(
+            new ConsensusException(
+                ConsensusException.Reason.REFUSED, "groupId=" + groupId + " is not open"));
+  }
+}

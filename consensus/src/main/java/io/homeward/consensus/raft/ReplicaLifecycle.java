@@ -1,0 +1,259 @@
+package io.homeward.consensus.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.Terms;
+import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.consensus.jraft.Members;
+import io.homeward.consensus.jraft.RaftNode;
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ResumeRequest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and stops a replica's incarnations, one operation at a time. A replica begins stopped, and
+ * never runs under an identity that it had before (invariant I8).
+ */
+final class ReplicaLifecycle<C extends MessageLite, R> {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
+  private static final RandomGenerator RANDOM = new SecureRandom();
+
+  /** How long after a resume its election has before another resume may start. */
+  private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Incarnation.Context<C, R> context;
+  private final HostContext host;
+  private final Scheduler scheduler;
+  private final CompletableFuture<GroupDisk> groupDisk;
+  private CompletableFuture<?> lastOperation;
+  private volatile @Nullable Incarnation<C, R> running;
+  private Member member;
+  private boolean isFrozen;
+  private boolean isClosed;
+  private long resumeDeadlineNanos;
+
+  /** Touches the disk only after {@code predecessorClosed}. */
+  ReplicaLifecycle(Incarnation.Context<C, R> context, CompletableFuture<Void> predecessorClosed) {
+    this.context = context;
+    host = context.host();
+    scheduler = context.scheduler();
+    member = Member.newBuilder().setNodeId(host.nodeId()).build();
+    resumeDeadlineNanos = scheduler.getNanoTime();
+    groupDisk =
+        predecessorClosed
+            .thenCompose(_ -> host.disk())
+            .thenCompose(disk -> host.callBlocking(() -> disk.openGroup(context.groupId())));
+    lastOperation = groupDisk;
+  }
+
+  /** Any thread may call it. */
+  @Nullable Incarnation<C, R> findRunning() {
+    return running;
+  }
+
+  /** Opens the rows, so that the first start need not wait for that. */
+  void open() {
+    enqueue(disk -> failOnError(runBlocking(() -> context.applier().openRows(disk))));
+  }
+
+  /** Runs after every earlier operation, and fails if the replica is closed by then. */
+  CompletableFuture<ReplicaReport.Builder> inspect() {
+    return enqueue(this::createReport);
+  }
+
+  CompletableFuture<ReplicaReport.Builder> freeze() {
+    return enqueue(
+        disk -> {
+          if (context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER) {
+            throw createRefusal("has a leader");
+          }
+          return stopRunning()
+              .thenCompose(
+                  _ -> {
+                    member = drawMember();
+                    isFrozen = true;
+                    return createReport(disk);
+                  });
+        });
+  }
+
+  CompletableFuture<Void> resume(ResumeRequest request) {
+    return enqueue(
+        disk -> {
+          if (!isFrozen || !member.equals(request.getMember())) {
+            throw createRefusal("has left the identity that this resume names");
+          }
+          return failOnError(
+                  eraseIfSuperseded(disk, request.getBestLogTerm())
+                      .thenCompose(_ -> start(disk, request.getTerm(), request.getVotersList())))
+              .thenRun(
+                  () -> resumeDeadlineNanos = scheduler.getNanoTime() + RESUME_TIMEOUT.toNanos());
+        });
+  }
+
+  CompletableFuture<Member> prepareToJoin(long leaderTerm) {
+    return enqueue(
+        disk -> {
+          Incarnation<C, R> current = running;
+          if (current != null
+              && current.getForcedResumeCount() >= Terms.getForcedResumeCount(leaderTerm)) {
+            return completedFuture(member);
+          }
+          return failOnError(
+                  stopRunning()
+                      .thenCompose(_ -> eraseIfSuperseded(disk, leaderTerm))
+                      .thenCompose(
+                          _ -> {
+                            member = drawMember();
+                            return start(disk, leaderTerm, List.of());
+                          }))
+              .thenApply(_ -> member);
+        });
+  }
+
+  /** Ends the replica for good, whatever has failed before. */
+  CompletableFuture<Void> close(boolean shouldErase) {
+    isClosed = true;
+    CompletableFuture<Void> stopped = stopRunning();
+    CompletableFuture<Void> closed =
+        CompletableFuture.allOf(lastOperation, stopped)
+            .handleAsync((_, _) -> stopRunning(), scheduler)
+            .thenCompose(Function.identity())
+            .thenComposeAsync(_ -> context.applier().closeRows(), scheduler)
+            .thenCompose(
+                _ ->
+                    shouldErase
+                        ? groupDisk.thenCompose(disk -> host.runBlocking(disk::erase))
+                        : completedFuture(null));
+    lastOperation = closed;
+    return Futures.completeOn(scheduler, closed);
+  }
+
+  private <T> CompletableFuture<T> enqueue(Function<GroupDisk, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result =
+        lastOperation
+            .handle((_, _) -> groupDisk)
+            .thenCompose(Function.identity())
+            .whenCompleteAsync((_, failure) -> reportFailure(failure), scheduler)
+            .thenCompose(
+                disk -> {
+                  if (isClosed) {
+                    throw createRefusal("is closed");
+                  }
+                  return operation.apply(disk);
+                });
+    lastOperation = result;
+    return result;
+  }
+
+  private CompletableFuture<Void> start(GroupDisk disk, long term, List<Member> voters) {
+    isFrozen = false;
+    var incarnation = new Incarnation<>(context, disk, member, term);
+    RaftNode node = incarnation.getNode();
+    Duration electionTimeout = context.backoff().getTimeout();
+    return runBlocking(
+            () -> {
+              disk.getLog().raiseTerm(term);
+              node.start(electionTimeout);
+            })
+        .thenCompose(
+            _ -> {
+              running = incarnation;
+              return voters.isEmpty()
+                  ? completedFuture(null)
+                  : runBlocking(() -> node.campaign(voters));
+            });
+  }
+
+  private CompletableFuture<Void> stopRunning() {
+    Incarnation<C, R> current = running;
+    running = null;
+    resumeDeadlineNanos = scheduler.getNanoTime();
+    // Queued behind the last entries that the incarnation has delivered.
+    return current == null
+        ? completedFuture(null)
+        : current.stop().whenCompleteAsync((_, _) -> {}, scheduler);
+  }
+
+  /** A replica that missed a forced resume may have applied commits that the group has lost. */
+  private CompletableFuture<Void> eraseIfSuperseded(GroupDisk disk, long currentTerm) {
+    return Futures.completeOn(scheduler, host.callBlocking(disk::readSummary))
+        .thenCompose(
+            summary -> {
+              if (Terms.getForcedResumeCount(summary.lastId().getTerm())
+                  >= Terms.getForcedResumeCount(currentTerm)) {
+                return completedFuture(null);
+              }
+              LOG.warn("Group {} erases its data from before a forced resume", context.groupId());
+              return Futures.completeOn(scheduler, context.applier().closeRows())
+                  .thenCompose(
+                      _ ->
+                          runBlocking(
+                              () -> {
+                                disk.erase();
+                                context.applier().openRows(disk);
+                              }));
+            });
+  }
+
+  private CompletableFuture<ReplicaReport.Builder> createReport(GroupDisk disk) {
+    Leadership leadership = context.tracker().getLeadership();
+    if (leadership.leaderNodeId() != Leadership.NO_LEADER) {
+      resumeDeadlineNanos = scheduler.getNanoTime();
+    }
+    ReplicaReport.Builder report =
+        ReplicaReport.newBuilder()
+            .setMember(member)
+            .setIsRunning(running != null)
+            .setLeaderNodeId(leadership.leaderNodeId())
+            .setIsResuming(resumeDeadlineNanos - scheduler.getNanoTime() > 0);
+    return Futures.completeOn(scheduler, host.callBlocking(disk::readSummary))
+        .thenApply(
+            summary ->
+                report
+                    .setTerm(Math.max(disk.getLog().getTerm(), summary.lastId().getTerm()))
+                    .setLastLogTerm(summary.lastId().getTerm())
+                    .setLastLogIndex(summary.lastId().getIndex())
+                    .addAllVoters(Members.fromPeerIds(summary.voters()))
+                    .addAllOldVoters(Members.fromPeerIds(summary.oldVoters())));
+  }
+
+  private Member drawMember() {
+    return member.toBuilder().setIncarnation(RANDOM.nextLong(1, Long.MAX_VALUE)).build();
+  }
+
+  private CompletableFuture<Void> runBlocking(HostContext.BlockingTask task) {
+    return host.runBlocking(task).whenCompleteAsync((_, _) -> {}, scheduler);
+  }
+
+  private CompletableFuture<Void> failOnError(CompletableFuture<Void> operation) {
+    return operation.whenComplete((_, failure) -> reportFailure(failure));
+  }
+
+  private void reportFailure(@Nullable Throwable failure) {
+    if (failure != null) {
+      context.onFailure().accept(Futures.unwrap(failure));
+    }
+  }
+
+  private ConsensusException createRefusal(String cause) {
+    return new ConsensusException(
+        ConsensusException.Reason.REFUSED,
+        "The replica of groupId=%d on nodeId=%d %s"
+            .formatted(context.groupId(), host.nodeId(), cause));
+  }
+}
