@@ -1,0 +1,171 @@
+package io.homeward.s3;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.EventLoops;
+import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.UploadActivity;
+import io.homeward.s3.http.BufferBudget;
+import io.homeward.s3.http.ConnectionGroup;
+import io.homeward.s3.http.ReloadingTlsContext;
+import io.homeward.s3.operation.RequestDispatcher;
+import io.homeward.s3.operation.UploadTracker;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the S3 API over HTTP and HTTPS. A connection stays on one event loop and uses only that
+ * loop's {@link ObjectStore}. The methods that bind and shut down block, so they must not be called
+ * on an event loop.
+ */
+public final class S3Server implements AutoCloseable {
+  /** The kernel lowers this to {@code net.core.somaxconn}. */
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  /** A busy loop makes few passes, and must still accept a burst before its backlog overflows. */
+  private static final int MAX_ACCEPTS_PER_PASS = 1024;
+
+  /** Hashing two full reads takes about half a millisecond, for which other connections wait. */
+  private static final int MAX_READS_PER_PASS = 2;
+
+  private static final int MIN_READ_BYTES = 2 * 1024;
+  private static final int INITIAL_READ_BYTES = 32 * 1024;
+  private static final int MAX_READ_BYTES = 128 * 1024;
+
+  private final EventLoops eventLoops;
+  private final Map<EventLoop, ConnectionGroup> groupsByLoop = new HashMap<>();
+  private final List<UploadTracker> uploadTrackers = new ArrayList<>();
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
+
+  /** {@code stores} holds one store for each of the loops, in the same order. */
+  public S3Server(
+      S3Settings settings,
+      EventLoops eventLoops,
+      List<? extends ObjectStore> stores,
+      MeterRegistry meters) {
+    int loopCount = eventLoops.getSchedulers().size();
+    checkArgument(
+        stores.size() == loopCount, "storeCount=%s must be loopCount=%s", stores.size(), loopCount);
+    this.eventLoops = eventLoops;
+    var connectionCount = new AtomicInteger();
+    Gauge.builder("homeward.s3.connections", connectionCount::get).register(meters);
+    var limits =
+        new ConnectionGroup.Limits(
+            settings.maxConnectionCount(), settings.idleTimeout(), settings.stallTimeout());
+    long maxBufferedBytes =
+        settings.maxBufferedBytes() > 0
+            ? settings.maxBufferedBytes()
+            : PlatformDependent.maxDirectMemory() / 4;
+    for (int index = 0; index < loopCount; index++) {
+      EventLoopScheduler scheduler = eventLoops.getScheduler(index);
+      var uploadTracker = new UploadTracker(scheduler, meters);
+      var dispatcher =
+          new RequestDispatcher(
+              stores.get(index), scheduler, settings.domains(), uploadTracker, meters);
+      var budget = new BufferBudget(maxBufferedBytes / loopCount);
+      uploadTrackers.add(uploadTracker);
+      groupsByLoop.put(
+          scheduler.eventLoop(),
+          new ConnectionGroup(scheduler, limits, connectionCount, budget, dispatcher));
+    }
+  }
+
+  /** Listens for HTTP, and returns the bound address. */
+  public InetSocketAddress bind(InetSocketAddress address) {
+    return listen(address, null);
+  }
+
+  /** Listens for HTTPS. New connections use the two PEM files again when they have changed. */
+  public InetSocketAddress bindTls(
+      InetSocketAddress address, Path certificateFile, Path privateKeyFile) {
+    return listen(address, new ReloadingTlsContext(certificateFile, privateKeyFile));
+  }
+
+  /** Returns the uploads of the last few seconds. Any thread may call it. */
+  public UploadActivity getUploadActivity() {
+    return UploadActivity.merge(uploadTrackers.stream().map(UploadTracker::getActivity).toList());
+  }
+
+  /** Stops accepting, lets running requests finish for at most {@code timeout}, and closes. */
+  public void shutDownGracefully(Duration timeout) {
+    closeListeners();
+    CompletableFuture.allOf(
+            groupsByLoop.values().stream()
+                .map(ConnectionGroup::drain)
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    close();
+  }
+
+  @Override
+  public void close() {
+    closeListeners();
+    groupsByLoop.values().forEach(ConnectionGroup::close);
+  }
+
+  private void closeListeners() {
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    listeners.clear();
+  }
+
+  private InetSocketAddress listen(InetSocketAddress address, @Nullable ReloadingTlsContext tls) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops.getGroup())
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_PASS))
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_PASS))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.createHandler(channel.alloc()));
+                    }
+                    Objects.requireNonNull(groupsByLoop.get(channel.eventLoop())).accept(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "Cannot listen for S3 requests on " + address + ": " + binding.cause().getMessage(),
+          new IOException(binding.cause()));
+    }
+    listeners.add(binding.channel());
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+}

@@ -1,0 +1,44 @@
+package io.homeward.s3;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Settings of the S3 endpoint.
+ *
+ * @param domains host names under which {@code <bucket>.<domain>} addresses a bucket
+ * @param maxConnectionCount open connections above which new ones are answered with SlowDown
+ * @param maxBufferedBytes memory for bytes that wait for a client or for the store; 0 selects a
+ *     quarter of the JVM's direct memory limit
+ * @param idleTimeout time in which a connection must deliver the headers of its next request
+ * @param stallTimeout time for which a request or response body may make no progress
+ */
+public record S3Settings(
+    List<String> domains,
+    int maxConnectionCount,
+    long maxBufferedBytes,
+    Duration idleTimeout,
+    Duration stallTimeout) {
+  public static final S3Settings DEFAULTS =
+      new S3Settings(
+          List.of("localhost"), 100_000, 0, Duration.ofSeconds(120), Duration.ofSeconds(60));
+
+  public S3Settings {
+    domains = domains.stream().map(domain -> domain.toLowerCase(Locale.ROOT)).toList();
+    checkArgument(
+        maxConnectionCount > 0, "maxConnectionCount=%s must be positive", maxConnectionCount);
+    checkArgument(
+        maxBufferedBytes >= 0, "maxBufferedBytes=%s must not be negative", maxBufferedBytes);
+    checkArgument(idleTimeout.toSeconds() > 0, "idleTimeout=%s must be at least 1s", idleTimeout);
+    checkArgument(
+        stallTimeout.toSeconds() > 0, "stallTimeout=%s must be at least 1s", stallTimeout);
+  }
+
+  public S3Settings withDomains(List<String> newDomains) {
+    return new S3Settings(
+        newDomains, maxConnectionCount, maxBufferedBytes, idleTimeout, stallTimeout);
+  }
+}

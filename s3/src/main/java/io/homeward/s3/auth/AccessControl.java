@@ -1,0 +1,76 @@
+package io.homeward.s3.auth;
+
+import com.google.common.base.Ascii;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ObjectStore;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Exception;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Authorizes requests by the caller's grants and the bucket's policy, on one event loop. */
+public final class AccessControl {
+  private final ObjectStore store;
+
+  // Parsed documents by the identity of the bucket message, which every change replaces.
+  private final Cache<Bucket, BucketPolicy> policies = CacheBuilder.newBuilder().weakKeys().build();
+  private final Cache<Bucket, CorsRules> corsRules = CacheBuilder.newBuilder().weakKeys().build();
+
+  public AccessControl(ObjectStore store) {
+    this.store = store;
+  }
+
+  public static S3Exception createDenial(
+      Caller caller, Action action, String bucketName, String keyOrPrefix) {
+    String verb = Ascii.toLowerCase(action.name().substring("ACTION_".length()));
+    return S3Error.ACCESS_DENIED.createException(
+        "%s may not %s %s/%s", caller, verb, bucketName, keyOrPrefix);
+  }
+
+  /** Returns the bucket if {@code caller} may apply {@code action} to the key or prefix. */
+  public CompletableFuture<BucketAccess> authorize(
+      Caller caller, Action action, String bucketName, String keyOrPrefix) {
+    if (caller.isAllowed(action, bucketName, keyOrPrefix)) {
+      return findVisibleBucket(caller, bucketName);
+    }
+    if (action != Action.ACTION_READ) {
+      throw createDenial(caller, action, bucketName, keyOrPrefix);
+    }
+    return store
+        .findBucket(bucketName)
+        .thenApply(
+            bucket -> {
+              if (bucket.getPolicyJson().isEmpty() || !getPolicy(bucket).allowsRead(keyOrPrefix)) {
+                throw createDenial(caller, action, bucketName, keyOrPrefix);
+              }
+              return new BucketAccess(bucket, null);
+            });
+  }
+
+  /** Returns the bucket if {@code caller} has any grant in it. */
+  public CompletableFuture<BucketAccess> findVisibleBucket(Caller caller, String bucketName) {
+    if (!caller.canSeeBucket(bucketName)) {
+      throw S3Error.ACCESS_DENIED.createException("%s has no access to %s", caller, bucketName);
+    }
+    return store
+        .findBucket(bucketName)
+        .thenApply(bucket -> new BucketAccess(bucket, caller.accessKey()));
+  }
+
+  public Optional<CorsRules> findCorsRules(Bucket bucket) {
+    return bucket.getCorsXml().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            corsRules.asMap().computeIfAbsent(bucket, _ -> CorsRules.parse(bucket.getCorsXml())));
+  }
+
+  private BucketPolicy getPolicy(Bucket bucket) {
+    return policies
+        .asMap()
+        .computeIfAbsent(bucket, _ -> BucketPolicy.parse(bucket.getPolicyJson(), bucket.getName()));
+  }
+}

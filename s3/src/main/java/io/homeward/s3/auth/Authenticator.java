@@ -1,0 +1,165 @@
+package io.homeward.s3.auth;
+
+import com.google.common.base.Ascii;
+import io.homeward.common.Scheduler;
+import io.homeward.objectapi.ObjectStore;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.HeaderValues;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Request;
+import io.homeward.s3.wire.S3Request.Parameter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Determines the caller of each request on one event loop. */
+public final class Authenticator {
+  private static final int MAX_CACHED_KEY_COUNT = 4096;
+
+  /** Query parameters that stand for no header. */
+  private static final Set<String> SIGNATURE_PARAMETERS =
+      Set.of(
+          "x-amz-algorithm",
+          "x-amz-credential",
+          "x-amz-date",
+          "x-amz-expires",
+          "x-amz-signature",
+          "x-amz-signedheaders");
+
+  /** The JavaScript SDK presigns the checksum of an empty body, whatever will be uploaded. */
+  private static final Parameter EMPTY_BODY_CHECKSUM =
+      new Parameter("x-amz-checksum-crc32", "AAAAAA==");
+
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final Map<CredentialScope, SigningKey> signingKeys = new HashMap<>();
+
+  public Authenticator(ObjectStore store, Scheduler scheduler) {
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
+  /** Verifies the signature, and adds to the request the headers that its signed query holds. */
+  public CompletableFuture<Caller> authenticate(S3Request request) {
+    long nowSeconds = scheduler.getEpochMillis() / 1000;
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    boolean isPresignedV4 =
+        request.hasParameter("X-Amz-Algorithm")
+            || request.hasParameter(SignatureV4.SIGNATURE_PARAMETER);
+    boolean isPresignedV2 = request.hasParameter(SignatureV2.ACCESS_KEY_PARAMETER);
+    if (authorization != null) {
+      if (isPresignedV4 || isPresignedV2) {
+        throw S3Error.INVALID_ARGUMENT.createException(
+            "A presigned URL must not be sent with an Authorization header");
+      }
+      if (!authorization.startsWith(SignatureV4.ALGORITHM + " ")) {
+        throw S3Error.INVALID_REQUEST.createException(
+            "The Authorization header must use %s (signature_version='s3v4')",
+            SignatureV4.ALGORITHM);
+      }
+      return verifyV4(
+          request, SignatureV4.parseHeader(authorization, request.headers(), nowSeconds));
+    }
+    if (isPresignedV4) {
+      return verifyV4(request, SignatureV4.parseQuery(request, nowSeconds));
+    }
+    if (isPresignedV2) {
+      SignatureV2.checkExpiry(request, nowSeconds);
+      mergeQueryHeaders(request, Set.of("content-type", "content-md5"));
+      return useAccessKey(
+          request.getParameter(SignatureV2.ACCESS_KEY_PARAMETER),
+          accessKey -> {
+            SignatureV2.verifyUrl(request, accessKey.getSecret());
+            return new Caller(accessKey, null);
+          });
+    }
+    return CompletableFuture.completedFuture(Caller.ANONYMOUS);
+  }
+
+  /** Verifies the signature of a browser form's policy. Field names are in lower case. */
+  public CompletableFuture<Caller> authenticateForm(Map<String, String> fields) {
+    String policy = fields.get("policy");
+    if (policy == null) {
+      throw S3Error.ACCESS_DENIED.createException("The form has no policy before its file");
+    }
+    String accessKeyIdV2 = fields.get("awsaccesskeyid");
+    if (accessKeyIdV2 != null) {
+      return useAccessKey(
+          accessKeyIdV2,
+          accessKey -> {
+            String signature = fields.getOrDefault("signature", "");
+            SignatureV2.verify(policy, accessKey.getSecret(), signature, "policy");
+            return new Caller(accessKey, null);
+          });
+    }
+    if (!SignatureV4.ALGORITHM.equals(fields.get("x-amz-algorithm"))) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "The form field x-amz-algorithm must be %s", SignatureV4.ALGORITHM);
+    }
+    CredentialScope credential =
+        CredentialScope.parse(
+            fields.getOrDefault("x-amz-credential", ""), S3Error.INVALID_ARGUMENT);
+    return useAccessKey(
+        credential.accessKeyId(),
+        accessKey -> {
+          Signatures.checkEqual(
+              getSigningKey(accessKey, credential).sign(policy),
+              fields.getOrDefault("x-amz-signature", ""),
+              "policy");
+          return new Caller(accessKey, null);
+        });
+  }
+
+  private CompletableFuture<Caller> verifyV4(S3Request request, SignatureV4 signature) {
+    return useAccessKey(
+        signature.credential().accessKeyId(),
+        accessKey -> {
+          ChunkVerifier chunkVerifier =
+              signature.verify(request, getSigningKey(accessKey, signature.credential()));
+          mergeQueryHeaders(request, Set.of());
+          return new Caller(accessKey, chunkVerifier);
+        });
+  }
+
+  private CompletableFuture<Caller> useAccessKey(
+      String accessKeyId, Function<AccessKey, Caller> verifySignature) {
+    return store
+        .findAccessKey(accessKeyId)
+        .thenApply(
+            accessKey ->
+                verifySignature.apply(
+                    accessKey.orElseThrow(
+                        () ->
+                            S3Error.INVALID_ACCESS_KEY_ID.createException(
+                                "The access key id does not exist"))));
+  }
+
+  private SigningKey getSigningKey(AccessKey accessKey, CredentialScope credential) {
+    SigningKey key = signingKeys.get(credential);
+    if (key == null || !key.isDerivedFrom(accessKey.getSecret())) {
+      if (signingKeys.size() >= MAX_CACHED_KEY_COUNT) {
+        signingKeys.clear();
+      }
+      key = new SigningKey(accessKey.getSecret(), credential.scope());
+      signingKeys.put(credential, key);
+    }
+    return key;
+  }
+
+  /** Presigners move headers into the query. A header that is present as well takes precedence. */
+  private static void mergeQueryHeaders(S3Request request, Set<String> otherNames) {
+    for (Parameter parameter : request.parameters()) {
+      String name = Ascii.toLowerCase(parameter.name());
+      if ((name.startsWith(AmzHeaders.PREFIX) || otherNames.contains(name))
+          && !SIGNATURE_PARAMETERS.contains(name)
+          && !parameter.equals(EMPTY_BODY_CHECKSUM)
+          && !request.headers().contains(name)) {
+        request.headers().set(name, HeaderValues.fromText(name, parameter.value()));
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.homeward.s3.auth;
+
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.Grant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The authenticated sender of a request.
+ *
+ * @param accessKey null for an anonymous request
+ * @param chunkVerifier continues the request's signature through its body; only for SigV4
+ */
+public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chunkVerifier) {
+  public static final Caller ANONYMOUS = new Caller(null, null);
+
+  /** Returns whether the caller may apply {@code action} to a key, or to all keys of a prefix. */
+  public boolean isAllowed(Action action, String bucketName, String keyOrPrefix) {
+    if (accessKey == null || accessKey.getIsAdmin()) {
+      return accessKey != null;
+    }
+    for (Grant grant : accessKey.getGrantsList()) {
+      if (coversBucket(grant, bucketName)
+          && keyOrPrefix.startsWith(grant.getPrefix())
+          && grant.getActionsList().contains(action)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the caller has any grant in a bucket, and so may know that it exists. */
+  public boolean canSeeBucket(String bucketName) {
+    return accessKey != null
+        && (accessKey.getIsAdmin()
+            || accessKey.getGrantsList().stream()
+                .anyMatch(grant -> coversBucket(grant, bucketName)));
+  }
+
+  /** Omits the secret. */
+  @Override
+  public String toString() {
+    return accessKey == null ? "An anonymous request" : "The access key " + accessKey.getId();
+  }
+
+  private static boolean coversBucket(Grant grant, String bucketName) {
+    return grant.getBucket().equals("*") || grant.getBucket().equals(bucketName);
+  }
+}

@@ -1,0 +1,31 @@
+package io.homeward.s3.auth;
+
+import io.homeward.s3.wire.S3Error;
+
+/**
+ * A SigV4 credential, {@code <accessKeyId>/<date>/<region>/s3/aws4_request}. Any region is
+ * accepted, so that a signed URL works at every gateway.
+ *
+ * @param scope everything after the access key id
+ */
+record CredentialScope(String accessKeyId, String scope) {
+  static final int DATE_LENGTH = 8;
+  private static final String SUFFIX = "/s3/aws4_request";
+  private static final int MAX_REGION_LENGTH = 64;
+
+  static CredentialScope parse(String credential, S3Error error) {
+    int dateIndex = credential.indexOf('/') + 1;
+    int regionIndex = dateIndex + DATE_LENGTH + 1;
+    int suffixIndex = credential.length() - SUFFIX.length();
+    if (dateIndex <= 1
+        || !credential.endsWith(SUFFIX)
+        || credential.indexOf('/', dateIndex) != regionIndex - 1
+        || credential.indexOf('/', regionIndex) != suffixIndex
+        || suffixIndex - regionIndex > MAX_REGION_LENGTH) {
+      throw error.createException(
+          "The credential must have the form <access key id>/<yyyymmdd>/<region>%s", SUFFIX);
+    }
+    return new CredentialScope(
+        credential.substring(0, dateIndex - 1), credential.substring(dateIndex));
+  }
+}

@@ -1,0 +1,33 @@
+package io.homeward.s3.auth;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.homeward.s3.wire.S3Error;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** What both signature versions share. */
+final class Signatures {
+  private Signatures() {}
+
+  static Mac createMac(String algorithm, byte[] key) {
+    try {
+      Mac mac = Mac.getInstance(algorithm);
+      mac.init(new SecretKeySpec(key, algorithm));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Compares in constant time. {@code subject} names what was signed. */
+  static void checkEqual(String expected, String provided, String subject) {
+    if (!MessageDigest.isEqual(expected.getBytes(ISO_8859_1), provided.getBytes(ISO_8859_1))) {
+      throw S3Error.SIGNATURE_DOES_NOT_MATCH.createException(
+          "The signature of the %s does not match; check the secret key and the signing method",
+          subject);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.homeward.s3.auth;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import io.netty.buffer.ByteBufUtil;
+import javax.crypto.Mac;
+
+/** The SigV4 key that a secret yields for one date and region. It belongs to one event loop. */
+final class SigningKey {
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+
+  private final String secret;
+  private final String scope;
+  private final Mac mac;
+
+  SigningKey(String secret, String scope) {
+    this.secret = secret;
+    this.scope = scope;
+    byte[] key = ("AWS4" + secret).getBytes(UTF_8);
+    for (String component : Splitter.on('/').split(scope)) {
+      key = Signatures.createMac(MAC_ALGORITHM, key).doFinal(component.getBytes(UTF_8));
+    }
+    mac = Signatures.createMac(MAC_ALGORITHM, key);
+  }
+
+  boolean isDerivedFrom(String otherSecret) {
+    return secret.equals(otherSecret);
+  }
+
+  /** Returns the hexadecimal signature of SigV4's four-line string to sign. */
+  String sign(String algorithm, String timestamp, String lastLines) {
+    return sign(algorithm + '\n' + timestamp + '\n' + scope + '\n' + lastLines);
+  }
+
+  String sign(String text) {
+    return ByteBufUtil.hexDump(mac.doFinal(text.getBytes(ISO_8859_1)));
+  }
+}

@@ -1,0 +1,120 @@
+package io.homeward.s3.http;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.s3.wire.S3Limits;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one event loop. One timer checks all their timeouts every second, so a request
+ * costs no timer operation, and a pause of this process does not count against a client.
+ */
+public final class ConnectionGroup {
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+  private static final HttpDecoderConfig DECODER_CONFIG =
+      new HttpDecoderConfig()
+          .setMaxInitialLineLength(S3Limits.MAX_REQUEST_LINE_BYTES)
+          .setMaxHeaderSize(S3Limits.MAX_HEADER_BYTES)
+          .setMaxChunkSize(Integer.MAX_VALUE);
+
+  /** See {@code S3Settings}. The connection count applies to all groups together. */
+  public record Limits(int maxConnectionCount, Duration idleTimeout, Duration stallTimeout) {}
+
+  private final Scheduler scheduler;
+  private final Limits limits;
+  private final AtomicInteger totalConnectionCount;
+  private final BufferBudget budget;
+  private final RequestHandler handler;
+  private final Set<HttpConnection> connections = new LinkedHashSet<>();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private @Nullable Cancellable timeoutTimer;
+  private boolean isDraining;
+
+  public ConnectionGroup(
+      Scheduler scheduler,
+      Limits limits,
+      AtomicInteger totalConnectionCount,
+      BufferBudget budget,
+      RequestHandler handler) {
+    this.scheduler = scheduler;
+    this.limits = limits;
+    this.totalConnectionCount = totalConnectionCount;
+    this.budget = budget;
+    this.handler = handler;
+  }
+
+  /** Starts to serve {@code channel}, which belongs to this group's loop. */
+  public void accept(Channel channel) {
+    boolean isOverLimit = totalConnectionCount.incrementAndGet() > limits.maxConnectionCount();
+    var connection = new HttpConnection(channel, this, isOverLimit);
+    connections.add(connection);
+    channel
+        .pipeline()
+        .addLast(new HttpRequestDecoder(DECODER_CONFIG), new HttpResponseEncoder(), connection);
+    channel.closeFuture().addListener(_ -> remove(connection));
+    if (timeoutTimer == null) {
+      timeoutTimer = scheduler.scheduleRepeatedly(CHECK_PERIOD, this::checkTimeouts);
+    }
+  }
+
+  /** Closes each connection after its current request. Any thread may call it. */
+  public CompletableFuture<Void> drain() {
+    scheduler.execute(
+        () -> {
+          isDraining = true;
+          reportIfDrained();
+        });
+    return drained;
+  }
+
+  /** Closes all connections. Any thread may call it. */
+  public void close() {
+    scheduler.execute(() -> List.copyOf(connections).forEach(HttpConnection::close));
+  }
+
+  Limits getLimits() {
+    return limits;
+  }
+
+  BufferBudget getBudget() {
+    return budget;
+  }
+
+  RequestHandler getHandler() {
+    return handler;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  private void remove(HttpConnection connection) {
+    connections.remove(connection);
+    totalConnectionCount.decrementAndGet();
+    reportIfDrained();
+  }
+
+  private void reportIfDrained() {
+    if (isDraining && connections.isEmpty()) {
+      drained.complete(null);
+    }
+  }
+
+  private void checkTimeouts() {
+    if (connections.isEmpty() && timeoutTimer != null) {
+      timeoutTimer.cancel();
+      timeoutTimer = null;
+    }
+    List.copyOf(connections).forEach(HttpConnection::countSecond);
+  }
+}

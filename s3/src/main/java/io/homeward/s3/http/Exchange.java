@@ -1,0 +1,232 @@
+package io.homeward.s3.http;
+
+import io.homeward.s3.wire.RequestBody;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its response. The response may precede the end of the request. The rest of the
+ * body is then discarded for a bounded time, because closing a socket with unread bytes resets it,
+ * and the client would see the reset instead of the response.
+ */
+final class Exchange implements RequestBody {
+  /** Discarding a body up to this size is cheaper than a new connection. */
+  private static final long MAX_KEEP_ALIVE_DISCARD_BYTES = 1 << 20;
+
+  private static final int MAX_DISCARD_SECONDS = 10;
+
+  private final Channel channel;
+  private final HttpConnection connection;
+  private final ConnectionGroup group;
+  private final HttpRequest request;
+
+  /** Once it is done, the rest of the body is discarded. */
+  private final CompletableFuture<Void> bodyOutcome = new CompletableFuture<>();
+
+  private @Nullable Consumer consumer;
+  private @Nullable ResponseSender sender;
+  private boolean isContinueExpected;
+  private boolean isConsumerBusy;
+  private boolean isRequestEnded;
+  private boolean isResponseSent;
+  private boolean isKeepAlive;
+  private long reservedBytes;
+
+  /** The time since the client last made the progress that the exchange waits for. */
+  private int waitedSeconds;
+
+  Exchange(Channel channel, HttpConnection connection, ConnectionGroup group, HttpRequest request) {
+    this.channel = channel;
+    this.connection = connection;
+    this.group = group;
+    this.request = request;
+    isContinueExpected = HttpUtil.is100ContinueExpected(request);
+    isKeepAlive =
+        request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
+  }
+
+  static S3Exception createMemoryRefusal() {
+    return S3Error.SLOW_DOWN.createException("The gateway's buffers for clients are full");
+  }
+
+  /** Passes the request to the handler, or answers with {@code refusal} and closes. */
+  void start(@Nullable S3Exception refusal) {
+    if (refusal == null) {
+      group.getHandler().handle(request, this).whenComplete(this::respond);
+    } else {
+      isKeepAlive = false;
+      respond(group.getHandler().refuse(refusal), null);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> read(Consumer newConsumer) {
+    consumer = newConsumer;
+    if (isContinueExpected && !bodyOutcome.isDone()) {
+      isContinueExpected = false;
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    resumeBody();
+    return bodyOutcome;
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    if (!group.getBudget().canAdmit()) {
+      throw createMemoryRefusal();
+    }
+    group.getBudget().add(byteCount);
+    reservedBytes += byteCount;
+  }
+
+  boolean canAccept(HttpObject message) {
+    if (isRequestEnded) {
+      return false;
+    }
+    return bodyOutcome.isDone()
+        || (consumer != null && !isConsumerBusy)
+        || (message instanceof HttpContent content && !content.content().isReadable());
+  }
+
+  void accept(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      isKeepAlive = false;
+      bodyOutcome.completeExceptionally(
+          S3Error.INCOMPLETE_BODY.createException("The body's HTTP chunking is malformed"));
+      return;
+    }
+    if (!bodyOutcome.isDone() && message instanceof HttpContent content) {
+      consume(content.content());
+    }
+    if (message instanceof LastHttpContent) {
+      isRequestEnded = true;
+      endIfComplete();
+      resumeBody();
+    }
+  }
+
+  /** Ends an unfinished body with {@code failure}, and discards what is queued. */
+  void failBody(Throwable failure) {
+    if (!isRequestEnded) {
+      bodyOutcome.completeExceptionally(failure);
+      connection.processQueue();
+    }
+  }
+
+  void handleDisconnect() {
+    bodyOutcome.completeExceptionally(
+        S3Error.INCOMPLETE_BODY.createException("The client closed the connection"));
+    if (sender != null) {
+      sender.cancel();
+    }
+  }
+
+  /** Called once per second. Time spent waiting for the store does not count. */
+  void countSecond() {
+    long stallSeconds = group.getLimits().stallTimeout().toSeconds();
+    if (isResponseSent) {
+      if (++waitedSeconds > MAX_DISCARD_SECONDS) {
+        connection.close();
+      }
+    } else if (sender != null) {
+      waitedSeconds = sender.pollIsStalled() ? waitedSeconds + 1 : 0;
+      if (waitedSeconds > stallSeconds) {
+        connection.close();
+      }
+    } else if (consumer != null && !isConsumerBusy && ++waitedSeconds > stallSeconds) {
+      isKeepAlive &= isRequestEnded;
+      failBody(
+          S3Error.REQUEST_TIMEOUT.createException(
+              "No byte of the body arrived for %d seconds", stallSeconds));
+    }
+  }
+
+  private void consume(ByteBuf bytes) {
+    if (consumer == null || !bytes.isReadable()) {
+      return;
+    }
+    waitedSeconds = 0;
+    CompletableFuture<Void> readiness;
+    try {
+      readiness = consumer.accept(bytes);
+    } catch (RuntimeException e) {
+      bodyOutcome.completeExceptionally(e);
+      return;
+    }
+    if (readiness.isDone() && !readiness.isCompletedExceptionally()) {
+      return;
+    }
+    isConsumerBusy = true;
+    readiness.whenComplete(
+        (_, failure) -> {
+          isConsumerBusy = false;
+          if (failure != null) {
+            bodyOutcome.completeExceptionally(failure);
+          }
+          resumeBody();
+        });
+  }
+
+  private void resumeBody() {
+    if (isRequestEnded && consumer != null && !isConsumerBusy) {
+      bodyOutcome.complete(null);
+    }
+    connection.processQueue();
+  }
+
+  private void respond(@Nullable S3Response handlerResponse, @Nullable Throwable failure) {
+    group.getBudget().remove(reservedBytes);
+    S3Response response =
+        handlerResponse != null
+            ? handlerResponse
+            : group.getHandler().refuse(S3Exception.from(Objects.requireNonNull(failure)));
+    bodyOutcome.complete(null);
+    if (!channel.isActive()) {
+      response.discard();
+      return;
+    }
+    isKeepAlive &= !group.isDraining() && !isContinueExpected && (isRequestEnded || isBodyShort());
+    waitedSeconds = 0;
+    sender = new ResponseSender(channel, group.getBudget(), response, this::handleResponseSent);
+    sender.start(request.method().equals(HttpMethod.HEAD), isKeepAlive);
+    connection.processQueue();
+  }
+
+  private boolean isBodyShort() {
+    return !HttpUtil.isTransferEncodingChunked(request)
+        && HttpUtil.getContentLength(request, 0L) <= MAX_KEEP_ALIVE_DISCARD_BYTES;
+  }
+
+  private void handleResponseSent() {
+    isResponseSent = true;
+    waitedSeconds = 0;
+    endIfComplete();
+  }
+
+  private void endIfComplete() {
+    if (!isResponseSent || !isRequestEnded) {
+      return;
+    }
+    if (isKeepAlive) {
+      connection.endExchange();
+    } else {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.homeward.s3.http;
+
+import io.homeward.s3.wire.RequestBody;
+import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Response;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the requests of one event loop. */
+public interface RequestHandler {
+  /** Returns the answer. A failure becomes an error response. */
+  CompletableFuture<S3Response> handle(HttpRequest request, RequestBody body);
+
+  /** Returns the answer to a request that the connection refuses by itself. */
+  S3Response refuse(S3Exception reason);
+}

@@ -1,0 +1,155 @@
+package io.homeward.s3.operation;
+
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.s3.auth.AccessControl;
+import io.homeward.s3.auth.Caller;
+import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Limits;
+import io.homeward.s3.wire.S3Request;
+import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.XmlElement;
+import io.homeward.s3.wire.XmlWriter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.NetUtil;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Creates, deletes, lists and locates buckets. A bucket's region is its home region. */
+final class BucketOperations {
+  private static final Pattern BUCKET_NAME = Pattern.compile("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
+  private static final int MAX_BUCKET_PAGE_SIZE = 10_000;
+
+  private BucketOperations() {}
+
+  static CompletableFuture<S3Response> createBucket(RequestContext context) {
+    String name = context.request().bucketName();
+    if (!BUCKET_NAME.matcher(name).matches()
+        || name.contains("..")
+        || NetUtil.isValidIpV4Address(name)) {
+      throw S3Error.INVALID_BUCKET_NAME.createException(
+          "The bucket name %s must be 3 to 63 lower-case letters, digits, hyphens and single dots,"
+              + " start and end with a letter or digit, and not be an IP address",
+          name);
+    }
+    if (!context.caller().isAllowed(Action.ACTION_MANAGE, name, "")) {
+      return refuseCreation(context, name);
+    }
+    return context
+        .readText(S3Limits.MAX_CONFIGURATION_BYTES)
+        .thenCompose(text -> context.store().createBucket(name, parseHomeRegion(text)))
+        .thenApply(
+            _ ->
+                S3Response.createEmpty(HttpResponseStatus.OK)
+                    .setHeader(HttpHeaderNames.LOCATION, "/" + name));
+  }
+
+  static CompletableFuture<S3Response> deleteBucket(RequestContext context) {
+    return context
+        .authorize(Action.ACTION_MANAGE)
+        .thenCompose(access -> context.store().deleteBucket(access.bucket()))
+        .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
+  }
+
+  static CompletableFuture<S3Response> headBucket(RequestContext context) {
+    return context
+        .findVisibleBucket()
+        .thenApply(
+            access ->
+                S3Response.createEmpty(HttpResponseStatus.OK)
+                    .setHeader(AmzHeaders.BUCKET_REGION, access.bucket().getHomeRegion()));
+  }
+
+  static CompletableFuture<S3Response> getLocation(RequestContext context) {
+    return context
+        .findVisibleBucket()
+        .thenApply(
+            access ->
+                S3Response.createXml(
+                    new XmlWriter("LocationConstraint").addText(access.bucket().getHomeRegion())));
+  }
+
+  static CompletableFuture<S3Response> listBuckets(RequestContext context) {
+    Caller caller = context.caller();
+    if (caller.accessKey() == null) {
+      throw S3Error.ACCESS_DENIED.createException("%s may not list buckets", caller);
+    }
+    S3Request request = context.request();
+    String pageSizeText = request.getParameter("max-buckets");
+    long pageSize =
+        pageSizeText.isEmpty()
+            ? Long.MAX_VALUE
+            : S3Request.parseNumber("max-buckets", pageSizeText, 1, MAX_BUCKET_PAGE_SIZE);
+    return context
+        .store()
+        .listBuckets()
+        .thenApply(
+            buckets ->
+                buckets.stream()
+                    .filter(bucket -> caller.canSeeBucket(bucket.getName()))
+                    .filter(bucket -> isSelected(bucket, request))
+                    .sorted(Comparator.comparing(Bucket::getName))
+                    .toList())
+        .thenApply(buckets -> S3Response.createXml(describeBuckets(buckets, pageSize)));
+  }
+
+  /** rclone creates the bucket before each upload, and gives up after a 403 but not after a 409. */
+  private static CompletableFuture<S3Response> refuseCreation(RequestContext context, String name) {
+    return context
+        .findVisibleBucket()
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.createException(
+                    "The bucket %s exists", name);
+              }
+              S3Exception cause = S3Exception.from(failure);
+              throw cause.getError() == S3Error.NO_SUCH_BUCKET
+                  ? AccessControl.createDenial(context.caller(), Action.ACTION_MANAGE, name, "")
+                  : cause;
+            });
+  }
+
+  /** Returns an empty string for the default region, which "auto" selects too. */
+  private static String parseHomeRegion(String document) {
+    if (document.isBlank()) {
+      return "";
+    }
+    XmlElement root = XmlElement.parse(document, "CreateBucketConfiguration");
+    root.checkChildNames(Set.of("LocationConstraint"));
+    String region = root.getChildText("LocationConstraint").trim();
+    return region.equals("auto") ? "" : region;
+  }
+
+  private static boolean isSelected(Bucket bucket, S3Request request) {
+    String region = request.getParameter("bucket-region");
+    return bucket.getName().startsWith(request.getParameter("prefix"))
+        && bucket.getName().compareTo(request.getParameter("continuation-token")) > 0
+        && (region.isEmpty() || region.equals(bucket.getHomeRegion()));
+  }
+
+  private static XmlWriter describeBuckets(List<Bucket> buckets, long pageSize) {
+    List<Bucket> page = buckets.stream().limit(pageSize).toList();
+    XmlWriter document =
+        new XmlWriter("ListAllMyBucketsResult").addAccount("Owner").open("Buckets");
+    for (Bucket bucket : page) {
+      document
+          .open("Bucket")
+          .add("Name", bucket.getName())
+          .addTime("CreationDate", bucket.getCreatedAtMillis())
+          .add("BucketRegion", bucket.getHomeRegion())
+          .close();
+    }
+    document.close();
+    if (page.size() < buckets.size()) {
+      document.add("ContinuationToken", page.getLast().getName());
+    }
+    return document;
+  }
+}

@@ -1,0 +1,82 @@
+package io.homeward.s3.operation;
+
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.HttpDates;
+import io.homeward.s3.wire.S3Error;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Conditional requests. An ETag condition overrides the date condition of the same direction. */
+final class Conditions {
+  /** The prefix of the conditions on a copy's source. Those on a read have none. */
+  static final String COPY_SOURCE_PREFIX = "x-amz-copy-source-";
+
+  private Conditions() {}
+
+  /** Returns the condition that the index evaluates atomically with the write. */
+  static WriteCondition parseWriteCondition(HttpHeaders headers) {
+    String ifMatch = headers.get(HttpHeaderNames.IF_MATCH);
+    String ifNoneMatch = headers.get(HttpHeaderNames.IF_NONE_MATCH);
+    if (ifMatch == null && ifNoneMatch == null) {
+      return WriteCondition.getDefaultInstance();
+    }
+    if (ifNoneMatch != null && !EntityTags.unquote(ifNoneMatch).equals("*")) {
+      throw S3Error.NOT_IMPLEMENTED.createException("If-None-Match on a write must be *");
+    }
+    List<String> entityTags = ifMatch == null ? List.of() : EntityTags.parseList(ifMatch);
+    if (ifMatch != null && entityTags.isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.createException("If-Match must name an ETag");
+    }
+    return WriteCondition.newBuilder()
+        .setIfAbsent(ifNoneMatch != null)
+        .addAllIfMatchEtags(entityTags)
+        .build();
+  }
+
+  /** Throws unless If-Match or If-Unmodified-Since holds. */
+  static void checkUnchanged(HttpHeaders headers, String prefix, ObjectInfo info) {
+    String ifMatch = headers.get(prefix + "if-match");
+    OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-unmodified-since"));
+    if (ifMatch != null
+        ? !matches(ifMatch, info)
+        : getSeconds(info) > since.orElse(Long.MAX_VALUE)) {
+      throw S3Error.PRECONDITION_FAILED.createException(
+          "The condition %s%s does not hold",
+          prefix, ifMatch != null ? "if-match" : "if-unmodified-since");
+    }
+  }
+
+  /** Returns whether If-None-Match or If-Modified-Since holds. */
+  static boolean isModified(HttpHeaders headers, String prefix, ObjectInfo info) {
+    String ifNoneMatch = headers.get(prefix + "if-none-match");
+    if (ifNoneMatch != null) {
+      // This comparison is weak, so it accepts the ETags that a compressing CDN hands out.
+      return !matches(ifNoneMatch.replace("W/", ""), info);
+    }
+    OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-modified-since"));
+    return getSeconds(info) > since.orElse(Long.MIN_VALUE);
+  }
+
+  /**
+   * Returns whether If-Range allows a partial response. A date never does, because a key can be
+   * overwritten twice within its one-second resolution.
+   */
+  static boolean isRangeValid(HttpHeaders headers, ObjectInfo info) {
+    String ifRange = headers.get(HttpHeaderNames.IF_RANGE);
+    return ifRange == null || matches(ifRange, info);
+  }
+
+  private static boolean matches(String header, ObjectInfo info) {
+    List<String> entityTags = EntityTags.parseList(header);
+    return entityTags.contains("*")
+        || entityTags.contains(EntityTags.unquote(EntityTags.format(info)));
+  }
+
+  private static long getSeconds(ObjectInfo info) {
+    return info.getLastModifiedMillis() / 1000;
+  }
+}

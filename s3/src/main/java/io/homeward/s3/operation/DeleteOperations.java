@@ -1,0 +1,108 @@
+package io.homeward.s3.operation;
+
+import io.homeward.common.Futures;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.s3.auth.AccessControl;
+import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Limits;
+import io.homeward.s3.wire.S3Request;
+import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.XmlElement;
+import io.homeward.s3.wire.XmlWriter;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** DeleteObject and DeleteObjects. */
+final class DeleteOperations {
+  private static final Set<String> OBJECT_ELEMENTS = Set.of("Key", "VersionId", "ETag");
+
+  private record Outcome(XmlElement object, @Nullable S3Exception failure) {}
+
+  private DeleteOperations() {}
+
+  static CompletableFuture<S3Response> deleteObject(RequestContext context) {
+    WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
+    return context
+        .authorize(Action.ACTION_DELETE)
+        .thenCompose(access -> context.store().deleteObject(access, context.getKey(), condition))
+        .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
+  }
+
+  static CompletableFuture<S3Response> deleteObjects(RequestContext context) {
+    return context
+        .findVisibleBucket()
+        .thenCompose(
+            access ->
+                context
+                    .readText(S3Limits.MAX_LIST_DOCUMENT_BYTES)
+                    .thenCompose(
+                        text -> deleteAll(context, access, XmlElement.parse(text, "Delete"))));
+  }
+
+  private static CompletableFuture<S3Response> deleteAll(
+      RequestContext context, BucketAccess access, XmlElement root) {
+    List<XmlElement> objects = root.getChildren("Object");
+    if (objects.isEmpty() || objects.size() > S3Limits.MAX_PAGE_ENTRY_COUNT) {
+      throw S3Error.MALFORMED_XML.createException(
+          "A batch must name 1 to %d objects, not %d",
+          S3Limits.MAX_PAGE_ENTRY_COUNT, objects.size());
+    }
+    objects.forEach(object -> object.checkChildNames(OBJECT_ELEMENTS));
+    boolean isQuiet = Boolean.parseBoolean(root.getChildText("Quiet").trim());
+    return Futures.collectAll(
+            objects.stream().map(object -> deleteListed(context, access, object)).toList())
+        .thenApply(outcomes -> S3Response.createXml(describeOutcomes(outcomes, isQuiet)));
+  }
+
+  private static CompletableFuture<Outcome> deleteListed(
+      RequestContext context, BucketAccess access, XmlElement object) {
+    return CompletableFuture.completedFuture(object.getChildText("Key"))
+        .thenCompose(
+            key -> {
+              String bucketName = access.bucket().getName();
+              if (S3Request.checkKeyLength(key).isEmpty()) {
+                throw S3Error.INVALID_ARGUMENT.createException("The key is empty");
+              }
+              if (!context.caller().isAllowed(Action.ACTION_DELETE, bucketName, key)) {
+                throw AccessControl.createDenial(
+                    context.caller(), Action.ACTION_DELETE, bucketName, key);
+              }
+              Operation.checkVersionId(object.getChildText("VersionId"));
+              WriteCondition condition =
+                  WriteCondition.newBuilder()
+                      .addAllIfMatchEtags(EntityTags.parseList(object.getChildText("ETag")))
+                      .build();
+              return context.store().deleteObject(access, key, condition);
+            })
+        .handle(
+            (_, failure) ->
+                new Outcome(object, failure == null ? null : S3Exception.from(failure)));
+  }
+
+  private static XmlWriter describeOutcomes(List<Outcome> outcomes, boolean isQuiet) {
+    var document = new XmlWriter("DeleteResult");
+    for (Outcome outcome : outcomes) {
+      S3Exception failure = outcome.failure();
+      if (failure == null && isQuiet) {
+        continue;
+      }
+      document
+          .open(failure == null ? "Deleted" : "Error")
+          .add("Key", outcome.object().getChildText("Key"))
+          .addIfNotEmpty("VersionId", outcome.object().getChildText("VersionId"));
+      if (failure != null) {
+        document.add("Code", failure.getError().getCode());
+        document.add("Message", ResponseFinisher.describe(failure));
+      }
+      document.close();
+    }
+    return document;
+  }
+}

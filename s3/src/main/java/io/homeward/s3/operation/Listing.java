@@ -1,0 +1,234 @@
+package io.homeward.s3.operation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ListedObject;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.s3.wire.ChecksumFormat;
+import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Request;
+import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.UriEncoding;
+import io.homeward.s3.wire.XmlWriter;
+import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** One request for a page of a bucket's objects or multipart uploads. */
+final class Listing {
+  private final RequestContext context;
+  private final S3Request request;
+  private final String prefix;
+  private final String delimiter;
+  private final boolean isUrlEncoded;
+
+  Listing(RequestContext context) {
+    this.context = context;
+    request = context.request();
+    prefix = request.getParameter("prefix");
+    delimiter = request.getParameter("delimiter");
+    String encodingType = request.getParameter("encoding-type");
+    isUrlEncoded = encodingType.equals("url");
+    if (!isUrlEncoded && !encodingType.isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.createException("encoding-type=%s must be url", encodingType);
+    }
+  }
+
+  CompletableFuture<S3Response> listObjects() {
+    String marker = request.getParameter("marker");
+    return listObjectsAfter(
+        marker,
+        page -> {
+          XmlWriter document = startObjectDocument("ListBucketResult", page);
+          document.add("Marker", encode(marker));
+          if (page.getTruncated()) {
+            document.add("NextMarker", encode(page.getNextStartAfter()));
+          }
+          for (ListedObject object : page.getObjectsList()) {
+            describeObject(document.open("Contents"), object).addAccount("Owner").close();
+          }
+          return document;
+        });
+  }
+
+  CompletableFuture<S3Response> listObjectsV2() {
+    if (!request.getParameter("list-type").equals("2")) {
+      throw S3Error.INVALID_ARGUMENT.createException("list-type must be 2");
+    }
+    String token = request.getParameter("continuation-token");
+    String startAfter = request.getParameter("start-after");
+    boolean includesOwner = Boolean.parseBoolean(request.getParameter("fetch-owner"));
+    return listObjectsAfter(
+        token.isEmpty() ? startAfter : decodeToken(token),
+        page -> {
+          XmlWriter document =
+              startObjectDocument("ListBucketResult", page)
+                  .add("KeyCount", page.getObjectsCount() + page.getCommonPrefixesCount())
+                  .addIfNotEmpty("ContinuationToken", token)
+                  .addIfNotEmpty("StartAfter", encode(startAfter));
+          if (page.getTruncated()) {
+            document.add("NextContinuationToken", encodeToken(page.getNextStartAfter()));
+          }
+          for (ListedObject object : page.getObjectsList()) {
+            describeObject(document.open("Contents"), object);
+            if (includesOwner) {
+              document.addAccount("Owner");
+            }
+            document.close();
+          }
+          return document;
+        });
+  }
+
+  /** Lists each object as its only version, whose id is "null". */
+  CompletableFuture<S3Response> listVersions() {
+    String marker = request.getParameter("key-marker");
+    String versionMarker = request.getParameter("version-id-marker");
+    Operation.checkVersionId(versionMarker);
+    return listObjectsAfter(
+        marker,
+        page -> {
+          XmlWriter document = startObjectDocument("ListVersionsResult", page);
+          document.add("KeyMarker", encode(marker)).add("VersionIdMarker", versionMarker);
+          if (page.getTruncated()) {
+            document.add("NextKeyMarker", encode(page.getNextStartAfter()));
+            document.add("NextVersionIdMarker", "null");
+          }
+          for (ListedObject object : page.getObjectsList()) {
+            describeObject(document.open("Version"), object)
+                .add("VersionId", "null")
+                .add("IsLatest", true)
+                .addAccount("Owner")
+                .close();
+          }
+          return document;
+        });
+  }
+
+  CompletableFuture<S3Response> listUploads() {
+    String marker = request.getParameter("key-marker");
+    String uploadMarker = request.getParameter("upload-id-marker");
+    ListQuery query =
+        startQuery(marker, "max-uploads")
+            .setStartAfterUploadId(marker.isEmpty() ? "" : uploadMarker)
+            .build();
+    return list(
+        query,
+        context.store()::listUploads,
+        page -> {
+          XmlWriter document =
+              startDocument("ListMultipartUploadsResult", "Bucket", page)
+                  .add("MaxUploads", query.getMaxEntryCount())
+                  .add("KeyMarker", encode(marker))
+                  .add("UploadIdMarker", uploadMarker)
+                  .add("NextKeyMarker", encode(page.getNextStartAfter()))
+                  .add("NextUploadIdMarker", page.getNextStartAfterUploadId());
+          page.getUploadsList().forEach(upload -> describeUpload(document, upload));
+          return document;
+        });
+  }
+
+  private CompletableFuture<S3Response> listObjectsAfter(
+      String startAfter, Function<ListPage, XmlWriter> describePage) {
+    return list(
+        startQuery(startAfter, "max-keys").build(), context.store()::listObjects, describePage);
+  }
+
+  private CompletableFuture<S3Response> list(
+      ListQuery query,
+      BiFunction<BucketAccess, ListQuery, CompletableFuture<ListPage>> fetchPage,
+      Function<ListPage, XmlWriter> describePage) {
+    return context
+        .accessControl()
+        .authorize(context.caller(), Action.ACTION_LIST, request.bucketName(), prefix)
+        .thenCompose(
+            access ->
+                query.getMaxEntryCount() == 0
+                    ? CompletableFuture.completedFuture(ListPage.getDefaultInstance())
+                    : fetchPage.apply(access, query))
+        .thenApply(
+            page -> {
+              XmlWriter document = describePage.apply(page);
+              for (String commonPrefix : page.getCommonPrefixesList()) {
+                document.open("CommonPrefixes").add("Prefix", encode(commonPrefix)).close();
+              }
+              return S3Response.createXml(document);
+            });
+  }
+
+  private ListQuery.Builder startQuery(String startAfter, String pageSizeParameter) {
+    return ListQuery.newBuilder()
+        .setPrefix(prefix)
+        .setDelimiter(delimiter)
+        .setStartAfter(startAfter)
+        .setMaxEntryCount(request.getPageSize(pageSizeParameter));
+  }
+
+  private XmlWriter startObjectDocument(String rootName, ListPage page) {
+    return startDocument(rootName, "Name", page).add("MaxKeys", request.getPageSize("max-keys"));
+  }
+
+  private XmlWriter startDocument(String rootName, String bucketElement, ListPage page) {
+    return new XmlWriter(rootName)
+        .add(bucketElement, request.bucketName())
+        .add("Prefix", encode(prefix))
+        .addIfNotEmpty("Delimiter", encode(delimiter))
+        .addIfNotEmpty("EncodingType", isUrlEncoded ? "url" : "")
+        .add("IsTruncated", page.getTruncated());
+  }
+
+  private XmlWriter describeObject(XmlWriter document, ListedObject object) {
+    ObjectInfo info = object.getInfo();
+    document
+        .add("Key", encode(object.getKey()))
+        .addTime("LastModified", info.getLastModifiedMillis())
+        .add("ETag", EntityTags.format(info));
+    ChecksumFormat.writeAlgorithmElements(
+        document, info.getChecksum().getAlgorithm(), info.getChecksum().getType());
+    return document.add("Size", info.getSize()).add("StorageClass", "STANDARD");
+  }
+
+  private void describeUpload(XmlWriter document, UploadInfo upload) {
+    document
+        .open("Upload")
+        .add("Key", encode(upload.getKey()))
+        .add("UploadId", upload.getUploadId())
+        .addAccount("Initiator")
+        .addAccount("Owner")
+        .add("StorageClass", "STANDARD")
+        .addTime("Initiated", upload.getInitiatedMillis());
+    ChecksumFormat.writeAlgorithmElements(
+        document, upload.getChecksumAlgorithm(), upload.getChecksumType());
+    document.close();
+  }
+
+  private String encode(String text) {
+    return isUrlEncoded ? UriEncoding.encodePath(text) : text;
+  }
+
+  private static String encodeToken(String startAfter) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(startAfter.getBytes(UTF_8));
+  }
+
+  private static String decodeToken(String token) {
+    byte[] startAfter;
+    try {
+      startAfter = Base64.getUrlDecoder().decode(token);
+    } catch (IllegalArgumentException e) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "The continuation-token is malformed: %s", e.getMessage());
+    }
+    if (!Utf8.isWellFormed(startAfter)) {
+      throw S3Error.INVALID_ARGUMENT.createException("The continuation-token names no key");
+    }
+    return new String(startAfter, UTF_8);
+  }
+}

@@ -1,0 +1,121 @@
+package io.homeward.s3.operation;
+
+import com.google.common.base.CharMatcher;
+import io.homeward.common.Scheduler;
+import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.HttpDates;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.XmlWriter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Turns an operation's outcome into a response with a request id, and logs and counts it. */
+final class ResponseFinisher {
+  private static final Logger LOG = LoggerFactory.getLogger("io.homeward.s3.requests");
+  private static final HexFormat REQUEST_ID_FORMAT = HexFormat.of().withUpperCase();
+  private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
+
+  /** Overload fails many requests, and logging each one would add to it. */
+  private static final int MAX_WARNINGS_PER_SECOND = 5;
+
+  private final Scheduler scheduler;
+  private final MeterRegistry meters;
+  private final IntObjectHashMap<Timer> timers = new IntObjectHashMap<>();
+  private long nextRequestId = ThreadLocalRandom.current().nextLong();
+  private long currentSecond;
+  private AsciiString currentDate = AsciiString.EMPTY_STRING;
+  private int warningCount;
+
+  ResponseFinisher(Scheduler scheduler, MeterRegistry meters) {
+    this.scheduler = scheduler;
+    this.meters = meters;
+  }
+
+  /** Exactly one of {@code result} and {@code failure} is null. */
+  S3Response finish(RequestTrace trace, @Nullable S3Response result, @Nullable Throwable failure) {
+    updateDate();
+    String requestId = REQUEST_ID_FORMAT.toHexDigits(nextRequestId++);
+    S3Exception exception = failure == null ? null : S3Exception.from(failure);
+    S3Response response =
+        exception == null
+            ? Objects.requireNonNull(result)
+            : createErrorResponse(exception, requestId);
+    response.headers().add(HttpHeaderNames.DATE, currentDate).add(AmzHeaders.REQUEST_ID, requestId);
+    long elapsedNanos = scheduler.getNanoTime() - trace.getStartNanos();
+    getTimer(trace.getOperation(), response.status()).record(elapsedNanos, TimeUnit.NANOSECONDS);
+    boolean isWarning =
+        response.status().codeClass() == HttpStatusClass.SERVER_ERROR
+            && !response.status().equals(HttpResponseStatus.NOT_IMPLEMENTED)
+            && ++warningCount <= MAX_WARNINGS_PER_SECOND;
+    if (isWarning || LOG.isDebugEnabled()) {
+      boolean isUnexpected = exception != null && exception.getError() == S3Error.INTERNAL_ERROR;
+      LOG.atLevel(isWarning ? Level.WARN : Level.DEBUG)
+          .setCause(isUnexpected ? failure : null)
+          .addKeyValue("request_id", requestId)
+          .addKeyValue("status", response.status().code())
+          .addKeyValue("duration_ms", TimeUnit.NANOSECONDS.toMillis(elapsedNanos))
+          .log("{} {}", trace.describeRequest(), exception == null ? "" : describe(exception));
+    }
+    return response;
+  }
+
+  private static S3Response createErrorResponse(S3Exception exception, String requestId) {
+    S3Error error = exception.getError();
+    S3Response response =
+        S3Response.createXml(
+            error.getStatus(),
+            XmlWriter.startError()
+                .add("Code", error.getCode())
+                .add("Message", describe(exception))
+                .add("RequestId", requestId));
+    response.headers().add(exception.getHeaders());
+    if (error.getStatus().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+      response.setHeader(HttpHeaderNames.RETRY_AFTER, "1").setHeader("x-amz-retry-after", "1000");
+    }
+    return response;
+  }
+
+  /** Messages quote the client's text, whose control characters would break XML or a log line. */
+  static String describe(S3Exception exception) {
+    return CONTROL_CHARACTER.replaceFrom(exception.getMessage(), ' ');
+  }
+
+  private void updateDate() {
+    long nowMillis = scheduler.getEpochMillis();
+    if (nowMillis / 1000 != currentSecond) {
+      currentSecond = nowMillis / 1000;
+      currentDate = new AsciiString(HttpDates.format(nowMillis));
+      warningCount = 0;
+    }
+  }
+
+  private Timer getTimer(Operation operation, HttpResponseStatus status) {
+    int timerKey = operation.ordinal() * 1000 + status.code();
+    Timer timer = timers.get(timerKey);
+    if (timer == null) {
+      timer =
+          Timer.builder("homeward.s3.requests")
+              .description("Time from a request's headers to its response's headers")
+              .tag("operation", operation.getApiName())
+              .tag("status", status.codeAsText().toString())
+              .register(meters);
+      timers.put(timerKey, timer);
+    }
+    return timer;
+  }
+}

@@ -1,0 +1,164 @@
+package io.homeward.s3.wire;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.object.ChecksumAlgorithm;
+import io.homeward.protocol.object.ChecksumType;
+import io.homeward.protocol.object.ObjectInfo;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How each checksum algorithm appears in headers and XML. A constant's name is its S3 name. */
+@SuppressWarnings("ImmutableEnumChecker") // The header name is never modified.
+public enum ChecksumFormat {
+  CRC32(ChecksumAlgorithm.CHECKSUM_ALGORITHM_CRC32, 4),
+  CRC32C(ChecksumAlgorithm.CHECKSUM_ALGORITHM_CRC32C, 4),
+  CRC64NVME(ChecksumAlgorithm.CHECKSUM_ALGORITHM_CRC64NVME, 8),
+  SHA1(ChecksumAlgorithm.CHECKSUM_ALGORITHM_SHA1, 20),
+  SHA256(ChecksumAlgorithm.CHECKSUM_ALGORITHM_SHA256, 32);
+
+  public static final String HEADER_PREFIX = "x-amz-checksum-";
+  private static final List<ChecksumFormat> ALL = List.of(values());
+
+  private final ChecksumAlgorithm algorithm;
+  private final int byteCount;
+  private final AsciiString headerName;
+
+  ChecksumFormat(ChecksumAlgorithm algorithm, int byteCount) {
+    this.algorithm = algorithm;
+    this.byteCount = byteCount;
+    this.headerName = AsciiString.cached(HEADER_PREFIX + Ascii.toLowerCase(name()));
+  }
+
+  /** Returns the format of an algorithm, or null for none. */
+  public static @Nullable ChecksumFormat find(ChecksumAlgorithm algorithm) {
+    for (ChecksumFormat format : ALL) {
+      if (format.algorithm == algorithm) {
+        return format;
+      }
+    }
+    return null;
+  }
+
+  /** Parses a name such as {@code CRC32}, in any case. */
+  public static ChecksumFormat parseName(String name) {
+    for (ChecksumFormat format : ALL) {
+      if (Ascii.equalsIgnoreCase(format.name(), name)) {
+        return format;
+      }
+    }
+    throw S3Error.NOT_IMPLEMENTED.createException(
+        "The checksum algorithm %s is not supported; use one of %s", name, ALL);
+  }
+
+  /** Returns the one checksum among {@code headers}, or the default instance. */
+  public static Checksum parseHeaders(HttpHeaders headers) {
+    Checksum found = Checksum.getDefaultInstance();
+    for (ChecksumFormat format : ALL) {
+      String text = headers.get(format.headerName);
+      if (text != null) {
+        if (isPresent(found)) {
+          throw S3Error.INVALID_REQUEST.createException("Only one x-amz-checksum- is allowed");
+        }
+        found = format.parseValue(text);
+      }
+    }
+    return found;
+  }
+
+  /** Returns the checksum among the children of {@code element}, or the default instance. */
+  public static Checksum parseChildren(XmlElement element) {
+    for (ChecksumFormat format : ALL) {
+      String text = element.getChildText("Checksum" + format.name());
+      if (!text.isEmpty()) {
+        return format.parseValue(text);
+      }
+    }
+    return Checksum.getDefaultInstance();
+  }
+
+  public static boolean isPresent(Checksum checksum) {
+    return checksum.getAlgorithm() != ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE;
+  }
+
+  /** Adds the header of {@code checksum}, if there is one. */
+  public static void writeHeader(HttpHeaders headers, Checksum checksum, int partCount) {
+    ChecksumFormat format = find(checksum.getAlgorithm());
+    if (format != null) {
+      headers.set(format.headerName, formatValue(checksum, partCount));
+    }
+  }
+
+  /** Adds the element of {@code checksum}, if there is one. */
+  public static void writeElement(XmlWriter document, Checksum checksum, int partCount) {
+    ChecksumFormat format = find(checksum.getAlgorithm());
+    if (format != null) {
+      document.add("Checksum" + format.name(), formatValue(checksum, partCount));
+    }
+  }
+
+  /** Adds the elements of an object's checksum and its type, if it has one. */
+  public static void writeObjectElements(XmlWriter document, ObjectInfo info) {
+    if (isPresent(info.getChecksum())) {
+      writeElement(document, info.getChecksum(), info.getPartCount());
+      document.add("ChecksumType", formatType(info.getChecksum().getType()));
+    }
+  }
+
+  /** Adds the elements that name an algorithm and a type, unless the algorithm is none. */
+  public static void writeAlgorithmElements(
+      XmlWriter document, ChecksumAlgorithm algorithm, ChecksumType type) {
+    ChecksumFormat format = find(algorithm);
+    if (format != null) {
+      document.add("ChecksumAlgorithm", format.name()).add("ChecksumType", formatType(type));
+    }
+  }
+
+  public static String formatType(ChecksumType type) {
+    return type == ChecksumType.CHECKSUM_TYPE_COMPOSITE ? "COMPOSITE" : "FULL_OBJECT";
+  }
+
+  /** Decodes a Base64 digest of {@code byteCount} bytes, or fails with {@code error}. */
+  public static ByteString decodeDigest(
+      CharSequence name, String text, int byteCount, S3Error error) {
+    byte[] value;
+    try {
+      value = Base64.getDecoder().decode(text.trim());
+    } catch (IllegalArgumentException e) {
+      throw error.createException("%s=%s is not Base64: %s", name, text, e.getMessage());
+    }
+    if (value.length != byteCount) {
+      throw error.createException("%s=%s must encode %d bytes", name, text, byteCount);
+    }
+    return ByteString.copyFrom(value);
+  }
+
+  public ChecksumAlgorithm getAlgorithm() {
+    return algorithm;
+  }
+
+  public AsciiString getHeaderName() {
+    return headerName;
+  }
+
+  /** Parses a value. The part count that follows a composite checksum is ignored. */
+  public Checksum parseValue(String text) {
+    int suffixIndex = text.indexOf('-');
+    String digest = suffixIndex < 0 ? text : text.substring(0, suffixIndex);
+    return Checksum.newBuilder()
+        .setAlgorithm(algorithm)
+        .setValue(decodeDigest(headerName, digest, byteCount, S3Error.INVALID_REQUEST))
+        .build();
+  }
+
+  private static String formatValue(Checksum checksum, int partCount) {
+    String digest = Base64.getEncoder().encodeToString(checksum.getValue().toByteArray());
+    return checksum.getType() == ChecksumType.CHECKSUM_TYPE_COMPOSITE
+        ? digest + '-' + partCount
+        : digest;
+  }
+}

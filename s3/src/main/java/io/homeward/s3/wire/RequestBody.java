@@ -1,0 +1,28 @@
+package io.homeward.s3.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+
+/** The body of a request, which stays in the socket until it is asked for. */
+public interface RequestBody {
+  /** Receives consecutive pieces of a body. */
+  interface Consumer {
+    /** The result of {@link #accept} that asks for more at once. */
+    CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
+
+    /**
+     * Takes bytes that it must retain in order to keep them. More are delivered once the future
+     * completes. An exception or a failed future ends the body.
+     */
+    CompletableFuture<Void> accept(ByteBuf bytes);
+  }
+
+  /**
+   * Sends {@code 100 Continue} if the client waits for it, and streams the body to {@code
+   * consumer}. The future fails if the consumer does, or if the client stalls or disconnects.
+   */
+  CompletableFuture<Void> read(Consumer consumer);
+
+  /** Reserves memory until the request has been answered, or throws SlowDown. */
+  void reserveMemory(long byteCount);
+}

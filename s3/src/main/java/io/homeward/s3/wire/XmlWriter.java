@@ -1,0 +1,103 @@
+package io.homeward.s3.wire;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Writes a response document. Control characters become character references, as in S3: library
+ * writers drop or replace them, which would name a different key.
+ */
+public final class XmlWriter {
+  private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+  private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+
+  private final StringBuilder output = new StringBuilder(512).append(DECLARATION);
+  private final Deque<String> openElements = new ArrayDeque<>();
+
+  /** Starts a document in the S3 namespace. */
+  public XmlWriter(String rootName) {
+    this(rootName, NAMESPACE);
+  }
+
+  private XmlWriter(String rootName, String attributes) {
+    output.append('<').append(rootName).append(attributes).append('>');
+    openElements.push(rootName);
+  }
+
+  /** Starts an error document, which has no namespace. */
+  public static XmlWriter startError() {
+    return new XmlWriter("Error", "");
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter open(String name) {
+    output.append('<').append(name).append('>');
+    openElements.push(name);
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter close() {
+    output.append("</").append(openElements.pop()).append('>');
+    return this;
+  }
+
+  /** Adds an element that holds the string form of {@code value}. */
+  @CanIgnoreReturnValue
+  public XmlWriter add(String name, Object value) {
+    return open(name).addText(value.toString()).close();
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter addIfNotEmpty(String name, String value) {
+    return value.isEmpty() ? this : add(name, value);
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter addTime(String name, long epochMillis) {
+    return add(name, TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis)));
+  }
+
+  /** Adds the cluster's single account as an element such as {@code Owner}. */
+  @CanIgnoreReturnValue
+  public XmlWriter addAccount(String name) {
+    return open(name).add("ID", "homeward").add("DisplayName", "homeward").close();
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter addText(String text) {
+    int plainIndex = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character < ' ' || character == '&' || character == '<' || character == '>') {
+        output.append(text, plainIndex, index).append(escape(character));
+        plainIndex = index + 1;
+      }
+    }
+    output.append(text, plainIndex, text.length());
+    return this;
+  }
+
+  /** Closes all open elements and returns the document. */
+  public String finish() {
+    while (!openElements.isEmpty()) {
+      close();
+    }
+    return output.toString();
+  }
+
+  private static String escape(char character) {
+    return switch (character) {
+      case '&' -> "&amp;";
+      case '<' -> "&lt;";
+      case '>' -> "&gt;";
+      default -> "&#x" + Integer.toHexString(character) + ';';
+    };
+  }
+}
