@@ -1,0 +1,203 @@
+package io.homeward.index;
+
+import static io.homeward.index.SimulatedIndex.BUCKET;
+import static io.homeward.index.SimulatedIndex.HOME_NODE_IDS;
+import static io.homeward.index.SimulatedIndex.ROUND_TRIP;
+import static io.homeward.index.SimulatedIndex.hash;
+import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_BUCKET_CLOSED;
+import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_NOT_DURABLE;
+import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_NO_SUCH_KEY;
+import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_SESSION_FENCED;
+import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_STALE_MAP;
+import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.ShardControl;
+import io.homeward.common.Futures;
+import io.homeward.index.PendingWrite.Resolution;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.testkit.SimulatedScheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Times here are virtual, so they count round trips and do not depend on the machine. */
+class CommitProtocolTest {
+  private static final Duration ONE_ROUND_TRIP = ROUND_TRIP.plusMillis(10);
+
+  private final SimulatedIndex cluster = new SimulatedIndex();
+  private final SimulatedScheduler scheduler = cluster.scheduler;
+  private final SimulatedIndex.Client client = cluster.new Client(6);
+  private final int shardId = cluster.getShardId("key");
+
+  @Test
+  void commitsInOneRoundTripAfterIdling() {
+    scheduler.runFor(Duration.ofMinutes(10));
+
+    assertThat(timePut()).isLessThan(ONE_ROUND_TRIP);
+  }
+
+  @Test
+  void commitsInOneRoundTripRightAfterLeaderChange() {
+    cluster.consensus.electLeader(shardId, 5);
+    scheduler.runFor(Duration.ofMillis(1));
+
+    assertThat(timePut()).isLessThan(ONE_ROUND_TRIP);
+  }
+
+  @Test
+  void commitsSoonAfterLeaderIsKilled() {
+    cluster.killIndexNode(cluster.consensus.getLeaderNodeId(shardId));
+
+    assertThat(timePut()).isLessThan(ROUND_TRIP.plusMillis(600));
+  }
+
+  @Test
+  void commitsSoonAfterLeaderIsPaused() {
+    cluster.processes.get(cluster.consensus.getLeaderNodeId(shardId)).pause(Duration.ofMinutes(1));
+    scheduler.schedule(Duration.ofMillis(600), () -> cluster.consensus.electLeader(shardId, 5));
+
+    assertThat(timePut()).isLessThan(ROUND_TRIP.plusMillis(700));
+  }
+
+  @Test
+  void appliesEachWriteOnceDespiteLossDuplicationAndElections() {
+    cluster.network.setFaults(0.05, 0.3, Duration.ofMillis(50));
+    scheduler.scheduleRepeatedly(
+        Duration.ofMillis(700),
+        () -> cluster.consensus.electLeader(shardId, 1 + cluster.random.nextInt(5)));
+    var ifAbsent = WriteCondition.newBuilder().setIfAbsent(true);
+
+    List<PendingWrite<ObjectInfo>> writes =
+        IntStream.range(0, 300)
+            .mapToObj(
+                index -> {
+                  scheduler.runFor(Duration.ofMillis(20));
+                  return client.startPut(
+                      client.createPut("key" + index, "x").setCondition(ifAbsent));
+                })
+            .toList();
+
+    // A second application would fail its own condition.
+    scheduler.await(Futures.collectAll(writes.stream().map(PendingWrite::answer).toList()));
+    assertThat(client.awaitReleasedBytes()).isZero();
+  }
+
+  @Test
+  void refusedWriteNeverOvertakesLaterWrite() {
+    SimulatedIndex.Client other = cluster.new Client(7);
+    cluster.network.setDelay(
+        (source, _) -> source == client.nodeId ? Duration.ofSeconds(6) : Duration.ofMillis(1));
+    PendingWrite<ObjectInfo> delayed = client.startPut(client.createPut("key", "old"));
+    cluster.assertStatus(delayed.answer(), INDEX_STATUS_UNAVAILABLE);
+
+    other.put("key", "new");
+    scheduler.runFor(Duration.ofSeconds(10));
+    cluster.network.setDelay((_, _) -> Duration.ofMillis(1));
+
+    assertThat(scheduler.await(delayed.resolution())).isEqualTo(Resolution.REJECTED);
+    assertThat(other.getMd5("key")).isEqualTo(hash("new"));
+  }
+
+  @Test
+  void resolvesWriteWithLostReplyAsAccepted() {
+    HOME_NODE_IDS.forEach(nodeId -> cluster.network.block(nodeId, client.nodeId));
+    PendingWrite<ObjectInfo> write = client.startPut(client.createPut("key", "value"));
+    cluster.assertStatus(write.answer(), INDEX_STATUS_UNAVAILABLE);
+    assertThat(write.resolution()).isNotDone();
+
+    cluster.network.heal();
+
+    assertThat(scheduler.await(write.resolution())).isEqualTo(Resolution.ACCEPTED);
+    assertThat(client.getMd5("key")).isEqualTo(hash("value"));
+  }
+
+  @Test
+  void abortTrafficDoesNotGrowWithUnresolvedWrites() {
+    HOME_NODE_IDS.forEach(nodeId -> cluster.network.block(client.nodeId, nodeId));
+    List<PendingWrite<ObjectInfo>> writes =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> client.startPut(client.createPut("key" + index, "x")))
+            .toList();
+    scheduler.runFor(Duration.ofSeconds(5));
+    var messageCount = new AtomicInteger();
+    cluster.network.setDropFilter(
+        message -> message.sourceNodeId() == client.nodeId && messageCount.incrementAndGet() < 0);
+
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(messageCount.get()).isLessThan(200);
+    assertThat(client.index.isReachable("sin")).isFalse();
+
+    cluster.network.heal();
+    writes.forEach(
+        write -> assertThat(scheduler.await(write.resolution())).isEqualTo(Resolution.REJECTED));
+  }
+
+  @Test
+  void refusesWritesOfFencedSession() {
+    scheduler.await(client.router.fenceSession(shardId, client.sessionId));
+
+    PendingWrite<ObjectInfo> write = client.startPut(client.createPut("key", "value"));
+
+    cluster.assertStatus(write.answer(), INDEX_STATUS_SESSION_FENCED);
+    assertThat(write.resolution()).isCompletedWithValue(Resolution.UNKNOWN);
+    cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_NO_SUCH_KEY);
+  }
+
+  @Test
+  void keepsFencesAcrossRestarts() {
+    scheduler.await(client.router.getShardControl().closeBucket(shardId, BUCKET.bucketId(), 1));
+    for (int nodeId : HOME_NODE_IDS) {
+      cluster.killIndexNode(nodeId);
+      cluster.startIndexNode(nodeId);
+    }
+
+    cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_BUCKET_CLOSED);
+  }
+
+  @Test
+  void refusesOldBytesWithTooFewCopies() {
+    cluster.health.setDown(8, Duration.ofSeconds(1));
+
+    PendingWrite<ObjectInfo> write =
+        client.startPut(client.createPut("key", "value").setVerifyDurability(true));
+
+    cluster.assertStatus(write.answer(), INDEX_STATUS_NOT_DURABLE);
+    assertThat(write.resolution()).isCompletedWithValue(Resolution.REJECTED);
+  }
+
+  @Test
+  void refusesMapsFromBeforeRevocation() {
+    scheduler.await(client.router.getShardControl().raiseMinimumMapVersion(shardId, 2));
+
+    cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_STALE_MAP);
+    cluster.assertStatus(
+        client.startPut(client.createPut("key", "value")).answer(), INDEX_STATUS_STALE_MAP);
+  }
+
+  @Test
+  void ignoresLateCloseAndOlderReopen() {
+    ShardControl control = client.router.getShardControl();
+    long bucketId = BUCKET.bucketId();
+    assertThat(scheduler.await(control.isBucketEmpty(shardId, bucketId))).isTrue();
+    scheduler.await(control.reopenBucket(shardId, bucketId, 1));
+    scheduler.await(control.closeBucket(shardId, bucketId, 1));
+    client.put("key", "value");
+
+    scheduler.await(control.closeBucket(shardId, bucketId, 2));
+    scheduler.await(control.reopenBucket(shardId, bucketId, 1));
+
+    assertThat(scheduler.await(control.isBucketEmpty(shardId, bucketId))).isFalse();
+    cluster.assertStatus(
+        client.startPut(client.createPut("key", "other")).answer(), INDEX_STATUS_BUCKET_CLOSED);
+  }
+
+  private Duration timePut() {
+    long startNanos = scheduler.getNanoTime();
+    client.put("key", "value");
+    return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+  }
+}
