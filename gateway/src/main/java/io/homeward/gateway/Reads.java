@@ -74,11 +74,12 @@ final class Reads {
         access,
         bucket -> {
           var cacheKey = new CacheKey(bucket.bucketId(), key, selection);
-          FirstBytes cached = includesBytes ? cache.getIfPresent(cacheKey) : null;
+          boolean isInlined = includesBytes && !bucket.homeRegion().equals(context.region());
+          FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
           LookupRequest request =
               createRequest(key, selection)
                   .setIncludeFragments(includesFragments)
-                  .setMaxInlineBytes(includesBytes ? MAX_INLINE_BYTES : 0)
+                  .setMaxInlineBytes(isInlined ? MAX_INLINE_BYTES : 0)
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();
           return index
@@ -97,7 +98,7 @@ final class Reads {
     ByteBuf firstBytes = response.payload();
     if (!firstBytes.isReadable() && cached != null && cached.belongsTo(lookup)) {
       firstBytes = Unpooled.wrappedBuffer(cached.bytes());
-    } else if (firstBytes.isReadable() && !bucket.homeRegion().equals(context.region())) {
+    } else if (firstBytes.isReadable()) {
       cache.put(
           cacheKey,
           new FirstBytes(version, lookup.getFragments(0), ByteBufUtil.getBytes(firstBytes)));

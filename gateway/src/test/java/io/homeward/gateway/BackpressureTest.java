@@ -1,0 +1,98 @@
+package io.homeward.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.object.ObjectInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BackpressureTest {
+  private static final int LARGE_SIZE = 5 << 20;
+
+  private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
+
+  @Test
+  void admitsAtOnceBelowSoftWatermark() {
+    fixture.setFillRatio(0.69);
+
+    assertThat(beginUploads(50, LARGE_SIZE)).allSatisfy(upload -> assertThat(upload).isCompleted());
+  }
+
+  @Test
+  void delaysAndThenRefusesAboveSoftWatermark() {
+    fixture.setFillRatio(0.8);
+
+    var uploads = beginUploads(50, LARGE_SIZE);
+
+    assertThat(uploads.get(0)).isCompleted();
+    assertThat(uploads.get(1)).isNotDone();
+    assertThat(fixture.awaitFailure(uploads.getLast())).isEqualTo(Reason.SLOW_DOWN);
+    assertThat(fixture.beginUpload("small", 20_000)).isCompleted();
+    fixture.scheduler.await(uploads.get(1));
+  }
+
+  @Test
+  void prefersLaterPartsAndSmallUploadsAtHardWatermarkAndRecovers() {
+    fixture.setFillRatio(0.92);
+
+    assertThat(fixture.gateway.isReadyForUploads()).isFalse();
+    assertThat(fixture.awaitFailure(fixture.beginUpload("new", LARGE_SIZE)))
+        .isEqualTo(Reason.SLOW_DOWN);
+    assertThat(fixture.gateway.beginPart(fixture.getAccess(), "key", "upload", 2, LARGE_SIZE))
+        .isCompleted();
+    fixture.putObject("small", fixture.createContent(20_000));
+
+    fixture.setFillRatio(0.5);
+    assertThat(fixture.gateway.isReadyForUploads()).isTrue();
+    assertThat(fixture.beginUpload("new", LARGE_SIZE)).isCompleted();
+  }
+
+  @Test
+  void uploadInProgressWaitsForSpaceInItsOwnRegion() {
+    byte[] content = fixture.createContent(3 * LARGE_SIZE);
+    UploadSink<ObjectInfo> sink =
+        fixture.scheduler.await(fixture.beginUpload("key", content.length));
+    fixture.setFillRatio(0.98);
+
+    CompletableFuture<Void> written = GatewayFixture.writeContent(sink, content);
+    fixture.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(written).isNotDone();
+    fixture.setFillRatio(0.5);
+
+    fixture.scheduler.await(written.thenCompose(_ -> GatewayFixture.commitContent(sink, content)));
+    assertThat(fixture.locateFirstExtent("key").getRegion()).isEqualTo("usw");
+    assertThat(fixture.getObject("key")).isEqualTo(content);
+  }
+
+  @Test
+  void uploadInProgressFailsWithSlowDownIfNoSpaceComesBack() {
+    UploadSink<ObjectInfo> sink = fixture.scheduler.await(fixture.beginUpload("key", 1 << 30));
+    fixture.setFillRatio(0.98);
+
+    assertThat(fixture.awaitFailure(GatewayFixture.writeContent(sink, new byte[LARGE_SIZE])))
+        .isEqualTo(Reason.SLOW_DOWN);
+  }
+
+  @Test
+  void stalledUploadsHoldLittleMemoryAndBlockNobody() {
+    byte[] firstBytes = new byte[10_000];
+    for (var upload : beginUploads(2000, LARGE_SIZE)) {
+      assertThat(GatewayFixture.writeContent(upload.join(), firstBytes))
+          .isNotCompletedExceptionally();
+    }
+    byte[] content = fixture.createContent(LARGE_SIZE);
+
+    fixture.putObject("key", content);
+
+    assertThat(fixture.getObject("key")).isEqualTo(content);
+  }
+
+  private List<CompletableFuture<UploadSink<ObjectInfo>>> beginUploads(int count, int size) {
+    return IntStream.range(0, count).mapToObj(i -> fixture.beginUpload("key" + i, size)).toList();
+  }
+}

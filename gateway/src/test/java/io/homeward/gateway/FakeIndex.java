@@ -1,0 +1,168 @@
+package io.homeward.gateway;
+
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.index.BucketRef;
+import io.homeward.index.IndexClient;
+import io.homeward.index.IndexException;
+import io.homeward.index.PendingWrite;
+import io.homeward.index.PendingWrite.Resolution;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.rpc.Envelope;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** An index of single-part objects, one round trip away, with scripted failures. */
+final class FakeIndex implements IndexClient {
+  final Map<String, PutObject> objects = new HashMap<>();
+
+  /** The outcomes of the next commits. After {@code UNAVAILABLE} the test resolves the write. */
+  final Queue<IndexStatus> nextStatuses = new ArrayDeque<>();
+
+  /** Returned with a lookup that asks for inline bytes and does not have them cached. */
+  byte[] inlineBytes = {};
+
+  int inlineReplyCount;
+  int maxFragmentsPerLookup = 1000;
+  CompletableFuture<Resolution> lastResolution;
+  private final Scheduler scheduler;
+  private final FakeCatalog catalog;
+  private long nextVersion = 1;
+
+  FakeIndex(Scheduler scheduler, FakeCatalog catalog) {
+    this.scheduler = scheduler;
+    this.catalog = catalog;
+  }
+
+  @Override
+  public PendingWrite<ObjectInfo> putObject(long sessionId, BucketRef bucket, PutObject put) {
+    var resolution = new CompletableFuture<Resolution>();
+    lastResolution = resolution;
+    return new PendingWrite<>(
+        waitForRoundTrip().thenApply(_ -> applyPut(sessionId, put, resolution)), resolution);
+  }
+
+  private ObjectInfo applyPut(
+      long sessionId, PutObject put, CompletableFuture<Resolution> resolution) {
+    IndexStatus status =
+        sessionId == catalog.currentSessionId
+            ? nextStatuses.poll()
+            : IndexStatus.INDEX_STATUS_SESSION_FENCED;
+    if (status != null) {
+      if (status != IndexStatus.INDEX_STATUS_UNAVAILABLE) {
+        resolution.complete(Resolution.REJECTED);
+      }
+      throw new IndexException(status, "");
+    }
+    for (Fragment fragment : put.getFragmentsList()) {
+      catalog.rows.get(fragment.getExtentId()).owned.add(FakeCatalog.toRange(fragment));
+    }
+    ObjectInfo info = put.getInfo().toBuilder().setVersion(nextVersion++).build();
+    objects.put(put.getKey(), put.toBuilder().setInfo(info).build());
+    resolution.complete(Resolution.ACCEPTED);
+    return info;
+  }
+
+  @Override
+  public CompletableFuture<Envelope<LookupResult>> lookUpObject(
+      BucketRef bucket, LookupRequest request) {
+    return waitForRoundTrip().thenApply(_ -> findObject(request));
+  }
+
+  private Envelope<LookupResult> findObject(LookupRequest request) {
+    PutObject object = objects.get(request.getKey());
+    if (object == null) {
+      throw new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "");
+    }
+    var result = LookupResult.newBuilder().setInfo(object.getInfo());
+    var cursor = new FragmentCursor(object.getFragmentsList());
+    cursor.takeBytes(request.getRange().getOffset());
+    cursor.takeBytes(request.hasRange() ? request.getRange().getLength() : Long.MAX_VALUE).stream()
+        .limit(maxFragmentsPerLookup)
+        .forEach(result::addFragments);
+    if (result.getFragmentsCount() > 0) {
+      result.addLocations(catalog.rows.get(result.getFragments(0).getExtentId()).location);
+    }
+    if (request.getMaxInlineBytes() == 0
+        || request.getCachedVersion() == object.getInfo().getVersion()) {
+      return Envelope.of(result.build());
+    }
+    inlineReplyCount++;
+    return new Envelope<>(result.build(), Unpooled.wrappedBuffer(inlineBytes));
+  }
+
+  private CompletableFuture<Void> waitForRoundTrip() {
+    return Futures.sleep(scheduler, FakeCatalog.ROUND_TRIP_TIME);
+  }
+
+  @Override
+  public boolean isReachable(String homeRegion) {
+    return catalog.isReachable;
+  }
+
+  @Override
+  public void endSession(long sessionId) {}
+
+  @Override
+  public CompletableFuture<List<IndexStatus>> deleteObjects(
+      long sessionId, BucketRef bucket, List<DeleteObject> deletes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<UploadInfo> createUpload(
+      long sessionId, BucketRef bucket, UploadInfo upload) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> completeUpload(
+      long sessionId, BucketRef bucket, String key, UploadCompletion completion) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> abortUpload(
+      long sessionId, BucketRef bucket, String key, String uploadId) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listObjects(BucketRef bucket, ListQuery query) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,208 @@
+package io.homeward.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.NodeHealth;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.testing.InMemoryClusterHealth;
+import io.homeward.cluster.testing.InMemoryClusterView;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.Futures;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.Digests;
+import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.ClusterStorageTopology;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.node.StorageNode;
+import io.homeward.storage.testing.InMemoryDisk;
+import io.homeward.testkit.SimulatedNetwork;
+import io.homeward.testkit.SimulatedScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One gateway in {@code usw}, with real storage nodes and a fake index, in virtual time. Nodes 1 to
+ * 7 are in the home region {@code sin}, and nodes 8 to 14 in {@code usw}.
+ */
+final class GatewayFixture {
+  static final int GATEWAY_NODE_ID = 8;
+  static final int LAST_NODE_ID = 14;
+  private static final int WRITE_SIZE = 60_000;
+
+  final SimulatedScheduler scheduler = new SimulatedScheduler();
+  final Random random;
+  final SimulatedNetwork network;
+  final InMemoryClusterView view = new InMemoryClusterView(TestMaps.createMap(7, 1, "sin", "usw"));
+  final InMemoryClusterHealth health = new InMemoryClusterHealth();
+  final FakeCatalog catalog = new FakeCatalog(scheduler);
+  final FakeIndex index = new FakeIndex(scheduler, catalog);
+  final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
+  final Map<Integer, InMemoryDisk> disks = new HashMap<>();
+  final Gateway gateway;
+
+  GatewayFixture(GatewaySettings settings, long seed) {
+    random = new Random(seed);
+    network = new SimulatedNetwork(scheduler, random);
+    network.setDelay((from, to) -> Duration.ofMillis(isHome(from) == isHome(to) ? 1 : 90));
+    var catalogClient = new ExtentCatalogClient(catalog, view, random);
+    var meters = new SimpleMeterRegistry();
+    Gateway created = null;
+    for (Node node : view.getSnapshot().getNodes()) {
+      SimulatedScheduler process = scheduler.createProcess(Duration.ZERO);
+      var endpoint = network.addNode(node.getId(), process);
+      var disk = new InMemoryDisk(process, random);
+      processes.put(node.getId(), process);
+      disks.put(node.getId(), disk);
+      StorageNode storage =
+          scheduler.await(
+              StorageNode.start(
+                  disk,
+                  endpoint,
+                  endpoint,
+                  new ClusterStorageTopology(node.getId(), view, health),
+                  StorageSettings.DEFAULTS.withCapacityBytes(1L << 30),
+                  meters));
+      Relay.register(endpoint, endpoint, storage.getReader(), catalogClient);
+      if (node.getId() == GATEWAY_NODE_ID) {
+        var context =
+            new GatewayContext(node.getId(), "usw", 0, 1, endpoint, view, health, random, meters);
+        created = new Gateway(settings, context, null, index, catalogClient, storage.getReader());
+      }
+    }
+    gateway = created;
+    gateway.start();
+    scheduler.runUntil(gateway::isReadyForUploads, Duration.ofSeconds(5));
+  }
+
+  static boolean isHome(int nodeId) {
+    return nodeId < GATEWAY_NODE_ID;
+  }
+
+  BucketAccess getAccess() {
+    return new BucketAccess(view.getSnapshot().getBuckets().getFirst(), TestMaps.ADMIN_KEY);
+  }
+
+  byte[] createContent(int length) {
+    byte[] content = new byte[length];
+    random.nextBytes(content);
+    return content;
+  }
+
+  CompletableFuture<UploadSink<ObjectInfo>> beginUpload(String key, long size) {
+    return gateway.beginObject(
+        getAccess(),
+        key,
+        size,
+        ObjectMetadata.getDefaultInstance(),
+        WriteCondition.getDefaultInstance());
+  }
+
+  static CompletableFuture<Void> writeContent(UploadSink<?> sink, byte[] content) {
+    ByteBuf remaining = Unpooled.wrappedBuffer(content);
+    return Loops.repeatWhile(
+        remaining::isReadable,
+        () ->
+            sink.write(
+                remaining.readRetainedSlice(Math.min(WRITE_SIZE, remaining.readableBytes()))));
+  }
+
+  static ByteString computeMd5(byte[] content) {
+    return ByteString.copyFrom(Digests.MD5.create().digest(content));
+  }
+
+  static CompletableFuture<ObjectInfo> commitContent(UploadSink<ObjectInfo> sink, byte[] content) {
+    return sink.commit(computeMd5(content), Checksum.getDefaultInstance());
+  }
+
+  CompletableFuture<ObjectInfo> startPut(String key, byte[] content) {
+    return beginUpload(key, content.length)
+        .thenCompose(
+            sink -> writeContent(sink, content).thenCompose(_ -> commitContent(sink, content)));
+  }
+
+  /** Returns how long the upload took. */
+  Duration putObject(String key, byte[] content) {
+    long startNanos = scheduler.getNanoTime();
+    scheduler.await(startPut(key, content));
+    return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+  }
+
+  ObjectReader openObject(String key, ByteSelection selection) {
+    return scheduler.await(gateway.openObject(getAccess(), key, selection, true));
+  }
+
+  byte[] getObject(String key, ByteSelection selection) {
+    var content = new ByteArrayOutputStream();
+    try (ObjectReader reader = openObject(key, selection)) {
+      while (content.size() < reader.getSpan().orElseThrow().length()) {
+        ByteBuf bytes = scheduler.await(reader.read());
+        content.writeBytes(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+      }
+    }
+    return content.toByteArray();
+  }
+
+  byte[] getObject(String key) {
+    return getObject(key, new ByteSelection.All());
+  }
+
+  ObjectStoreException.Reason awaitFailure(CompletableFuture<?> operation) {
+    Throwable failure = catchThrowable(() -> scheduler.await(operation));
+    assertThat(failure).as("the operation's failure").isNotNull();
+    return ((ObjectStoreException) Futures.unwrap(failure)).getReason();
+  }
+
+  ExtentLocation locateFirstExtent(String key) {
+    return catalog.rows.get(index.objects.get(key).getFragments(0).getExtentId()).location;
+  }
+
+  List<Integer> listNodeIds(String key) {
+    return locateFirstExtent(key).getPlacement().getReplicasList().stream()
+        .map(Replica::getNodeId)
+        .toList();
+  }
+
+  /** Returns a node other than the gateway's that holds the first bytes of {@code key}. */
+  int findOtherNodeId(String key) {
+    return listNodeIds(key).stream().filter(id -> id != GATEWAY_NODE_ID).findFirst().orElseThrow();
+  }
+
+  /** Reports every nearby disk as this full, and waits until the gateway relies on the reports. */
+  void setFillRatio(double fillRatio) {
+    long capacityBytes = 1L << 30;
+    var disk = new DiskUsage(capacityBytes, (long) (capacityBytes * (1 - fillRatio)), 0);
+    for (int nodeId = GATEWAY_NODE_ID; nodeId <= LAST_NODE_ID; nodeId++) {
+      health.setHealth(nodeId, new NodeHealth(Liveness.ALIVE, 1, Duration.ZERO, disk));
+    }
+    scheduler.runFor(Duration.ofSeconds(2));
+  }
+
+  void assertNoByteIsLeaked() {
+    scheduler.runFor(Duration.ofSeconds(40));
+    catalog.assertEveryByteIsAccountedFor();
+  }
+}

@@ -1,0 +1,123 @@
+package io.homeward.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.common.Futures;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.protocol.object.ChecksumAlgorithm;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.protocol.storage.ReadRequest;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadAndCopyTest {
+  private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
+  private final byte[] content = fixture.createContent(9_000_000);
+
+  @Test
+  void readsRangeAcrossPagesOfFragments() {
+    putInterleavedObjects();
+    fixture.index.maxFragmentsPerLookup = 2;
+
+    assertThat(fixture.getObject("key", new ByteSelection.Range(1_000_001, 8_000_000)))
+        .isEqualTo(Arrays.copyOfRange(content, 1_000_001, 8_000_001));
+  }
+
+  @Test
+  void reportsUnavailableIfKeyIsDeletedBetweenPages() {
+    putInterleavedObjects();
+    fixture.index.maxFragmentsPerLookup = 1;
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      fixture.index.objects.remove("key");
+
+      var reading = Loops.repeatWhile(() -> true, () -> reader.read().thenAccept(b -> b.release()));
+
+      assertThat(fixture.awaitFailure(reading)).isEqualTo(Reason.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void reportsUnavailableIfNoCopyIsReachable() {
+    putObjectAtHome();
+    fixture.listNodeIds("key").forEach(fixture.network::removeNode);
+
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      assertThat(fixture.awaitFailure(reader.read())).isEqualTo(Reason.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void keepsFirstBytesOfOneVersionOnly() {
+    fixture.putObject("key", content);
+    fixture.index.inlineBytes = Arrays.copyOf(content, 1000);
+    assertThat(fixture.getObject("key")).isEqualTo(content);
+    assertThat(fixture.getObject("key")).isEqualTo(content);
+    assertThat(fixture.index.inlineReplyCount).isEqualTo(1);
+
+    byte[] newContent = fixture.createContent(5000);
+    fixture.putObject("key", newContent);
+    fixture.index.inlineBytes = new byte[0];
+
+    assertThat(fixture.getObject("key")).isEqualTo(newContent);
+  }
+
+  @Test
+  void copiesNearbyBytesThroughGateway() {
+    fixture.putObject("key", content);
+
+    ObjectInfo copy = copyObject(new ByteSelection.All());
+
+    assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(content));
+    assertThat(fixture.getObject("copy")).isEqualTo(content);
+    fixture.assertNoByteIsLeaked();
+  }
+
+  @Test
+  void copiesHomeBytesWithoutReadingThemAcrossLink() {
+    putObjectAtHome();
+    fixture.network.setDropFilter(
+        message ->
+            message.body() instanceof ReadRequest
+                && !GatewayFixture.isHome(message.sourceNodeId()));
+    byte[] expected = Arrays.copyOfRange(content, 7, content.length);
+
+    ObjectInfo copy = copyObject(new ByteSelection.Range(7, Long.MAX_VALUE));
+
+    fixture.network.setDropFilter(_ -> false);
+    assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(expected));
+    assertThat(fixture.locateFirstExtent("copy").getRegion()).isEqualTo("sin");
+    assertThat(fixture.getObject("copy")).isEqualTo(expected);
+    fixture.assertNoByteIsLeaked();
+  }
+
+  private void putInterleavedObjects() {
+    fixture.scheduler.await(
+        Futures.collectAll(
+            List.of(fixture.startPut("key", content), fixture.startPut("other", content))));
+    assertThat(fixture.index.objects.get("key").getFragmentsCount()).isGreaterThan(2);
+  }
+
+  private void putObjectAtHome() {
+    fixture.view.update(map -> map.getBucketsBuilder(0).setShipHomeFirst(true));
+    fixture.putObject("key", content);
+    fixture.view.update(map -> map.getBucketsBuilder(0).setShipHomeFirst(false));
+  }
+
+  private ObjectInfo copyObject(ByteSelection selection) {
+    try (ObjectReader source = fixture.openObject("key", selection)) {
+      return fixture.scheduler.await(
+          fixture.gateway.copyObject(
+              source,
+              fixture.getAccess(),
+              "copy",
+              ObjectMetadata.getDefaultInstance(),
+              ChecksumAlgorithm.CHECKSUM_ALGORITHM_CRC32,
+              WriteCondition.getDefaultInstance()));
+    }
+  }
+}
