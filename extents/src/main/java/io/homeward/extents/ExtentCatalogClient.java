@@ -91,18 +91,6 @@ public final class ExtentCatalogClient {
     return callSessionShard(homeRegion, update.getSessionId(), request).thenApply(_ -> null);
   }
 
-  /**
-   * Moves the extent to the front of the queue, and waits up to 1 s for it. Returns whether it is
-   * now home or has no live bytes; the caller repeats the call until then. Only a sealed extent
-   * moves.
-   */
-  public CompletableFuture<Boolean> relocateHome(long extentId) {
-    var request = CatalogRequest.newBuilder().setRelocateHomeExtentId(extentId).build();
-    return router
-        .callCatalog(ExtentIds.getShardId(extentId), request)
-        .thenApply(response -> response.getStatus() == Status.STATUS_OK);
-  }
-
   /** Releases ranges that no row refers to any longer. They stay readable for a grace period. */
   public CompletableFuture<Void> releaseRanges(List<Fragment> fragments) {
     return callPerShard(

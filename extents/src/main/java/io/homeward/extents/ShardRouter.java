@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * operation may then still take effect.
  */
 public interface ShardRouter {
-  /** Passes an idempotent request to the shard's {@code CatalogLeader}. It may wait there 1 s. */
+  /** Passes an idempotent request to the shard's {@code CatalogLeader}. */
   CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request);
 
   /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */

@@ -4,7 +4,7 @@ package io.homeward.extents;
 public enum TaskPriority {
   /** The repair of an extent that survives no further loss. */
   LAST_COPY,
-  /** A task that a client's request waits for. */
+  /** A repair that a commit waits for. */
   AWAITED,
   REPAIR,
   /** Copies home, coding and compaction. */

@@ -11,6 +11,7 @@ import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
 import io.homeward.protocol.extents.EvictReplicas;
+import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaKey;
@@ -28,12 +29,12 @@ public final class CatalogLeader implements AutoCloseable {
 
   private final LeaderEnvironment environment;
   private final PlacementPolicy policy;
+  private final NodeStates nodes;
   private final CatalogLog log;
   private final CatalogQueries queries;
   private final SessionKeeper sessions;
   private final LeaseKeeper leases;
   private final TaskScheduler tasks;
-  private final HomeWaiters homeWaiters;
   private final ReplicaDeleter deleter;
   private final Cancellable ticker;
 
@@ -48,12 +49,11 @@ public final class CatalogLeader implements AutoCloseable {
     sessions =
         new SessionKeeper(environment, log, new SessionRecovery(environment, log, homeRegion));
     leases = new LeaseKeeper(environment, log);
-    var leasePlanner =
-        new LeasePlanner(policy, new NodeStates(environment.view(), environment.health()));
+    nodes = new NodeStates(environment.view(), environment.health());
+    var leasePlanner = new LeasePlanner(policy, nodes);
     var planner = new TaskPlanner(environment, leasePlanner, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, hints);
-    homeWaiters = new HomeWaiters(environment, log, tasks, homeRegion);
     deleter = new ReplicaDeleter(environment, log);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
     environment.getScheduler().execute(scanner::run);
@@ -67,8 +67,7 @@ public final class CatalogLeader implements AutoCloseable {
       case OPEN_SESSION -> sessions.open(request.getOpenSession());
       case RENEW_SESSION_ID -> sessions.renew(request.getRenewSessionId());
       case CLOSE_SESSION_ID -> sessions.close(request.getCloseSessionId());
-      case REGISTER_EXTENTS ->
-          log.proposeForCaller(command.setRegisterExtents(request.getRegisterExtents()));
+      case REGISTER_EXTENTS -> registerExtents(request.getRegisterExtents());
       case UPDATE_EXTENTS ->
           log.proposeForCaller(command.setUpdateExtents(request.getUpdateExtents()));
       case RELEASE_RANGES ->
@@ -79,10 +78,6 @@ public final class CatalogLeader implements AutoCloseable {
                   CatalogQueries.locateExtents(
                       catalog, request.getLocateExtents().getExtentIdsList()));
       case CHECK_REDUNDANCY -> checkRedundancy(request.getCheckRedundancy().getFragmentsList());
-      case RELOCATE_HOME_EXTENT_ID ->
-          homeWaiters
-              .waitUntilHome(request.getRelocateHomeExtentId())
-              .thenApply(CatalogLeader::createResponse);
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
       case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
       case COMPLETE_TASK ->
@@ -110,6 +105,17 @@ public final class CatalogLeader implements AutoCloseable {
     leases.tick();
     tasks.tick();
     deleter.tick();
+  }
+
+  /** A gateway with an old map must not put replicas on a node that has been removed. */
+  private CompletableFuture<CatalogResponse> registerExtents(RegisterExtents register) {
+    boolean namesRemovedNode =
+        register.getExtentsList().stream()
+            .flatMap(spec -> spec.getNodeIdsList().stream())
+            .anyMatch(nodes::isRemoved);
+    return namesRemovedNode
+        ? completedFuture(createResponse(false))
+        : log.proposeForCaller(CatalogCommand.newBuilder().setRegisterExtents(register));
   }
 
   private CompletableFuture<CatalogResponse> checkRedundancy(List<Fragment> fragments) {

@@ -36,7 +36,7 @@ final class TaskPlanner {
   /**
    * Plans for a sealed extent.
    *
-   * @param isAwaited a request waits until the extent is home, or until it is repaired
+   * @param isAwaited a request waits for the extent's repair
    */
   Optional<Task> planSealed(ExtentRow row, boolean isAwaited) {
     if (ExtentRows.isFullyReleased(row)) {
@@ -60,8 +60,7 @@ final class TaskPlanner {
       return planRepair(row, failed, isLastCopy ? TaskPriority.LAST_COPY : priority);
     }
     if (!isHome) {
-      TaskPriority priority = isAwaited ? TaskPriority.AWAITED : TaskPriority.NORMAL;
-      return createTask(row, Action.RELOCATE, priority, List.of());
+      return createTask(row, Action.RELOCATE, TaskPriority.NORMAL, List.of());
     }
     return planUpkeep(row);
   }

@@ -1,6 +1,5 @@
 package io.homeward.index.client;
 
-import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.Write;
@@ -39,7 +38,6 @@ enum RequestClass {
     return switch (query.getKindCase()) {
       case LOOKUP -> query.getLookup().getMaxInlineBytes() > 0 ? LARGE : SMALL;
       case LIST, LIST_PARTS -> LARGE;
-      case CATALOG -> isWaiting(query.getCatalog()) ? WAITING : COMPOUND;
       case FIND_KEYS -> WAITING;
       default -> COMPOUND;
     };
@@ -51,9 +49,5 @@ enum RequestClass {
 
   long getExtraDelayNanos() {
     return extraDelayNanos;
-  }
-
-  private static boolean isWaiting(CatalogRequest request) {
-    return request.hasAcquireTask() || request.hasRelocateHomeExtentId();
   }
 }

@@ -1,0 +1,192 @@
+package io.homeward.replication;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ShardRouter;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.ListExtents;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.replication.inventory.ReplicaComparison;
+import io.homeward.replication.inventory.ReplicaComparison.Findings;
+import io.homeward.storage.Placements;
+import io.homeward.storage.StorageClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One run of fsck, which changes nothing. It compares every node with every shard, and then judges
+ * every extent row by the replicas that were found defective.
+ */
+final class ConsistencyCheck {
+  /** A retired replica is a leak only if it outlasts its regular deletion. */
+  private static final Duration LEAK_RECHECK_DELAY = Duration.ofSeconds(5);
+
+  private static final int MAX_PROBLEM_COUNT = 100;
+
+  private final ClusterSnapshot snapshot;
+  private final ClusterHealth health;
+  private final Scheduler scheduler;
+  private final StorageClient storage;
+  private final ShardRouter router;
+  private final boolean verifiesBlocks;
+  private final Set<ReplicaKey> defectiveKeys = new HashSet<>();
+  private final Set<String> unreachable = new TreeSet<>();
+  private final List<String> problems = new ArrayList<>();
+  private long checkedReplicaCount;
+  private long missingExtentCount;
+  private long underReplicatedExtentCount;
+  private long leakedReplicaCount;
+  private long leakedBytes;
+
+  ConsistencyCheck(
+      ClusterSnapshot snapshot,
+      ClusterHealth health,
+      Scheduler scheduler,
+      StorageClient storage,
+      ShardRouter router,
+      boolean verifiesBlocks) {
+    this.snapshot = snapshot;
+    this.health = health;
+    this.scheduler = scheduler;
+    this.storage = storage;
+    this.router = router;
+    this.verifiesBlocks = verifiesBlocks;
+  }
+
+  CompletableFuture<FsckReport> run() {
+    List<CompletableFuture<Void>> nodeChecks =
+        snapshot.getNodes().stream()
+            .filter(
+                node -> node.getRolesList().contains(Role.ROLE_STORAGE) && !isGone(node.getId()))
+            .map(this::checkNode)
+            .toList();
+    return Futures.collectAll(nodeChecks)
+        .thenCompose(
+            _ -> Futures.collectAll(snapshot.getShards().stream().map(this::checkShard).toList()))
+        .thenApply(
+            _ ->
+                new FsckReport(
+                    checkedReplicaCount,
+                    missingExtentCount,
+                    underReplicatedExtentCount,
+                    leakedReplicaCount,
+                    leakedBytes,
+                    List.copyOf(unreachable),
+                    List.copyOf(problems)));
+  }
+
+  private CompletableFuture<Void> checkNode(Node node) {
+    List<ReplicaKey> retiredKeys = new ArrayList<>();
+    CompletableFuture<Void> compared = completedFuture(null);
+    for (Shard shard : snapshot.getShards()) {
+      var comparison =
+          new ReplicaComparison(storage, router, node.getId(), shard.getId(), verifiesBlocks);
+      compared =
+          compared.thenCompose(_ -> comparison.run(findings -> addFindings(findings, retiredKeys)));
+    }
+    return compared
+        .thenCompose(_ -> countLeaks(node, retiredKeys))
+        .exceptionally(failure -> addUnreachable("node " + node.getName(), failure));
+  }
+
+  private CompletableFuture<Void> addFindings(Findings findings, List<ReplicaKey> retiredKeys) {
+    checkedReplicaCount += findings.referenceCount();
+    findings.retired().forEach(replica -> retiredKeys.add(replica.getKey()));
+    findings.defective().forEach(reference -> defectiveKeys.add(reference.getKey()));
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<Void> countLeaks(Node node, List<ReplicaKey> retiredKeys) {
+    if (retiredKeys.isEmpty()) {
+      return completedFuture(null);
+    }
+    return Futures.sleep(scheduler, LEAK_RECHECK_DELAY)
+        .thenCompose(_ -> storage.inspectReplicas(node.getId(), retiredKeys, /* verify= */ false))
+        .thenAccept(replicas -> replicas.forEach(replica -> addLeak(node, replica)));
+  }
+
+  private void addLeak(Node node, ReplicaInfo replica) {
+    leakedReplicaCount++;
+    leakedBytes += replica.getLength();
+    addProblem(
+        "leaked: replica %x of extent %x on %s"
+            .formatted(
+                replica.getKey().getReplicaId(), replica.getKey().getExtentId(), node.getName()));
+  }
+
+  private CompletableFuture<Void> checkShard(Shard shard) {
+    return ExtentPages.forEachRow(
+            router, shard.getId(), ListExtents.Filter.FILTER_ALL, this::checkExtent)
+        .exceptionally(failure -> addUnreachable("shard " + shard.getId(), failure));
+  }
+
+  private void checkExtent(ExtentRow row) {
+    List<Replica> bad =
+        ExtentRows.getPlacement(row).getReplicasList().stream()
+            .filter(replica -> isBad(row, replica))
+            .toList();
+    if (ExtentRows.getLiveBytes(row) == 0 || bad.isEmpty()) {
+      return;
+    }
+    boolean isMissing =
+        ExtentRows.countSpareReplicas(ExtentRows.getPlacement(row), each -> !bad.contains(each))
+            < 0;
+    if (isMissing) {
+      missingExtentCount++;
+    } else {
+      underReplicatedExtentCount++;
+    }
+    List<String> nodeNames =
+        bad.stream()
+            .flatMap(replica -> snapshot.findNode(replica.getNodeId()).stream())
+            .map(Node::getName)
+            .toList();
+    addProblem(
+        "%s: extent %x has no intact replica on %s"
+            .formatted(
+                isMissing ? "missing" : "under-replicated", ExtentRows.getId(row), nodeNames));
+  }
+
+  private boolean isBad(ExtentRow row, Replica replica) {
+    return ExtentRows.isDamaged(row, replica)
+        || isGone(replica.getNodeId())
+        || defectiveKeys.contains(
+            Placements.createKey(ExtentRows.getId(row), replica.getReplicaId()));
+  }
+
+  private boolean isGone(int nodeId) {
+    return health.getHealth(nodeId).isDownFor(Duration.ZERO)
+        || snapshot
+            .findNode(nodeId)
+            .filter(node -> node.getState() == NodeState.NODE_STATE_REMOVED)
+            .isPresent();
+  }
+
+  private Void addUnreachable(String name, Throwable failure) {
+    unreachable.add(name);
+    addProblem("unchecked: %s: %s".formatted(name, Futures.unwrap(failure).getMessage()));
+    return null;
+  }
+
+  private void addProblem(String description) {
+    if (problems.size() < MAX_PROBLEM_COUNT) {
+      problems.add(description);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.homeward.replication;
+
+import java.util.List;
+
+/**
+ * The differences between the index and the disks.
+ *
+ * @param checkedReplicaCount replicas that rows refer to, on the nodes that were checked
+ * @param missingExtentCount extents with live bytes that the remaining replicas do not cover
+ * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
+ *     on a node that is down
+ * @param leakedReplicaCount replicas that stayed on a disk although no row refers to them
+ * @param unreachable the nodes and shards that could not be checked. A node that is down, and on
+ *     which no live extent depends, is not listed.
+ * @param problems descriptions of the first findings
+ */
+public record FsckReport(
+    long checkedReplicaCount,
+    long missingExtentCount,
+    long underReplicatedExtentCount,
+    long leakedReplicaCount,
+    long leakedBytes,
+    List<String> unreachable,
+    List<String> problems) {
+
+  public boolean isClean() {
+    return missingExtentCount == 0
+        && underReplicatedExtentCount == 0
+        && leakedReplicaCount == 0
+        && unreachable.isEmpty();
+  }
+}

@@ -1,0 +1,106 @@
+package io.homeward.replication;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.extents.ShardRouter;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogStatistics;
+import io.homeward.protocol.extents.GetStatistics;
+import io.homeward.protocol.extents.ListExtents;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.rpc.RpcClient;
+import io.homeward.storage.StorageClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The extent side of the operator's commands, which any node can run. Call it on the scheduler of
+ * {@code rpc} and {@code router}; its futures complete there.
+ */
+public final class ReplicationAdmin {
+  private final Scheduler scheduler;
+  private final StorageClient storage;
+  private final ShardRouter router;
+  private final ClusterView view;
+  private final ClusterHealth health;
+
+  public ReplicationAdmin(
+      RpcClient rpc, ShardRouter router, ClusterView view, ClusterHealth health) {
+    this.scheduler = rpc.getScheduler();
+    this.storage = new StorageClient(rpc);
+    this.router = router;
+    this.view = view;
+    this.health = health;
+  }
+
+  /** Never fails: what cannot be determined is left out. */
+  public CompletableFuture<ReplicationStatus> getStatus() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    Map<Integer, CatalogStatistics> statistics = new TreeMap<>();
+    return callEach(
+            snapshot.getShards(),
+            shard -> addStatistics(shard, statistics).exceptionally(_ -> null))
+        .thenCompose(
+            _ -> new StatusCollector(snapshot, health, scheduler, storage, statistics).collect());
+  }
+
+  /** Checks the index against the disks. With {@code verifiesBlocks}, every block is read. */
+  public CompletableFuture<FsckReport> checkConsistency(boolean verifiesBlocks) {
+    return new ConsistencyCheck(
+            view.getSnapshot(), health, scheduler, storage, router, verifiesBlocks)
+        .run();
+  }
+
+  /**
+   * Starts the next moves that even out the disks of {@code homeRegion}, if the previous ones have
+   * ended. The caller repeats it until the result is done. It fails if a shard is unreachable.
+   */
+  public CompletableFuture<RebalanceProgress> rebalance(String homeRegion) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    Map<Integer, CatalogStatistics> statistics = new TreeMap<>();
+    return callEach(snapshot.getShards(homeRegion), shard -> addStatistics(shard, statistics))
+        .thenCompose(
+            _ ->
+                new Rebalancer(router, health)
+                    .runRound(snapshot.getActiveNodes(homeRegion, Role.ROLE_STORAGE), statistics));
+  }
+
+  /**
+   * Returns the extents whose live bytes were only on removed nodes. For a lost region the list is
+   * complete once its backlog is zero. It fails if a shard is unreachable.
+   */
+  public CompletableFuture<List<ExtentLocation>> listLostExtents() {
+    List<ExtentLocation> lost = new ArrayList<>();
+    return callEach(
+            view.getSnapshot().getShards(),
+            shard ->
+                ExtentPages.forEachRow(
+                    router,
+                    shard.getId(),
+                    ListExtents.Filter.FILTER_LOST,
+                    row -> lost.add(row.getLocation())))
+        .thenApply(_ -> lost);
+  }
+
+  private CompletableFuture<Void> addStatistics(
+      Shard shard, Map<Integer, CatalogStatistics> statisticsByShardId) {
+    var request = CatalogRequest.newBuilder().setGetStatistics(GetStatistics.getDefaultInstance());
+    return router
+        .callCatalog(shard.getId(), request.build())
+        .thenAccept(response -> statisticsByShardId.put(shard.getId(), response.getStatistics()));
+  }
+
+  private static CompletableFuture<List<Void>> callEach(
+      List<Shard> shards, Function<Shard, CompletableFuture<Void>> call) {
+    return Futures.collectAll(shards.stream().map(call).toList());
+  }
+}

@@ -1,0 +1,41 @@
+package io.homeward.replication;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The backlog and redundancy of all extents.
+ *
+ * @param backlogsByRegion lacks the regions whose backlog cannot be determined
+ * @param totals empty if a shard did not answer
+ */
+public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<Totals> totals) {
+  /**
+   * The live bytes in one region that are not home yet, open extents included.
+   *
+   * @param oldestAge how long ago the oldest pending extent was sealed
+   */
+  public record Backlog(long pendingBytes, long pendingExtentCount, Duration oldestAge) {
+    static final Backlog EMPTY = new Backlog(0, 0, Duration.ZERO);
+
+    Backlog add(Backlog other) {
+      return new Backlog(
+          pendingBytes + other.pendingBytes,
+          pendingExtentCount + other.pendingExtentCount,
+          oldestAge.compareTo(other.oldestAge) > 0 ? oldestAge : other.oldestAge);
+    }
+  }
+
+  /**
+   * Counts over all shards.
+   *
+   * @param underReplicatedExtentCount extents with a damaged replica, or one on a node that is down
+   * @param lostExtentCount extents with live bytes, too few of whose nodes remain in the cluster
+   * @param replicaCountsByNodeId replicas that rows refer to; lacks the nodes that have none
+   */
+  public record Totals(
+      long underReplicatedExtentCount,
+      long lostExtentCount,
+      Map<Integer, Long> replicaCountsByNodeId) {}
+}

@@ -1,0 +1,182 @@
+package io.homeward.replication.inventory;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.extents.ShardRouter;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.ReplicaReference;
+import io.homeward.protocol.storage.ListReplicasRequest;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.replication.inventory.ReplicaComparison.Findings;
+import io.homeward.rpc.RpcClient;
+import io.homeward.storage.StorageClient;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's disk and the index in agreement: deletes retired replicas, and reports missing,
+ * short and corrupt ones for repair.
+ *
+ * <p>It compares with each shard at start, when the disk may be empty or old, and again at growing
+ * intervals, which covers the extents that were open or being copied at that time. The longest
+ * interval grows with the number of nodes and replicas, so that a shard's load stays constant.
+ */
+public final class InventoryReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(InventoryReconciler.class);
+  private static final Duration FIRST_INTERVAL = Duration.ofSeconds(4);
+  private static final Duration MIN_STEADY_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration INTERVAL_PER_NODE = Duration.ofMillis(200);
+
+  /** Multiplied by the node count, this limits a shard to 1,000 references a second. */
+  private static final Duration INTERVAL_PER_REFERENCE = Duration.ofMillis(1);
+
+  private static final Duration PAGE_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_CORRUPT_REPLICAS_PER_REPORT = 128;
+
+  /** The schedule of the comparisons with one shard. */
+  private static final class ShardSchedule {
+    long dueNanos;
+    long intervalNanos = FIRST_INTERVAL.toNanos();
+    long referenceCount;
+    boolean isRunning;
+
+    ShardSchedule(long dueNanos) {
+      this.dueNanos = dueNanos;
+    }
+  }
+
+  private final int nodeId;
+  private final Scheduler scheduler;
+  private final StorageClient storage;
+  private final ShardRouter router;
+  private final ExtentCatalogClient catalog;
+  private final ClusterView view;
+  private final RandomGenerator random;
+  private final MeterRegistry registry;
+  private final Map<Integer, ShardSchedule> schedulesByShardId = new HashMap<>();
+  private Set<ReplicaKey> reportedCorruptKeys = Set.of();
+
+  public InventoryReconciler(
+      int nodeId,
+      RpcClient rpc,
+      ShardRouter router,
+      ClusterView view,
+      RandomGenerator random,
+      MeterRegistry registry) {
+    this.nodeId = nodeId;
+    this.scheduler = rpc.getScheduler();
+    this.storage = new StorageClient(rpc);
+    this.router = router;
+    this.catalog = new ExtentCatalogClient(router, view, random);
+    this.view = view;
+    this.random = random;
+    this.registry = registry;
+  }
+
+  /** Starts the comparisons that are due, and reports newly found corruption. */
+  public void tick() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    // A removed node keeps its files: they may be the last trace of a lost region's bytes.
+    if (snapshot
+        .findNode(nodeId)
+        .filter(n -> n.getState() != NodeState.NODE_STATE_REMOVED)
+        .isEmpty()) {
+      return;
+    }
+    reportCorruptReplicas();
+    long nowNanos = scheduler.getNanoTime();
+    for (Shard shard : snapshot.getShards()) {
+      ShardSchedule schedule =
+          schedulesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardSchedule(nowNanos));
+      if (!schedule.isRunning && schedule.dueNanos - nowNanos <= 0) {
+        reconcile(shard.getId(), schedule);
+      }
+    }
+  }
+
+  private void reconcile(int shardId, ShardSchedule schedule) {
+    schedule.isRunning = true;
+    schedule.referenceCount = 0;
+    new ReplicaComparison(storage, router, nodeId, shardId, /* verifiesBlocks= */ false)
+        .run(
+            findings -> {
+              schedule.referenceCount += findings.referenceCount();
+              return applyFindings(findings);
+            })
+        .whenComplete(
+            (_, failure) -> {
+              schedule.isRunning = false;
+              if (failure == null) {
+                scheduleNext(schedule);
+              } else {
+                LOG.debug("The inventory of shardId={} will be retried", shardId, failure);
+              }
+            });
+  }
+
+  private void scheduleNext(ShardSchedule schedule) {
+    long nanosPerNode =
+        INTERVAL_PER_NODE.toNanos() + INTERVAL_PER_REFERENCE.toNanos() * schedule.referenceCount;
+    long steadyNanos =
+        Math.max(
+            MIN_STEADY_INTERVAL.toNanos(), nanosPerNode * view.getSnapshot().getNodes().size());
+    schedule.dueNanos =
+        scheduler.getNanoTime()
+            + random.nextLong(schedule.intervalNanos / 2, schedule.intervalNanos);
+    schedule.intervalNanos = Math.min(steadyNanos, 2 * schedule.intervalNanos);
+  }
+
+  private CompletableFuture<Void> applyFindings(Findings findings) {
+    List<ReplicaKey> retired = findings.retired().stream().map(ReplicaInfo::getKey).toList();
+    List<ReplicaKey> damaged =
+        findings.defective().stream()
+            .filter(reference -> !reference.getIsDamaged())
+            .map(ReplicaReference::getKey)
+            .toList();
+    registry.counter("homeward.inventory.deleted.replicas").increment(retired.size());
+    CompletableFuture<Void> deleted =
+        retired.isEmpty() ? completedFuture(null) : storage.deleteReplicas(nodeId, retired);
+    return deleted
+        .thenCompose(_ -> reportDamage(damaged))
+        .thenCompose(_ -> Futures.sleep(scheduler, PAGE_INTERVAL));
+  }
+
+  private void reportCorruptReplicas() {
+    var request =
+        ListReplicasRequest.newBuilder()
+            .setOnlyCorrupt(true)
+            .setLimit(MAX_CORRUPT_REPLICAS_PER_REPORT);
+    storage
+        .listReplicas(nodeId, request.build())
+        .thenAccept(
+            response -> {
+              List<ReplicaKey> keys =
+                  response.getReplicasList().stream().map(ReplicaInfo::getKey).toList();
+              reportDamage(keys.stream().filter(key -> !reportedCorruptKeys.contains(key)).toList())
+                  .thenRun(() -> reportedCorruptKeys = Set.copyOf(keys));
+            });
+  }
+
+  private CompletableFuture<Void> reportDamage(List<ReplicaKey> keys) {
+    if (!keys.isEmpty()) {
+      LOG.warn("Reporting replicaCount={} missing, short or corrupt replicas", keys.size());
+      registry.counter("homeward.inventory.damaged.replicas").increment(keys.size());
+    }
+    return catalog.reportDamage(keys);
+  }
+}
