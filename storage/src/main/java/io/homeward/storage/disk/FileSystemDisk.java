@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class FileSystemDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemDisk.class);
   private static final int WRITER_THREAD_COUNT = 6;
-  private static final int READER_THREAD_COUNT = 6;
+  private static final int READER_THREAD_COUNT = 8;
 
   private static final OpenOption DIRECT = findDirectOption();
 

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,9 +122,11 @@ final class Journal {
     group.forEach(submission -> segment.writers.add(submission.writer()));
     int position = segment.position;
     segment.position += groupSize;
-    segment
-        .file
-        .write(position, JournalFormat.encodeGroup(segment.nonce, entries, bodyLength))
+    int encodedLength = bodyLength;
+    // As a stage, a failure to allocate the buffer is handled like a failed write.
+    CompletableFuture.completedFuture(entries)
+        .thenApply(all -> JournalFormat.encodeGroup(segment.nonce, all, encodedLength))
+        .thenCompose(encoded -> segment.file.write(position, encoded))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {

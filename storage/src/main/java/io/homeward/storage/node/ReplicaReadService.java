@@ -9,7 +9,7 @@ import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.rpc.Envelope;
 import io.homeward.storage.ByteRanges;
-import io.homeward.storage.MemoryLimits;
+import io.homeward.common.Scheduler;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
 import io.homeward.storage.disk.Buffers;
@@ -29,15 +29,21 @@ import org.slf4j.LoggerFactory;
 /** Reads this node's replicas, and marks those that turn out to be corrupt. */
 final class ReplicaReadService {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReadService.class);
+  private static final int MAX_FOREGROUND_READ_COUNT = 32;
+
+  /** Fewer than the disk has threads for reading, so that no client waits behind a copy. */
+  private static final int MAX_BACKGROUND_READ_COUNT = 4;
 
   private final ReplicaStore store;
   private final Disk disk;
   private final Counter readBytesCounter;
   private final Counter corruptionCounter;
-  private final long maxPendingBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
-  private long pendingBytes;
+  private final ReadQueue foregroundQueue;
+  private final ReadQueue backgroundQueue;
 
-  ReplicaReadService(ReplicaStore store, Disk disk, MeterRegistry meters) {
+  ReplicaReadService(ReplicaStore store, Disk disk, Scheduler scheduler, MeterRegistry meters) {
+    foregroundQueue = new ReadQueue(scheduler, MAX_FOREGROUND_READ_COUNT);
+    backgroundQueue = new ReadQueue(scheduler, MAX_BACKGROUND_READ_COUNT);
     this.store = store;
     this.disk = disk;
     readBytesCounter = meters.counter("homeward.storage.read.bytes");
@@ -51,19 +57,16 @@ final class ReplicaReadService {
     if (replica == null || Placements.getEndOffset(ranges.getLast()) > replica.getLength()) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_MISSING));
     }
-    long byteCount = Placements.sumLengths(ranges);
-    if (pendingBytes + byteCount > maxPendingBytes) {
+    ReadQueue queue = request.getBackground() ? backgroundQueue : foregroundQueue;
+    if (queue.isFull()) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
     }
-    CompletableFuture<ByteBuf> read = readRanges(replica, ranges, !request.getBackground());
-    pendingBytes += byteCount;
-    return read.handle(
+    return queue.submit(() -> readRanges(replica, ranges, !request.getBackground())).handle(
         (data, failure) -> {
-          pendingBytes -= byteCount;
           if (failure != null) {
             return ReadResponses.createFailure(reportFailure(replica, failure));
           }
-          readBytesCounter.increment((double) byteCount);
+          readBytesCounter.increment(data.readableBytes());
           return ReadResponses.createSuccess(data);
         });
   }

@@ -150,7 +150,6 @@ final class ReplicaStore {
     }
     replica.lastAppendNanos = scheduler.getNanoTime();
     appendedBytesCounter.increment(byteCount);
-    unsyncedBytes += byteCount;
     boolean isCopy = request.getFinalLength() > 0;
     CompletableFuture<AppendStatus> outcome =
         isCopy || byteCount > MAX_JOURNALED_BYTES
@@ -159,6 +158,7 @@ final class ReplicaStore {
     if (isCopy && endOffset >= request.getFinalLength()) {
       writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
     }
+    unsyncedBytes += byteCount;
     return outcome.whenComplete((_, _) -> unsyncedBytes -= byteCount);
   }
 

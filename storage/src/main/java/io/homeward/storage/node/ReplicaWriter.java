@@ -223,9 +223,12 @@ final class ReplicaWriter {
     int byteCount = (int) Math.min(length - offset, (long) MAX_FLUSH_BLOCKS * PAYLOAD_SIZE);
     long blockIndex = offset / PAYLOAD_SIZE;
     ByteBuf data = buffer.slice(buffer.readerIndex(), byteCount);
-    ByteBuf blocks = id.getFormat().encodeBlocks(blockIndex, data, (int) (flushedLength - offset));
+    int durableBytes = (int) (flushedLength - offset);
+    // As a stage, a failure to allocate the buffer is handled like a failed write.
     runFileOperation(
-        file.write(blockIndex * BLOCK_SIZE, blocks),
+        CompletableFuture.completedFuture(data)
+            .thenApply(bytes -> id.getFormat().encodeBlocks(blockIndex, bytes, durableBytes))
+            .thenCompose(blocks -> file.write(blockIndex * BLOCK_SIZE, blocks)),
         () -> {
           flushedLength = offset + byteCount;
           buffer.skipBytes((int) (getBufferOffset() - offset)).discardReadComponents();

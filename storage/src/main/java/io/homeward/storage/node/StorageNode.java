@@ -54,7 +54,7 @@ public final class StorageNode implements AutoCloseable {
       MeterRegistry meters) {
     this.store = store;
     scheduler = rpc.getScheduler();
-    reads = new ReplicaReadService(store, disk, meters);
+    reads = new ReplicaReadService(store, disk, scheduler, meters);
     scrubber = new Scrubber(store, reads, scheduler, settings);
     reader = new ClusterExtentReader(rpc, topology);
     copier = new PipelinedExtentCopier(rpc, reader);

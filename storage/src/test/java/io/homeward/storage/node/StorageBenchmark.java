@@ -31,7 +31,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
-/** Measures one storage node without a network. {@code benchmarks/storage} runs it. */
+/** Measures one storage node without a network. {@code benchmarks/storage.sh} runs it. */
 public final class StorageBenchmark {
   private static final long EXTENT_BYTES = 64 << 20;
   private static final Duration WARM_UP = Duration.ofSeconds(4);
