@@ -90,12 +90,13 @@ public final class GroupDisk {
 
   /** Opens a copy of {@code checkpoint}, which from now on is the replica's current rows. */
   public RocksKeyValueStore restoreRows(Path checkpoint) throws IOException {
-    // JRaft syncs the files that it downloads, but not their directory.
+    // JRaft does not sync the directory of a download, and ignores a failed sync of its files.
     Directories.sync(checkpoint);
     Path temporary = directory.resolve("restoring");
     Directories.deleteIfExists(temporary);
     Files.createDirectory(temporary);
     for (Path source : Directories.listChildren(checkpoint)) {
+      Directories.sync(source);
       Path target = temporary.resolve(source.getFileName());
       if (source.toString().endsWith(".sst")) {
         Files.createLink(target, source);

@@ -69,9 +69,10 @@ record MembershipPlanner(
 
   /** Returns whether {@code voter} is an earlier incarnation of a replica that has caught up. */
   private boolean isSuperseded(Member voter) {
-    return !liveVoters.contains(voter)
-        && Stream.concat(caughtUpJoiners.stream(), liveVoters.stream())
-            .anyMatch(other -> other.getNodeId() == voter.getNodeId() && !other.equals(voter));
+    // A voter counts as live for a moment after its death, so a joiner overrides that.
+    List<Member> successors = liveVoters.contains(voter) ? List.of() : liveVoters;
+    return Stream.concat(caughtUpJoiners.stream(), successors.stream())
+        .anyMatch(other -> other.getNodeId() == voter.getNodeId() && !other.equals(voter));
   }
 
   private boolean keepsLiveMajorityWithout(Member voter) {

@@ -98,20 +98,22 @@ final class ResumeCoordinator {
             .setTerm(term)
             .setBestLogTerm(best.getLastLogTerm())
             .build();
-    List<CompletableFuture<ResumeResponse>> starts =
+    List<CompletableFuture<ResumeResponse>> followerStarts =
         voters.stream()
             .filter(voter -> reports.containsKey(voter.getNodeId()))
-            .map(
-                voter -> {
-                  var builder = request.toBuilder().setMember(voter);
-                  if (voter.equals(best.getMember())) {
-                    builder.addAllVoters(voters);
-                  }
-                  return peers.call(
-                      voter.getNodeId(), MembershipMethods.RESUME, builder.build(), CALL_TIMEOUT);
-                })
+            .filter(voter -> !voter.equals(best.getMember()))
+            .map(voter -> sendResume(request.toBuilder().setMember(voter)))
             .toList();
-    return Futures.collectAll(starts).thenApply(_ -> null);
+    // The candidate starts last, so that its first request for votes is answered.
+    return Futures.collectAll(followerStarts)
+        .thenCompose(
+            _ -> sendResume(request.toBuilder().setMember(best.getMember()).addAllVoters(voters)))
+        .thenApply(_ -> null);
+  }
+
+  private CompletableFuture<ResumeResponse> sendResume(ResumeRequest.Builder request) {
+    return peers.call(
+        request.getMember().getNodeId(), MembershipMethods.RESUME, request.build(), CALL_TIMEOUT);
   }
 
   private ConsensusException createRefusal(String cause) {

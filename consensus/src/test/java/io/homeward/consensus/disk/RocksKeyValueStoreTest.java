@@ -1,0 +1,101 @@
+package io.homeward.consensus.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueCursor;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.store.KeyValueStore;
+import io.homeward.consensus.testing.InMemoryKeyValueStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares both stores, and batches on top of them, with a sorted map. */
+class RocksKeyValueStoreTest {
+  private final Random random = new Random(1);
+  private final NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+
+  @Test
+  void rocksStoreBehavesLikeASortedMap(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1).openRows()) {
+      runRandomBatches(store);
+    }
+  }
+
+  @Test
+  void inMemoryStoreBehavesLikeASortedMap() {
+    runRandomBatches(new InMemoryKeyValueStore());
+  }
+
+  private void runRandomBatches(KeyValueStore store) {
+    for (int round = 0; round < 500; round++) {
+      KeyValueBatch batch = store.createBatch();
+      for (int i = random.nextInt(10); i > 0; i--) {
+        changeKey(batch, drawKey());
+      }
+      assertMatchesExpected(batch);
+      try (KeyValueCursor cursor = batch.openPrefixCursor(new byte[] {drawKey()[0]})) {
+        for (; cursor.isValid(); cursor.next()) {
+          changeKey(batch, cursor.getKey());
+        }
+      }
+      store.write(batch);
+      assertMatchesExpected(store);
+    }
+  }
+
+  private void changeKey(KeyValueBatch batch, byte[] key) {
+    if (random.nextInt(3) == 0) {
+      batch.delete(key);
+      expected.remove(key);
+    } else {
+      byte[] value = new byte[random.nextInt(3)];
+      random.nextBytes(value);
+      batch.put(key, value);
+      expected.put(key, value);
+    }
+  }
+
+  private void assertMatchesExpected(KeyValueReader reader) {
+    byte[] startKey = drawKey();
+    byte[] endKey = drawKey();
+    assertThat(reader.get(startKey)).isEqualTo(expected.get(startKey));
+    try (KeyValueCursor cursor = reader.openCursor(startKey, endKey)) {
+      Map.Entry<byte[], byte[]> entry = expected.ceilingEntry(startKey);
+      for (int step = 0; step < 20; step++) {
+        boolean isInRange = entry != null && Arrays.compareUnsigned(entry.getKey(), endKey) < 0;
+        assertThat(cursor.isValid()).isEqualTo(isInRange);
+        if (isInRange) {
+          assertThat(cursor.getKey()).isEqualTo(entry.getKey());
+          assertThat(cursor.getValue()).isEqualTo(entry.getValue());
+        }
+        if (isInRange && random.nextInt(4) > 0) {
+          cursor.next();
+          entry = expected.higherEntry(entry.getKey());
+        } else {
+          byte[] key = drawKey();
+          cursor.seek(key);
+          entry = expected.ceilingEntry(Arrays.compareUnsigned(key, startKey) < 0 ? startKey : key);
+        }
+      }
+    }
+  }
+
+  /** Draws from few keys, with bytes on both sides of the sign bit. */
+  private byte[] drawKey() {
+    byte[] key = new byte[1 + random.nextInt(2)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (byte) (0x7C + random.nextInt(8));
+    }
+    return key;
+  }
+}

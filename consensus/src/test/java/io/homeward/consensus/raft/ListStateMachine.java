@@ -1,0 +1,43 @@
+package io.homeward.consensus.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueCursor;
+import io.homeward.consensus.store.KeyValueReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Appends each command to a list, so that a lost, repeated or reordered command is visible. */
+final class ListStateMachine implements StateMachine<StringValue, EntryContext> {
+  private static final byte[] LENGTH_KEY = {(byte) 0x80};
+
+  static List<String> listValues(KeyValueReader rows) {
+    List<String> values = new ArrayList<>();
+    try (KeyValueCursor cursor = rows.openCursor(new byte[0], LENGTH_KEY)) {
+      for (; cursor.isValid(); cursor.next()) {
+        values.add(new String(cursor.getValue(), UTF_8));
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public Parser<StringValue> getCommandParser() {
+    return StringValue.parser();
+  }
+
+  @Override
+  public EntryContext applyCommand(KeyValueBatch batch, EntryContext context, StringValue command) {
+    byte[] encodedLength = batch.get(LENGTH_KEY);
+    long length = encodedLength == null ? 0 : Longs.fromByteArray(encodedLength);
+    batch.put(Longs.toByteArray(length), command.getValue().getBytes(UTF_8));
+    batch.put(LENGTH_KEY, Longs.toByteArray(length + 1));
+    return context;
+  }
+}

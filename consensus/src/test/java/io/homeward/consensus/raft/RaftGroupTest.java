@@ -1,0 +1,163 @@
+package io.homeward.consensus.raft;
+
+import static io.homeward.consensus.raft.RaftTestCluster.FIVE_NODES;
+import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.StringValue;
+import io.homeward.common.Futures;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.GroupStatus.State;
+import io.homeward.consensus.ReplicatedGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftGroupTest {
+  private RaftTestCluster cluster;
+  private int leader;
+
+  @BeforeEach
+  void createGroup(@TempDir Path directory) {
+    cluster = new RaftTestCluster(directory);
+    leader = cluster.createGroup();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void packsConcurrentCommandsIntoOneEntryAndKeepsThemAcrossAFailover() {
+    List<EntryContext> contexts =
+        cluster.callLeader(
+            group -> {
+              String prefix = System.nanoTime() + "-";
+              return Futures.collectAll(
+                  IntStream.range(0, 100)
+                      .mapToObj(i -> group.propose(StringValue.of(prefix + i)))
+                      .toList());
+            });
+    assertThat(contexts).containsOnly(contexts.getFirst());
+
+    cluster.writeValues(1000);
+    cluster.stopNode(leader);
+    cluster.assertConsistent(FIVE_NODES.stream().filter(id -> id != leader).toList());
+  }
+
+  @Test
+  void pausedLeaderGivesNoStaleRead() {
+    var isPaused = new CompletableFuture<Void>();
+    var isResumed = new CompletableFuture<Void>();
+    CompletableFuture<List<String>> read =
+        cluster.callAsync(
+            leader,
+            group -> {
+              isPaused.complete(null);
+              isResumed.join();
+              // No event has been processed, so the replica still believes that it leads.
+              return group.read(ListStateMachine::listValues);
+            });
+    isPaused.join();
+    try {
+      cluster.isolate(leader);
+      cluster.writeValues(1);
+      cluster.isolate();
+    } finally {
+      isResumed.complete(null);
+    }
+
+    assertThatThrownBy(read::join).hasCauseInstanceOf(ConsensusException.class);
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  @Test
+  void leaderOfAMinorityNeitherCommitsNorReads() {
+    cluster.isolate(leader, leader % 5 + 1);
+    var write = cluster.callAsync(leader, group -> group.propose(StringValue.of("minority")));
+    var read = cluster.callAsync(leader, group -> group.read(ListStateMachine::listValues));
+
+    assertThatThrownBy(write::join).hasCauseInstanceOf(ConsensusException.class);
+    assertThatThrownBy(read::join).hasCauseInstanceOf(ConsensusException.class);
+    cluster.writeValues(1);
+    cluster.isolate();
+    cluster.assertConsistent(FIVE_NODES);
+    assertThat(cluster.listLocalValues(leader)).doesNotContain("minority");
+  }
+
+  @Test
+  void replacesADeadVoterAndTheLeaderWithNewNodes() throws IOException {
+    int dead = leader % 5 + 1;
+    cluster.stopNode(dead);
+    List<Integer> expected =
+        IntStream.rangeClosed(1, 7).filter(id -> id != dead && id != leader).boxed().toList();
+    cluster.startNode(6, false);
+    cluster.startNode(7, false);
+    cluster.callLeader(group -> group.setVoters(expected));
+    cluster.writeValues(100);
+
+    cluster.awaitVoters(expected);
+    cluster.assertConsistent(expected);
+    cluster.callAsync(leader, ReplicatedGroup::destroy).join();
+    try (var children = Files.list(cluster.getDirectory(leader))) {
+      assertThat(children.map(child -> child.getFileName().toString())).containsExactly("log");
+    }
+  }
+
+  @Test
+  void transfersItsLeadership() {
+    int successor = leader % 5 + 1;
+    awaitWithTimeout()
+        .until(
+            () -> {
+              cluster.callLeader(group -> group.transferLeadership(successor));
+              return cluster.awaitLeader() == successor;
+            });
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  @Test
+  void acknowledgesNothingThatAMajorityFailedToWrite() throws IOException {
+    List<Integer> damaged = FIVE_NODES.stream().filter(id -> id != leader).limit(3).toList();
+    for (int nodeId : damaged) {
+      // The log cannot create its next file, whichever number that has.
+      for (int number = 1; number < 100; number++) {
+        Path file = cluster.getDirectory(nodeId).resolve("log/%06d.log".formatted(number));
+        if (!Files.exists(file)) {
+          Files.createDirectory(file);
+        }
+      }
+    }
+    // Each of these commands fills a log file.
+    StringValue largeValue = StringValue.of("x".repeat(5 << 20));
+    awaitWithTimeout()
+        .until(
+            () -> {
+              cluster.listLeaders().forEach(id -> proposeAndWait(id, largeValue));
+              return cluster.getFatalErrors().keySet().containsAll(damaged);
+            });
+
+    for (int nodeId : FIVE_NODES) {
+      assertThat(proposeAndWait(nodeId, StringValue.of("late"))).isFalse();
+    }
+    damaged.forEach(id -> assertThat(cluster.getStatus(id).state()).isEqualTo(State.FAILED));
+    damaged.forEach(cluster.getFatalErrors()::remove);
+  }
+
+  private boolean proposeAndWait(int nodeId, StringValue value) {
+    return cluster
+        .callAsync(nodeId, group -> group.propose(value))
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+}

@@ -1,0 +1,301 @@
+package io.homeward.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
+import io.homeward.common.EventLoops;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.GroupOptions;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.Peer;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcException;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.RpcNode;
+import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.NodeTls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+
+/** One group on real hosts, sockets and disks in this process, with a record of its writes. */
+final class RaftTestCluster implements AutoCloseable {
+  static final List<Integer> FIVE_NODES = List.of(1, 2, 3, 4, 5);
+
+  private static final int GROUP_ID = 7;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
+  private static final ConsensusSettings SETTINGS =
+      new ConsensusSettings(Duration.ofMillis(500), Duration.ZERO, 16 << 10, 8 << 20, 1 << 20);
+
+  private record Node(
+      EventLoops loops,
+      RpcNode rpc,
+      RaftHost host,
+      ReplicatedGroup<StringValue, EntryContext> group) {}
+
+  private final Path directory;
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
+  private final List<String> acknowledgedValues = new ArrayList<>();
+  private volatile Set<Integer> isolatedNodeIds = Set.of();
+  private int writeCount;
+
+  RaftTestCluster(Path directory) {
+    this.directory = directory;
+  }
+
+  static ConditionFactory awaitWithTimeout() {
+    return await().pollInterval(Duration.ofMillis(20)).atMost(TIMEOUT);
+  }
+
+  /** Starts five voters of a new group, and returns their leader. */
+  int createGroup() {
+    FIVE_NODES.forEach(nodeId -> startNode(nodeId, true));
+    writeValues(1);
+    return awaitVoters(FIVE_NODES);
+  }
+
+  void startNode(int nodeId, boolean mayCreate) {
+    var loops = new EventLoops("node" + nodeId, 2);
+    var meters = new SimpleMeterRegistry();
+    var rpc =
+        new RpcNode(
+            new RpcNodeOptions(
+                nodeId,
+                "sin",
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Optional.empty(),
+                new NodeTls(
+                    AUTHORITY.getCredentials().certificate(),
+                    AUTHORITY.issueNodeCertificate(nodeId, List.of("localhost")))),
+            id -> Optional.ofNullable(peers.get(id)),
+            loops,
+            meters);
+    InetSocketAddress address = rpc.start();
+    peers.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
+    var client = new PartitionedClient(nodeId, rpc.getClient(loops.getScheduler(0)));
+    var host =
+        new RaftHost(
+            nodeId,
+            getDirectory(nodeId),
+            SETTINGS,
+            client,
+            rpc,
+            meters,
+            failure -> fatalErrors.put(nodeId, failure));
+    // Odd nodes run the group on another thread than the network, and even nodes on the same.
+    var group =
+        host.openGroup(
+            new GroupOptions(GROUP_ID, FIVE_NODES, mayCreate),
+            loops.getScheduler(nodeId),
+            new ListStateMachine());
+    nodes.put(nodeId, new Node(loops, rpc, host, group));
+  }
+
+  /** Closes the network first, so that the node cannot hand over its leadership. */
+  void stopNode(int nodeId) {
+    Node node = nodes.remove(nodeId);
+    peers.remove(nodeId);
+    node.rpc().close();
+    node.host().close();
+    node.loops().close();
+  }
+
+  Path getDirectory(int nodeId) {
+    return directory.resolve("node" + nodeId);
+  }
+
+  void deleteDisk(int nodeId) throws IOException {
+    MoreFiles.deleteRecursively(getDirectory(nodeId));
+  }
+
+  void backUpDisk(int nodeId) throws IOException {
+    Path source = getDirectory(nodeId);
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve("backup" + nodeId).resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  void restoreDisk(int nodeId) throws IOException {
+    deleteDisk(nodeId);
+    Files.move(directory.resolve("backup" + nodeId), getDirectory(nodeId));
+  }
+
+  /** Cuts {@code nodeIds} off from the others. Writes and reads use only the others. */
+  void isolate(Integer... nodeIds) {
+    isolatedNodeIds = Set.of(nodeIds);
+  }
+
+  Map<Integer, Throwable> getFatalErrors() {
+    return fatalErrors;
+  }
+
+  <T> CompletableFuture<T> callAsync(
+      int nodeId,
+      Function<ReplicatedGroup<StringValue, EntryContext>, CompletableFuture<T>> operation) {
+    Node node = nodes.get(nodeId);
+    return Futures.startOn(node.loops().getScheduler(nodeId), () -> operation.apply(node.group()))
+        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** Retries {@code operation}, which must be idempotent, until a leader completes it. */
+  <T> T callLeader(
+      Function<ReplicatedGroup<StringValue, EntryContext>, CompletableFuture<T>> operation) {
+    return awaitWithTimeout()
+        .ignoreException(CompletionException.class)
+        .until(() -> Optional.ofNullable(callAsync(awaitLeader(), operation).join()), _ -> true)
+        .orElse(null);
+  }
+
+  GroupStatus getStatus(int nodeId) {
+    return callAsync(nodeId, group -> CompletableFuture.completedFuture(group.getStatus())).join();
+  }
+
+  List<Integer> listLeaders() {
+    return nodes.entrySet().stream()
+        .filter(node -> node.getValue().group().getLeadership().isLeader())
+        .map(Map.Entry::getKey)
+        .filter(nodeId -> !isolatedNodeIds.contains(nodeId))
+        .toList();
+  }
+
+  int awaitLeader() {
+    return awaitWithTimeout().until(this::listLeaders, leaders -> !leaders.isEmpty()).getFirst();
+  }
+
+  /** Waits until exactly {@code nodeIds} are live voters, and returns their leader. */
+  int awaitVoters(List<Integer> nodeIds) {
+    return awaitWithTimeout()
+        .until(
+            () -> getStatus(awaitLeader()),
+            status ->
+                status.state() == GroupStatus.State.LEADER
+                    && status.voterNodeIds().equals(nodeIds)
+                    && status.unavailableNodeIds().isEmpty()
+                    && nodeIds.stream()
+                        .allMatch(id -> getStatus(id).state() != GroupStatus.State.JOINING))
+        .leadership()
+        .leaderNodeId();
+  }
+
+  /** Proposes new values concurrently, and further ones until {@code count} are acknowledged. */
+  void writeValues(int count) {
+    int expectedCount = acknowledgedValues.size() + count;
+    awaitWithTimeout()
+        .until(
+            () -> {
+              int leader = awaitLeader();
+              IntStream.range(acknowledgedValues.size(), expectedCount)
+                  .mapToObj(_ -> "%0100d".formatted(writeCount++))
+                  .map(
+                      value ->
+                          callAsync(leader, group -> group.propose(StringValue.of(value)))
+                              .handle((_, failure) -> failure == null ? value : ""))
+                  .toList()
+                  .stream()
+                  .map(CompletableFuture::join)
+                  .filter(value -> !value.isEmpty())
+                  .forEach(acknowledgedValues::add);
+              return acknowledgedValues.size() == expectedCount;
+            });
+  }
+
+  void forgetWrites(int count) {
+    acknowledgedValues
+        .subList(acknowledgedValues.size() - count, acknowledgedValues.size())
+        .clear();
+  }
+
+  /** Checks that the leader has every acknowledged value once, and that {@code nodeIds} agree. */
+  void assertConsistent(List<Integer> nodeIds) {
+    writeValues(1);
+    List<String> expected = callLeader(group -> group.read(ListStateMachine::listValues));
+    assertThat(expected).doesNotHaveDuplicates().containsSubsequence(acknowledgedValues);
+    for (int nodeId : nodeIds) {
+      awaitWithTimeout().until(() -> listLocalValues(nodeId).equals(expected));
+    }
+  }
+
+  List<String> listLocalValues(int nodeId) {
+    return callAsync(
+            nodeId,
+            group ->
+                CompletableFuture.completedFuture(
+                    ListStateMachine.listValues(group.getLocalState())))
+        .join();
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(nodes.keySet()).forEach(this::stopNode);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private final class PartitionedClient implements RpcClient {
+    private final int nodeId;
+    private final RpcClient client;
+
+    PartitionedClient(int nodeId, RpcClient client) {
+      this.nodeId = nodeId;
+      this.client = client;
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+      return client.getScheduler();
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite>
+        CompletableFuture<Envelope<R>> callWithPayload(
+            int targetNodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
+      Set<Integer> isolated = isolatedNodeIds;
+      if (isolated.contains(nodeId) == isolated.contains(targetNodeId)) {
+        return client.callWithPayload(targetNodeId, method, request, options);
+      }
+      return CompletableFuture.supplyAsync(
+          () -> {
+            throw new RpcException(RpcException.Reason.NOT_SENT, "partitioned");
+          },
+          getScheduler());
+    }
+
+    @Override
+    public void keepConnected(int targetNodeId, TrafficClass trafficClass) {
+      client.keepConnected(targetNodeId, trafficClass);
+    }
+  }
+}
