@@ -23,7 +23,10 @@ final class VectorKernel {
     for (int i = 0; i < bound; i += SPECIES.length()) {
       ByteVector value = ByteVector.fromArray(SPECIES, source, i);
       ByteVector low = value.and((byte) 0x0f).selectFrom(lowProducts);
-      ByteVector high = value.lanewise(VectorOperators.LSHR, 4).selectFrom(highProducts);
+      // x86 cannot shift single bytes, so this shifts integers and masks.
+      ByteVector shifted =
+          value.reinterpretAsInts().lanewise(VectorOperators.LSHR, 4).reinterpretAsBytes();
+      ByteVector high = shifted.and((byte) 0x0f).selectFrom(highProducts);
       ByteVector.fromArray(SPECIES, sum, i)
           .lanewise(VectorOperators.XOR, low.lanewise(VectorOperators.XOR, high))
           .intoArray(sum, i);

@@ -3,13 +3,13 @@ package io.homeward.storage.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.rpc.Envelope;
 import io.homeward.storage.ByteRanges;
-import io.homeward.common.Scheduler;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
 import io.homeward.storage.disk.Buffers;
@@ -61,14 +61,16 @@ final class ReplicaReadService {
     if (queue.isFull()) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
     }
-    return queue.submit(() -> readRanges(replica, ranges, !request.getBackground())).handle(
-        (data, failure) -> {
-          if (failure != null) {
-            return ReadResponses.createFailure(reportFailure(replica, failure));
-          }
-          readBytesCounter.increment(data.readableBytes());
-          return ReadResponses.createSuccess(data);
-        });
+    return queue
+        .submit(() -> readRanges(replica, ranges, !request.getBackground()))
+        .handle(
+            (data, failure) -> {
+              if (failure != null) {
+                return ReadResponses.createFailure(reportFailure(replica, failure));
+              }
+              readBytesCounter.increment(data.readableBytes());
+              return ReadResponses.createSuccess(data);
+            });
   }
 
   /** Returns whether {@code range} could be read and verified. */
