@@ -2,6 +2,17 @@ package io.homeward.cli;
 
 import io.homeward.bench.BenchCommand;
 import io.homeward.bench.CheckCommand;
+import io.homeward.cli.admin.BucketCommands;
+import io.homeward.cli.admin.FsckCommand;
+import io.homeward.cli.admin.KeyCommands;
+import io.homeward.cli.admin.LocateCommand;
+import io.homeward.cli.admin.LostKeysCommand;
+import io.homeward.cli.admin.NodeCommands;
+import io.homeward.cli.admin.RebalanceCommand;
+import io.homeward.cli.admin.RegionCommands;
+import io.homeward.cli.admin.RollingRestartCommand;
+import io.homeward.cli.admin.ShardCommands;
+import io.homeward.cli.admin.StatusCommand;
 import io.homeward.cli.dev.DevCommand;
 import io.homeward.cli.topology.GenerateCommand;
 import io.homeward.common.Futures;
@@ -25,6 +36,17 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       GenerateCommand.class,
       ServerCommand.class,
+      StatusCommand.class,
+      LocateCommand.class,
+      FsckCommand.class,
+      KeyCommands.class,
+      BucketCommands.class,
+      NodeCommands.class,
+      RegionCommands.class,
+      ShardCommands.class,
+      RebalanceCommand.class,
+      RollingRestartCommand.class,
+      LostKeysCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HomewardCommand {

@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
  */
 public final class Topology {
   /** A region with fewer storage nodes cannot hold data that survives two losses. */
-  private static final int MIN_STORAGE_NODE_COUNT = 3;
+  public static final int MIN_STORAGE_NODE_COUNT = 3;
 
   private final ClusterView view;
   private final MapUpdater updater;
@@ -100,6 +100,19 @@ public final class Topology {
     return update(map -> setNodeState(map, nodeId, NodeState.NODE_STATE_ACTIVE));
   }
 
+  /** Removes a node that the caller has found empty, unless its decommission was cancelled. */
+  public CompletableFuture<ClusterSnapshot> finishDecommission(int nodeId) {
+    return update(
+        map -> {
+          require(
+              new ClusterSnapshot(map.build()).getNode(nodeId).getState()
+                  != NodeState.NODE_STATE_ACTIVE,
+              Reason.INVALID_ARGUMENT,
+              "The decommission of nodeId=%d was cancelled".formatted(nodeId));
+          setNodeState(map, nodeId, NodeState.NODE_STATE_REMOVED);
+        });
+  }
+
   /** Removes a node for good. Whatever it still holds counts as lost, and is repaired. */
   public CompletableFuture<ClusterSnapshot> removeNode(int nodeId) {
     return update(map -> setNodeState(map, nodeId, NodeState.NODE_STATE_REMOVED));
@@ -149,6 +162,11 @@ public final class Topology {
               !isFinal(current),
               Reason.INVALID_ARGUMENT,
               "region=%s has already been removed".formatted(region));
+          require(
+              state != RegionState.REGION_STATE_REMOVED
+                  || current == RegionState.REGION_STATE_DRAINING,
+              Reason.INVALID_ARGUMENT,
+              "region=%s must drain before it is removed".formatted(region));
           map.setRegions(index, map.getRegions(index).toBuilder().setState(state));
           if (state != RegionState.REGION_STATE_ACTIVE) {
             map.setRequiredVersion(map.getVersion());

@@ -1,7 +1,6 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.DiskUsage;
-import io.homeward.protocol.operations.GatewayActivity;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -9,5 +8,4 @@ import java.util.function.Supplier;
 public record LocalRoles(
     Supplier<DiskUsage> diskUsage,
     BooleanSupplier isReadyForUploads,
-    BooleanSupplier isReadyForReads,
-    Supplier<GatewayActivity> gatewayActivity) {}
+    BooleanSupplier isReadyForReads) {}

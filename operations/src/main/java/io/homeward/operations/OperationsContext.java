@@ -4,23 +4,25 @@ import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Futures;
-import io.homeward.extents.ShardRouter;
 import io.homeward.index.IndexClient;
+import io.homeward.index.client.IndexRouter;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.replication.ReplicationAdmin;
 import io.homeward.rpc.RpcClient;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The clients with which the admin API reaches the cluster. {@code shardRouter} and {@code index}
- * belong to the scheduler of {@code rpc}.
+ * The clients with which the admin API reaches the cluster. {@code router} and {@code index} belong
+ * to the scheduler of {@code rpc}.
  */
 public record OperationsContext(
     ClusterNode cluster,
     ClusterServices services,
     RpcClient rpc,
-    ShardRouter shardRouter,
+    IndexRouter router,
     IndexClient index) {
 
   public ClusterSnapshot getSnapshot() {
@@ -32,10 +34,19 @@ public record OperationsContext(
     return Futures.startOn(rpc.getScheduler(), call);
   }
 
-  /** Returns the node called {@code name} that is not removed, or fails with a 404. */
+  /** Starts {@code call} on the extent side of the operator's commands. */
+  public <T> CompletableFuture<T> callReplication(
+      Function<ReplicationAdmin, CompletableFuture<T>> call) {
+    return startCall(
+        () ->
+            call.apply(new ReplicationAdmin(rpc, router, cluster.getView(), cluster.getHealth())));
+  }
+
+  /** Returns the newest node called {@code name}, even a removed one, or fails with a 404. */
   public Node getNode(String name) {
-    return getSnapshot()
-        .findNode(name)
+    return getSnapshot().getMap().getNodesList().reversed().stream()
+        .filter(node -> node.getName().equals(name))
+        .findFirst()
         .orElseThrow(
             () ->
                 new AdminException(

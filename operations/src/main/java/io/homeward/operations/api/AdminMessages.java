@@ -1,6 +1,7 @@
 package io.homeward.operations.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The small requests and answers of the admin API. */
 public final class AdminMessages {
@@ -48,6 +49,15 @@ public final class AdminMessages {
 
   /** One step of an operation on the node or region {@code name}. See {@link Progress}. */
   public record Step(String name, long checkpoint) {}
+
+  /** With {@code verifyBlocks}, every stored block is read and its checksum compared. */
+  public record FsckRequest(boolean verifyBlocks) {}
+
+  /** {@code cursor} is empty for the first page. */
+  public record PageRequest(String cursor) {}
+
+  /** Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}. */
+  public record LostKeyPage(List<ObjectName> objects, @Nullable String nextCursor) {}
 
   /** Adds a region. With a positive {@code shardCount} it also becomes a home region. */
   public record NewRegion(String name, int shardCount) {}

@@ -7,16 +7,20 @@ import static io.homeward.operations.api.AdminMethod.Kind.RECOVERY;
 import io.homeward.operations.api.AdminMessages.BucketList;
 import io.homeward.operations.api.AdminMessages.BucketSettings;
 import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.AdminMessages.FsckRequest;
 import io.homeward.operations.api.AdminMessages.GroupId;
 import io.homeward.operations.api.AdminMessages.KeyList;
 import io.homeward.operations.api.AdminMessages.KeyRotation;
+import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.Name;
 import io.homeward.operations.api.AdminMessages.NewKey;
 import io.homeward.operations.api.AdminMessages.NewRegion;
 import io.homeward.operations.api.AdminMessages.ObjectName;
+import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMessages.Revocation;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMessages.VoterMove;
+import io.homeward.replication.FsckReport;
 
 /** The operations of the admin API. */
 public final class AdminMethods {
@@ -24,6 +28,10 @@ public final class AdminMethods {
       new AdminMethod<>("/api/status", QUERY, Empty.class, ClusterStatus.class);
   public static final AdminMethod<ObjectName, ObjectLocation> LOCATE_OBJECT =
       new AdminMethod<>("/api/locate", QUERY, ObjectName.class, ObjectLocation.class);
+  public static final AdminMethod<FsckRequest, FsckReport> CHECK_CONSISTENCY =
+      new AdminMethod<>("/api/fsck", QUERY, FsckRequest.class, FsckReport.class);
+  public static final AdminMethod<PageRequest, LostKeyPage> LIST_LOST_KEYS =
+      new AdminMethod<>("/api/lost-keys", QUERY, PageRequest.class, LostKeyPage.class);
 
   public static final AdminMethod<Empty, KeyList> LIST_KEYS =
       new AdminMethod<>("/api/keys", QUERY, Empty.class, KeyList.class);

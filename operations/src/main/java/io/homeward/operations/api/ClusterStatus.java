@@ -5,11 +5,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer of {@code GET /api/status}. A figure that cannot be determined is null. Rates and
- * estimates compare with the same node's answers of the last minute, so the first one has none.
+ * The answer of {@code GET /api/status}. A figure that cannot be determined is null.
  *
  * @param groups the map group, with id 0, and then the shards
- * @param topUploaders the access keys and prefixes that recently uploaded the most bytes
  * @param warnings what an operator should know or do, in sentences
  */
 public record ClusterStatus(
@@ -18,11 +16,9 @@ public record ClusterStatus(
     Map<String, RegionStatus> regions,
     @Nullable Long underReplicatedExtentCount,
     @Nullable Long lostExtentCount,
-    @Nullable Long runningTaskCount,
     List<NodeStatus> nodes,
     List<GroupStatus> groups,
     List<LinkStatus> links,
-    List<Uploader> topUploaders,
     List<String> warnings) {
 
   /**
@@ -32,10 +28,6 @@ public record ClusterStatus(
    * @param pendingBytes live bytes here that are not home yet, once each, with open extents
    * @param storedBytes written extent bytes on the region's disks, with all copies
    * @param capacityBytes of the nodes that answered, like {@code freeBytes}
-   * @param secondsToDrain null unless the backlog is empty or shrinking
-   * @param secondsUntilFull null unless free space is shrinking
-   * @param uploadP50Millis the median of the gateways' medians over the last minute
-   * @param uploadP99Millis the highest p99 of any gateway over the last minute
    */
   public record RegionStatus(
       String state,
@@ -45,12 +37,7 @@ public record ClusterStatus(
       @Nullable Long storedBytes,
       @Nullable Long capacityBytes,
       @Nullable Long freeBytes,
-      @Nullable Double oldestPendingSeconds,
-      @Nullable Double secondsToDrain,
-      @Nullable Double secondsUntilFull,
-      @Nullable Double uploadsPerSecond,
-      @Nullable Double uploadP50Millis,
-      @Nullable Double uploadP99Millis) {}
+      @Nullable Double oldestPendingSeconds) {}
 
   /**
    * One node that is not removed.
@@ -100,16 +87,12 @@ public record ClusterStatus(
   /**
    * One direction of the link between two regions.
    *
-   * @param bitsPerSecond the rate of background copies and remote reads
+   * @param transferredBytes background copies and remote reads, since the receivers' start
    */
   public record LinkStatus(
       String from,
       String to,
       @Nullable Double roundTripMillis,
-      @Nullable Double bitsPerSecond,
+      @Nullable Long transferredBytes,
       @Nullable Double queueMillis) {}
-
-  /** The recent uploads of one access key to one prefix, summed over the gateways. */
-  public record Uploader(
-      String accessKey, String bucket, String prefix, long uploadCount, long bytes) {}
 }

@@ -1,0 +1,63 @@
+package io.homeward.cli.admin;
+
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.BucketInfo;
+import io.homeward.operations.api.AdminMessages.BucketList;
+import io.homeward.operations.api.AdminMessages.BucketSettings;
+import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.AdminMethods;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands for bucket settings that the S3 API does not cover. */
+@Command(
+    name = "bucket",
+    description = "List buckets and change their settings.",
+    subcommands = {BucketCommands.ListBuckets.class, BucketCommands.ConfigureBucket.class})
+public final class BucketCommands {
+  private BucketCommands() {}
+
+  @Command(name = "list", description = "List the buckets with their settings.")
+  static final class ListBuckets extends QueryCommand<BucketList> {
+    @Override
+    BucketList fetchAnswer(AdminClient client) {
+      return client.call(AdminMethods.LIST_BUCKETS, new Empty());
+    }
+
+    @Override
+    void printText(BucketList list, PrintWriter output) {
+      var table = new TextTable("BUCKET", "HOME", "SHIP HOME FIRST", "CORS", "POLICY");
+      for (BucketInfo bucket : list.buckets()) {
+        table.addRow(
+            bucket.name(),
+            bucket.homeRegion(),
+            bucket.shipHomeFirst(),
+            bucket.hasCors(),
+            bucket.hasPolicy());
+      }
+      table.print(output);
+    }
+  }
+
+  @Command(name = "set", description = "Change a bucket's settings.")
+  static final class ConfigureBucket extends AdminCommand {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket to change.")
+    private String bucket;
+
+    @Option(
+        names = "--ship-home-first",
+        required = true,
+        arity = "1",
+        paramLabel = "true|false",
+        description = "Whether an upload's bytes are stored in the home region before the reply.")
+    private boolean shipHomeFirst;
+
+    @Override
+    void run(AdminClient client, PrintWriter output) {
+      client.call(AdminMethods.CONFIGURE_BUCKET, new BucketSettings(bucket, shipHomeFirst));
+      output.println("Bucket %s has ship-home-first=%s.".formatted(bucket, shipHomeFirst));
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.homeward.cli.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.cli.UnitConverters.DurationConverter;
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.AdminMessages.KeyList;
+import io.homeward.operations.api.AdminMessages.KeyRotation;
+import io.homeward.operations.api.AdminMessages.Name;
+import io.homeward.operations.api.AdminMessages.NewKey;
+import io.homeward.operations.api.AdminMessages.Revocation;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.KeyInfo;
+import io.homeward.operations.api.KeyInfo.Scope;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands for access keys. */
+@Command(
+    name = "key",
+    description = "Create, list, rotate and revoke access keys.",
+    subcommands = {
+      KeyCommands.CreateKey.class,
+      KeyCommands.ListKeys.class,
+      KeyCommands.RotateKey.class,
+      KeyCommands.RevokeKey.class
+    })
+public final class KeyCommands {
+  private KeyCommands() {}
+
+  private static void printCredentials(KeyInfo key, PrintWriter output) {
+    output.println("AWS_ACCESS_KEY_ID=" + key.accessKey());
+    output.println("AWS_SECRET_ACCESS_KEY=" + key.secretKey());
+  }
+
+  @Command(name = "create", description = "Create a key and print its secret, this one time.")
+  static final class CreateKey extends QueryCommand<KeyInfo> {
+    @Option(names = "--admin", description = "Allow the admin API and every S3 operation.")
+    private boolean isAdmin;
+
+    @Option(
+        names = "--bucket",
+        paramLabel = "NAME",
+        description = "A bucket that the key may use, or '*' for all. May be repeated.")
+    private List<String> buckets = List.of();
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "PREFIX",
+        description = "Limit the key to object keys with this prefix. May be repeated.")
+    private List<String> prefixes = List.of();
+
+    @Option(
+        names = "--actions",
+        paramLabel = "ACTION",
+        split = ",",
+        description = "Of read, write, delete, list and manage (default: all but manage).")
+    private List<String> actions = List.of();
+
+    @Option(names = "--description", paramLabel = "TEXT", description = "What the key is for.")
+    private String description = "";
+
+    @Override
+    KeyInfo fetchAnswer(AdminClient client) {
+      checkArgument(isAdmin == buckets.isEmpty(), "Give either --admin or at least one --bucket");
+      checkArgument(
+          !isAdmin || (prefixes.isEmpty() && actions.isEmpty()),
+          "--prefix and --actions cannot limit an --admin key");
+      List<String> grantedPrefixes = prefixes.isEmpty() ? List.of("") : prefixes;
+      List<String> grantedActions =
+          actions.isEmpty() ? List.of("read", "write", "delete", "list") : actions;
+      List<Scope> scopes =
+          buckets.stream()
+              .flatMap(
+                  bucket ->
+                      grantedPrefixes.stream()
+                          .map(prefix -> new Scope(bucket, prefix, grantedActions)))
+              .toList();
+      return client.call(AdminMethods.CREATE_KEY, new NewKey(isAdmin, scopes, description));
+    }
+
+    @Override
+    void printText(KeyInfo key, PrintWriter output) {
+      printCredentials(key, output);
+    }
+  }
+
+  @Command(name = "list", description = "List the keys, without their secrets.")
+  static final class ListKeys extends QueryCommand<KeyList> {
+    @Override
+    KeyList fetchAnswer(AdminClient client) {
+      return client.call(AdminMethods.LIST_KEYS, new Empty());
+    }
+
+    @Override
+    void printText(KeyList list, PrintWriter output) {
+      var table = new TextTable("KEY", "RIGHTS", "REVOKED AT", "DESCRIPTION");
+      for (KeyInfo key : list.keys()) {
+        table.addRow(
+            key.accessKey(),
+            key.isAdmin() ? "admin" : formatScopes(key.scopes()),
+            key.revokeAt() == null ? "-" : key.revokeAt(),
+            key.description());
+      }
+      table.print(output);
+    }
+
+    private static String formatScopes(List<Scope> scopes) {
+      return scopes.stream()
+          .map(
+              scope ->
+                  "%s/%s*:%s"
+                      .formatted(scope.bucket(), scope.prefix(), String.join(",", scope.actions())))
+          .collect(Collectors.joining(" "));
+    }
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Create a key with the same rights, and revoke the old one later.")
+  static final class RotateKey extends QueryCommand<KeyInfo> {
+    @Parameters(paramLabel = "KEY", description = "The access key to replace.")
+    private String accessKey;
+
+    @Option(
+        names = "--grace-period",
+        paramLabel = "DURATION",
+        defaultValue = "24h",
+        converter = DurationConverter.class,
+        description = "How long the old key stays valid (default: ${DEFAULT-VALUE}).")
+    private Duration gracePeriod;
+
+    @Override
+    KeyInfo fetchAnswer(AdminClient client) {
+      return client.call(
+          AdminMethods.ROTATE_KEY, new KeyRotation(accessKey, gracePeriod.toMillis()));
+    }
+
+    @Override
+    void printText(KeyInfo key, PrintWriter output) {
+      printCredentials(key, output);
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke a key in every region.")
+  static final class RevokeKey extends QueryCommand<Revocation> {
+    @Parameters(paramLabel = "KEY", description = "The access key to revoke.")
+    private String accessKey;
+
+    @Override
+    Revocation fetchAnswer(AdminClient client) {
+      return client.call(AdminMethods.REVOKE_KEY, new Name(accessKey));
+    }
+
+    @Override
+    void printText(Revocation revocation, PrintWriter output) {
+      output.println(
+          revocation.isEnforced()
+              ? "Revoked. No request that starts from now on can use the key."
+              : "Revoked, but a shard is unreachable. Gateways in its partition may accept the key"
+                  + " for that shard's objects until the partition ends.");
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.homeward.cli.admin;
+
+import io.homeward.common.Units;
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.ObjectLocation;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Prints the extents of one object. */
+@Command(name = "locate", description = "Show where an object's bytes are now.")
+public final class LocateCommand extends QueryCommand<ObjectLocation> {
+  @Parameters(index = "0", paramLabel = "BUCKET", description = "The object's bucket.")
+  private String bucket;
+
+  @Parameters(index = "1", paramLabel = "KEY", description = "The object's key.")
+  private String key;
+
+  @Override
+  ObjectLocation fetchAnswer(AdminClient client) {
+    return client.locateObject(bucket, key);
+  }
+
+  @Override
+  void printText(ObjectLocation location, PrintWriter output) {
+    output.println(
+        "%s (%s, home region %s)"
+            .formatted(location.state(), Units.formatSize(location.size()), location.homeRegion()));
+    var table = new TextTable("EXTENT", "REGION", "LAYOUT", "BYTES", "NODES");
+    for (ObjectLocation.Extent extent : location.extents()) {
+      table.addRow(extent.id(), extent.region(), extent.layout(), extent.bytes(), extent.nodes());
+    }
+    table.print(output);
+  }
+}

@@ -1,0 +1,33 @@
+package io.homeward.cli.admin;
+
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminJson;
+import io.homeward.operations.api.AdminMessages.LostKeyPage;
+import io.homeward.operations.api.AdminMessages.ObjectName;
+import io.homeward.operations.api.AdminMessages.PageRequest;
+import io.homeward.operations.api.AdminMethods;
+import java.io.IOException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+
+/** Lists the objects that must be uploaded again. */
+@Command(
+    name = "lost-keys",
+    description = "List the objects whose bytes are lost, one JSON object per line.")
+public final class LostKeysCommand extends AdminCommand {
+  @Override
+  void run(AdminClient client, PrintWriter output) throws IOException {
+    printLostKeys(client, output);
+  }
+
+  static void printLostKeys(AdminClient client, PrintWriter output) throws IOException {
+    String cursor = "";
+    while (cursor != null) {
+      LostKeyPage page = client.call(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor));
+      for (ObjectName object : page.objects()) {
+        output.println(AdminJson.MAPPER.writeValueAsString(object));
+      }
+      cursor = page.nextCursor();
+    }
+  }
+}

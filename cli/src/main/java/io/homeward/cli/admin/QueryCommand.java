@@ -1,0 +1,30 @@
+package io.homeward.cli.admin;
+
+import io.homeward.operations.api.AdminClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Option;
+
+/** A command with one answer of type {@code R}, which it prints as text or as JSON. */
+abstract class QueryCommand<R> extends AdminCommand {
+  @Option(names = "--json", description = "Print JSON instead of text.")
+  private boolean isJson;
+
+  abstract R fetchAnswer(AdminClient client);
+
+  abstract void printText(R answer, PrintWriter output);
+
+  /** Throws if the printed {@code answer} should end the command with an error. */
+  void checkAnswer(R answer) {}
+
+  @Override
+  final void run(AdminClient client, PrintWriter output) throws IOException {
+    R answer = fetchAnswer(client);
+    if (isJson) {
+      printJson(output, answer);
+    } else {
+      printText(answer, output);
+    }
+    checkAnswer(answer);
+  }
+}

@@ -1,0 +1,80 @@
+package io.homeward.cli.admin;
+
+import static io.homeward.cli.admin.TextTable.formatSize;
+import static io.homeward.cli.admin.TextTable.formatValue;
+
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.ClusterStatus;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+
+/** Prints the cluster's status. */
+@Command(name = "status", description = "Show nodes, shards, disks and backlog.")
+public final class StatusCommand extends QueryCommand<ClusterStatus> {
+  @Override
+  ClusterStatus fetchAnswer(AdminClient client) {
+    return client.getStatus();
+  }
+
+  @Override
+  void printText(ClusterStatus status, PrintWriter output) {
+    printRegions(status, output);
+    output.println();
+    printNodes(status, output);
+    output.println();
+    printGroups(status, output);
+    output.println();
+    output.println("Under-replicated extents: " + formatValue(status.underReplicatedExtentCount()));
+    status.warnings().forEach(warning -> output.println("Warning: " + warning));
+  }
+
+  private static void printRegions(ClusterStatus status, PrintWriter output) {
+    var table = new TextTable("REGION", "STATE", "HOME", "PENDING", "OLDEST", "STORED", "FREE");
+    status
+        .regions()
+        .forEach(
+            (name, region) -> {
+              Double oldestSeconds = region.oldestPendingSeconds();
+              table.addRow(
+                  name,
+                  region.isReachable() ? region.state() : "UNREACHABLE",
+                  region.isHome(),
+                  formatSize(region.pendingBytes()),
+                  oldestSeconds == null ? null : Math.round(oldestSeconds) + " s",
+                  formatSize(region.storedBytes()),
+                  formatSize(region.freeBytes()));
+            });
+    table.print(output);
+  }
+
+  private static void printNodes(ClusterStatus status, PrintWriter output) {
+    var table =
+        new TextTable("NODE", "ROLES", "STATE", "HEALTH", "UPLOADS", "REPLICAS", "STORED", "FREE");
+    for (ClusterStatus.NodeStatus node : status.nodes()) {
+      table.addRow(
+          node.name(),
+          node.roles(),
+          node.state(),
+          node.health(),
+          node.isReadyForUploads(),
+          node.replicaCount(),
+          formatSize(node.storedBytes()),
+          formatSize(node.freeBytes()));
+    }
+    table.print(output);
+  }
+
+  private static void printGroups(ClusterStatus status, PrintWriter output) {
+    var table = new TextTable("SHARD", "REGION", "STATE", "LEADER", "VOTERS", "UNAVAILABLE");
+    for (ClusterStatus.GroupStatus group : status.groups()) {
+      table.addRow(
+          group.id() == 0 ? "0 (map)" : group.id(),
+          group.region(),
+          group.state(),
+          group.leader(),
+          group.voters(),
+          group.unavailableVoters());
+    }
+    table.print(output);
+  }
+}

@@ -1,0 +1,120 @@
+package io.homeward.operations;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Futures;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.index.BucketRef;
+import io.homeward.index.IndexException;
+import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminMessages.ObjectName;
+import io.homeward.operations.api.ObjectLocation;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Layout;
+import io.homeward.storage.Placements;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** Finds the extents and nodes that hold an object's bytes now. Its calls block. */
+final class ObjectLocator {
+  private final OperationsContext context;
+  private final ExtentCatalogClient catalog;
+
+  ObjectLocator(OperationsContext context, RandomGenerator random) {
+    this.context = context;
+    catalog = new ExtentCatalogClient(context.router(), context.cluster().getView(), random);
+  }
+
+  ObjectLocation locateObject(ObjectName name) {
+    ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
+    Bucket bucket =
+        snapshot
+            .findBucket(name.bucket())
+            .orElseThrow(
+                () ->
+                    new AdminException(
+                        AdminException.NOT_FOUND,
+                        "bucket=%s does not exist".formatted(name.bucket())));
+    var bucketRef = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
+    var request = LookupRequest.newBuilder().setKey(name.key()).setIncludeFragments(true);
+    LookupResult page = lookUpObject(name, bucketRef, request.build());
+    long size = page.getInfo().getSize();
+    request.setRequiredVersion(page.getInfo().getVersion());
+    Map<Long, Long> bytesByExtentId = new LinkedHashMap<>();
+    long offset = 0;
+    while (true) {
+      for (Fragment fragment : page.getFragmentsList()) {
+        bytesByExtentId.merge(fragment.getExtentId(), fragment.getLength(), Long::sum);
+        offset += fragment.getLength();
+      }
+      if (offset >= size || page.getFragmentsCount() == 0) {
+        break;
+      }
+      request.setRange(Placements.createRange(offset, size - offset));
+      page = lookUpObject(name, bucketRef, request.build());
+    }
+    List<ObjectLocation.Extent> extents = describeExtents(bytesByExtentId);
+    boolean isHome =
+        extents.stream().allMatch(extent -> extent.region().equals(bucket.getHomeRegion()));
+    return new ObjectLocation(
+        isHome ? ObjectLocation.HOME : ObjectLocation.PENDING,
+        size,
+        bucket.getHomeRegion(),
+        extents);
+  }
+
+  private LookupResult lookUpObject(ObjectName name, BucketRef bucket, LookupRequest request) {
+    try {
+      var result = context.startCall(() -> context.index().lookUpObject(bucket, request)).join();
+      result.payload().release();
+      return result.message();
+    } catch (CompletionException e) {
+      if (Futures.unwrap(e) instanceof IndexException failure
+          && failure.getStatus() == IndexStatus.INDEX_STATUS_NO_SUCH_KEY) {
+        throw new AdminException(
+            AdminException.NOT_FOUND,
+            "key=%s does not exist in bucket=%s".formatted(name.key(), name.bucket()));
+      }
+      throw e;
+    }
+  }
+
+  private List<ObjectLocation.Extent> describeExtents(Map<Long, Long> bytesByExtentId) {
+    Map<Long, ExtentLocation> locations =
+        context.startCall(() -> catalog.locateExtents(bytesByExtentId.keySet())).join().stream()
+            .collect(Collectors.toMap(ExtentLocation::getExtentId, location -> location));
+    return bytesByExtentId.entrySet().stream()
+        .map(
+            entry -> {
+              ExtentLocation location = locations.get(entry.getKey());
+              if (location == null) {
+                throw new AdminException(
+                    AdminException.UNAVAILABLE, "The object changed while it was being located");
+              }
+              return describeExtent(location, entry.getValue());
+            })
+        .toList();
+  }
+
+  private ObjectLocation.Extent describeExtent(ExtentLocation location, long bytes) {
+    Layout layout = location.getPlacement().getLayout();
+    return new ObjectLocation.Extent(
+        "%016x".formatted(location.getExtentId()),
+        location.getRegion(),
+        location.getPlacement().getReplicasList().stream()
+            .map(replica -> context.getNodeName(replica.getNodeId()))
+            .toList(),
+        Placements.isCoded(layout)
+            ? layout.getDataCount() + "+" + layout.getParityCount()
+            : "copies",
+        bytes);
+  }
+}

@@ -1,0 +1,111 @@
+package io.homeward.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.homeward.common.EventLoops;
+import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.http.AdminRouter;
+import io.homeward.operations.http.AdminServer;
+import io.homeward.operations.http.HttpReply;
+import io.homeward.operations.online.GroupOperations;
+import io.homeward.operations.online.NodeOperations;
+import io.homeward.operations.online.RegionOperations;
+import io.homeward.operations.online.RollingRestart;
+import io.homeward.operations.status.LocalState;
+import io.homeward.operations.status.StatusCollector;
+import io.homeward.operations.status.StatusGauges;
+import io.homeward.protocol.operations.ForceResumeResponse;
+import io.homeward.rpc.RpcServer;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** One node's admin API, readiness endpoints and metrics. Construct it once the roles run. */
+public final class OperationsNode {
+  private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final OperationsContext context;
+  private final AdminRouter router;
+
+  public OperationsNode(
+      OperationsContext context,
+      LocalRoles roles,
+      RpcServer rpcServer,
+      PrometheusMeterRegistry meters,
+      RandomGenerator random) {
+    this.context = context;
+    router = new AdminRouter(context.cluster().getView());
+    var localState = new LocalState(context.cluster(), roles, meters);
+    registerRpcMethods(rpcServer, localState);
+    router.addPublicPage("/live", () -> HttpReply.createText(HttpReply.OK, "live\n"));
+    router.addPublicPage("/ready/uploads", () -> describeReadiness(localState.isReadyForUploads()));
+    router.addPublicPage("/ready/reads", () -> describeReadiness(localState.isReadyForReads()));
+    router.addPage("/metrics", () -> scrapeMetrics(meters));
+    router.addPage("/metrics/cluster", this::scrapeClusterMetrics);
+    router.addMethod(AdminMethods.GET_STATUS, _ -> StatusCollector.collectStatus(context));
+    router.addMethod(AdminMethods.LOCATE_OBJECT, new ObjectLocator(context, random)::locateObject);
+    router.addMethod(AdminMethods.LIST_LOST_KEYS, new LostKeyFinder(context)::listLostKeys);
+    router.addMethod(
+        AdminMethods.CHECK_CONSISTENCY,
+        request ->
+            context
+                .callReplication(admin -> admin.checkConsistency(request.verifyBlocks()))
+                .join());
+    new AccessAdmin(context).register(router);
+    new NodeOperations(context).register(router);
+    new RegionOperations(context).register(router);
+    new GroupOperations(context).register(router);
+    new RollingRestart(context).register(router);
+  }
+
+  /** Returns the routes of the admin port, to which the console adds its own. */
+  public AdminRouter getRouter() {
+    return router;
+  }
+
+  /** Opens the admin port, with HTTPS if {@code tls} is present. The caller closes the server. */
+  public AdminServer startServer(
+      EventLoops loops, InetSocketAddress address, Optional<SslContext> tls) {
+    return new AdminServer(router, loops, address, tls);
+  }
+
+  private void registerRpcMethods(RpcServer rpcServer, LocalState localState) {
+    rpcServer.register(
+        OperationsMethods.GET_NODE_STATE,
+        context.rpc().getScheduler(),
+        (_, _) -> localState.describeNode());
+    rpcServer.register(
+        OperationsMethods.FORCE_RESUME,
+        context.rpc().getScheduler(),
+        (_, request) ->
+            context
+                .cluster()
+                .getGroups()
+                .forceResume(request.getGroupId())
+                .thenApply(_ -> ForceResumeResponse.getDefaultInstance()));
+  }
+
+  private HttpReply scrapeClusterMetrics() {
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try {
+      StatusGauges.register(StatusCollector.collectStatus(context), meters);
+      return scrapeMetrics(meters);
+    } finally {
+      meters.close();
+    }
+  }
+
+  private static HttpReply scrapeMetrics(PrometheusMeterRegistry meters) {
+    return new HttpReply(HttpReply.OK, METRICS_CONTENT_TYPE, meters.scrape().getBytes(UTF_8));
+  }
+
+  private static HttpReply describeReadiness(boolean isReady) {
+    return isReady
+        ? HttpReply.createText(HttpReply.OK, "ready\n")
+        : HttpReply.createText(AdminException.UNAVAILABLE, "not ready\n");
+  }
+}

@@ -1,0 +1,53 @@
+package io.homeward.operations.online;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminException;
+import io.homeward.operations.status.NodeSurvey;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.replication.ReplicationAdmin;
+import io.homeward.replication.ReplicationStatus.Totals;
+import java.util.List;
+
+/**
+ * What still has to move off some nodes.
+ *
+ * @param staleNodeCount the nodes that still use a map from before the operation, and so may still
+ *     write to them
+ */
+record Evacuation(long extentReplicaCount, int indexReplicaCount, long staleNodeCount) {
+  /** Blocks, and fails with a 503 if a shard does not answer. */
+  static Totals fetchTotals(OperationsContext context) {
+    return context
+        .callReplication(ReplicationAdmin::getStatus)
+        .join()
+        .totals()
+        .orElseThrow(
+            () -> new AdminException(AdminException.UNAVAILABLE, "A shard did not answer"));
+  }
+
+  /** Counts the replicas only after the map versions, so that none is registered in between. */
+  static Evacuation measure(OperationsContext context, List<Node> nodes, long mapVersion) {
+    long staleNodeCount =
+        NodeSurvey.collect(context).states().values().stream()
+            .filter(state -> state.getMapVersion() < mapVersion)
+            .count();
+    Totals totals = fetchTotals(context);
+    ClusterSnapshot snapshot = context.getSnapshot();
+    return new Evacuation(
+        nodes.stream()
+            .mapToLong(node -> totals.replicaCountsByNodeId().getOrDefault(node.getId(), 0L))
+            .sum(),
+        nodes.stream().mapToInt(node -> snapshot.getHostedGroupIds(node.getId()).size()).sum(),
+        staleNodeCount);
+  }
+
+  boolean isComplete() {
+    return extentReplicaCount == 0 && indexReplicaCount == 0 && staleNodeCount == 0;
+  }
+
+  String describe() {
+    return "%d extent replicas and %d index replicas are left to move"
+        .formatted(extentReplicaCount, indexReplicaCount);
+  }
+}

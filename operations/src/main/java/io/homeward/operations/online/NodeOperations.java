@@ -1,0 +1,97 @@
+package io.homeward.operations.online;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.cluster.Topology;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminMessages.Step;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.Progress;
+import io.homeward.operations.http.AdminRouter;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.replication.ReplicationStatus.Totals;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The steps that add and remove nodes. They block. */
+public final class NodeOperations {
+  private final OperationsContext context;
+  private final Topology topology;
+
+  public NodeOperations(OperationsContext context) {
+    this.context = context;
+    topology = context.cluster().getTopology();
+  }
+
+  public void register(AdminRouter router) {
+    router.addMethod(AdminMethods.ADD_NODE, this::addNode);
+    router.addMethod(AdminMethods.DECOMMISSION_NODE, this::decommissionNode);
+    router.addMethod(AdminMethods.CANCEL_DECOMMISSION, this::cancelDecommission);
+    router.addMethod(AdminMethods.REMOVE_LOST_NODE, this::removeLostNode);
+  }
+
+  private Progress addNode(Step step) {
+    Optional<Node> node = context.getSnapshot().findNode(step.name()).filter(this::isAlive);
+    if (node.isEmpty()) {
+      return Progress.createRunning(
+          "Waiting for node %s to start; it joins by itself.".formatted(step.name()));
+    }
+    Progress rebalancing =
+        new GroupOperations(context).rebalanceRegions(List.of(node.get().getRegion()));
+    return rebalancing.isDone()
+        ? Progress.createDone("Node %s has joined and has its share.".formatted(step.name()))
+        : rebalancing;
+  }
+
+  /** The checkpoint is a map version in which the node is decommissioning. */
+  private Progress decommissionNode(Step step) {
+    Node node = context.getNode(step.name());
+    if (node.getState() == NodeState.NODE_STATE_ACTIVE) {
+      checkArgument(step.checkpoint() == 0, "The decommission was cancelled");
+      topology.startDecommission(node.getId()).join();
+    }
+    if (node.getState() != NodeState.NODE_STATE_REMOVED) {
+      long version =
+          step.checkpoint() == 0 ? context.getSnapshot().getVersion() : step.checkpoint();
+      Evacuation evacuation = Evacuation.measure(context, List.of(node), version);
+      if (!evacuation.isComplete()) {
+        return Progress.createRunning(
+            "Decommissioning %s: %s.".formatted(node.getName(), evacuation.describe()), version);
+      }
+      topology.finishDecommission(node.getId()).join();
+    }
+    return Progress.createDone("Node %s is removed and can be stopped.".formatted(node.getName()));
+  }
+
+  private Progress cancelDecommission(Step step) {
+    topology.cancelDecommission(context.getNode(step.name()).getId()).join();
+    return Progress.createDone("Node %s is active.".formatted(step.name()));
+  }
+
+  private Progress removeLostNode(Step step) {
+    Node node = context.getNode(step.name());
+    if (node.getState() != NodeState.NODE_STATE_REMOVED) {
+      checkArgument(
+          context.cluster().getHealth().getHealth(node.getId()).isDownFor(Duration.ZERO),
+          "node=%s is not known to be down; use `node decommission` for a node that runs",
+          node.getName());
+      topology.removeNode(node.getId()).join();
+      return Progress.createRunning("Node %s is removed.".formatted(node.getName()));
+    }
+    Totals totals = Evacuation.fetchTotals(context);
+    int indexReplicaCount = context.getSnapshot().getHostedGroupIds(node.getId()).size();
+    if (totals.underReplicatedExtentCount() > 0 || indexReplicaCount > 0) {
+      return Progress.createRunning(
+          "Repairing %d extents. %d index replicas are waiting for or moving to a spare index node."
+              .formatted(totals.underReplicatedExtentCount(), indexReplicaCount));
+    }
+    return Progress.createDone(
+        "The repair is complete; %d extents are lost.".formatted(totals.lostExtentCount()));
+  }
+
+  private boolean isAlive(Node node) {
+    return context.cluster().getHealth().getHealth(node.getId()).isAlive();
+  }
+}

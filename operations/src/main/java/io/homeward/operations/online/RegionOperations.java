@@ -1,0 +1,137 @@
+package io.homeward.operations.online;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.Topology;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminMessages.NewRegion;
+import io.homeward.operations.api.AdminMessages.Step;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.Progress;
+import io.homeward.operations.http.AdminRouter;
+import io.homeward.operations.status.NodeSurvey;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.operations.NodeStateResponse;
+import io.homeward.replication.ReplicationAdmin;
+import io.homeward.replication.ReplicationStatus;
+import java.util.List;
+
+/** The steps that add and remove regions. They block. */
+public final class RegionOperations {
+  private final OperationsContext context;
+  private final Topology topology;
+
+  public RegionOperations(OperationsContext context) {
+    this.context = context;
+    topology = context.cluster().getTopology();
+  }
+
+  public void register(AdminRouter router) {
+    router.addMethod(AdminMethods.ADD_REGION, this::addRegion);
+    router.addMethod(AdminMethods.REMOVE_REGION, this::removeRegion);
+    router.addMethod(AdminMethods.CANCEL_REGION_REMOVAL, this::cancelRemoval);
+    router.addMethod(AdminMethods.FENCE_LOST_REGION, this::fenceLostRegion);
+  }
+
+  private Progress addRegion(NewRegion request) {
+    String name = request.name();
+    NodeSurvey survey = NodeSurvey.collect(context);
+    ClusterSnapshot snapshot = survey.snapshot();
+    List<Node> gateways = snapshot.getActiveNodes(name, Role.ROLE_GATEWAY);
+    long readyCount =
+        survey.getStates(name).stream().filter(NodeStateResponse::getIsReadyForUploads).count();
+    int storageCount = snapshot.getActiveNodes(name, Role.ROLE_STORAGE).size();
+    if (readyCount < Math.max(1, gateways.size())
+        || storageCount < Topology.MIN_STORAGE_NODE_COUNT) {
+      return Progress.createRunning(
+          "Region %s has %d of at least %d storage nodes; %d of its %d gateways accept uploads."
+              .formatted(
+                  name,
+                  storageCount,
+                  Topology.MIN_STORAGE_NODE_COUNT,
+                  readyCount,
+                  gateways.size()));
+    }
+    if (request.shardCount() != 0 && snapshot.getShards(name).isEmpty()) {
+      topology.addHomeRegion(name, request.shardCount()).join();
+      return Progress.createRunning("Created %d shards.".formatted(request.shardCount()));
+    }
+    boolean areShardsHealthy =
+        snapshot.getShards(name).stream()
+            .allMatch(
+                shard -> survey.describeGroup(shard.getId()).state().equals(GroupStatus.HEALTHY));
+    return areShardsHealthy
+        ? Progress.createDone("Region %s accepts uploads.".formatted(name))
+        : Progress.createRunning("Waiting for the shards of region %s.".formatted(name));
+  }
+
+  /** The checkpoint is a map version in which the region is draining. */
+  private Progress removeRegion(Step step) {
+    String name = step.name();
+    RegionState state = getState(name);
+    if (state == RegionState.REGION_STATE_ACTIVE) {
+      checkArgument(step.checkpoint() == 0, "The removal was cancelled");
+      topology.setRegionState(name, RegionState.REGION_STATE_DRAINING).join();
+    }
+    ClusterSnapshot snapshot = context.getSnapshot();
+    if (!snapshot.getNodes(name).isEmpty()) {
+      long version = step.checkpoint() == 0 ? snapshot.getVersion() : step.checkpoint();
+      Evacuation evacuation = Evacuation.measure(context, snapshot.getNodes(name), version);
+      if (!isEnforced(snapshot) || !evacuation.isComplete()) {
+        return Progress.createRunning(
+            "Draining %s: %d extent replicas are left to move."
+                .formatted(name, evacuation.extentReplicaCount()),
+            version);
+      }
+      topology.setRegionState(name, RegionState.REGION_STATE_REMOVED).join();
+    }
+    return Progress.createDone("Region %s is removed; its nodes can be stopped.".formatted(name));
+  }
+
+  private Progress cancelRemoval(Step step) {
+    topology.setRegionState(step.name(), RegionState.REGION_STATE_ACTIVE).join();
+    return Progress.createDone("Region %s is active.".formatted(step.name()));
+  }
+
+  private Progress fenceLostRegion(Step step) {
+    String name = step.name();
+    if (getState(name) != RegionState.REGION_STATE_LOST) {
+      checkArgument(
+          NodeSurvey.collect(context).getStates(name).isEmpty(),
+          "region=%s is reachable; use `region remove`, which drains it first",
+          name);
+      topology.setRegionState(name, RegionState.REGION_STATE_LOST).join();
+    }
+    if (!isEnforced(context.getSnapshot())) {
+      return Progress.createRunning("Fencing the gateways of %s in every shard.".formatted(name));
+    }
+    ReplicationStatus status = context.callReplication(ReplicationAdmin::getStatus).join();
+    ReplicationStatus.Backlog backlog = status.backlogsByRegion().get(name);
+    if (backlog == null || backlog.pendingExtentCount() > 0 || status.totals().isEmpty()) {
+      return Progress.createRunning("Ending the tasks of the extents in %s.".formatted(name));
+    }
+    return Progress.createDone(
+        "Region %s is fenced. %d extents are lost."
+            .formatted(name, status.totals().get().lostExtentCount()));
+  }
+
+  private RegionState getState(String name) {
+    return context
+        .getSnapshot()
+        .findRegion(name)
+        .orElseThrow(
+            () ->
+                new AdminException(
+                    AdminException.NOT_FOUND, "region=%s does not exist".formatted(name)))
+        .getState();
+  }
+
+  private static boolean isEnforced(ClusterSnapshot snapshot) {
+    return snapshot.getMap().getEnforcedVersion() >= snapshot.getMap().getRequiredVersion();
+  }
+}

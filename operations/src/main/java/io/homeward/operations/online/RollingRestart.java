@@ -1,0 +1,138 @@
+package io.homeward.operations.online;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.consensus.GroupStatus.State;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminMessages.Step;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.Progress;
+import io.homeward.operations.api.Progress.RestartTarget;
+import io.homeward.operations.http.AdminRouter;
+import io.homeward.operations.status.NodeSurvey;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.operations.NodeStateResponse;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The steps of a rolling restart. They block. The map holds the progress: a node is pending while
+ * it runs with its {@code restart_boot_id}, and the next one is marked {@code is_restart_imminent}.
+ * The checkpoint is 0 until the restart has begun, and then a map version that all nodes must have.
+ */
+public final class RollingRestart {
+  private final OperationsContext context;
+
+  public RollingRestart(OperationsContext context) {
+    this.context = context;
+  }
+
+  public void register(AdminRouter router) {
+    router.addMethod(AdminMethods.ROLLING_RESTART, this::runStep);
+    router.addMethod(
+        AdminMethods.CANCEL_ROLLING_RESTART,
+        _ -> {
+          changeNodes(RollingRestart::clearMarks);
+          return Progress.createDone("No rolling restart is in progress.");
+        });
+  }
+
+  private Progress runStep(Step step) {
+    NodeSurvey survey = NodeSurvey.collect(context);
+    List<Node> pending =
+        survey.snapshot().getNodes().stream().filter(node -> node.getRestartBootId() != 0).toList();
+    if (pending.isEmpty()) {
+      return step.checkpoint() == 0
+          ? beginRestart(survey, step.name())
+          : findObstacle(survey)
+              .map(obstacle -> Progress.createRunning(obstacle, step.checkpoint()))
+              .orElse(Progress.createDone("The rolling restart is complete."));
+    }
+    Node node =
+        pending.stream().filter(Node::getIsRestartImminent).findAny().orElse(pending.getFirst());
+    String prefix = "%s (%d left): ".formatted(node.getName(), pending.size());
+    long version = step.checkpoint() == 0 ? survey.snapshot().getVersion() : step.checkpoint();
+    Optional<NodeStateResponse> state = survey.findState(node.getId());
+    if (state.isPresent() && state.get().getBootId() != node.getRestartBootId()) {
+      return Progress.createRunning(
+          prefix + "Restarted.", changeNode(node, RollingRestart::clearMarks));
+    }
+    Optional<String> obstacle = findObstacle(survey);
+    if (state.isEmpty() || obstacle.isPresent()) {
+      return Progress.createRunning(prefix + obstacle.orElseThrow(), version);
+    }
+    if (!node.getIsRestartImminent()) {
+      version = changeNode(node, entry -> entry.setIsRestartImminent(true));
+    }
+    if (!node.getIsRestartImminent() || isInUse(survey, state.get(), version)) {
+      return Progress.createRunning(prefix + "Handing over its work.", version);
+    }
+    return new Progress(
+        false,
+        prefix + "Restarting.",
+        version,
+        new RestartTarget(node.getName(), node.getHost(), node.getRestartBootId()));
+  }
+
+  private Progress beginRestart(NodeSurvey survey, String region) {
+    checkArgument(
+        region.isEmpty() || survey.snapshot().getRegionNames().contains(region),
+        "region=%s does not exist",
+        region);
+    Optional<String> obstacle = findObstacle(survey);
+    if (obstacle.isPresent()) {
+      return Progress.createRunning(obstacle.get());
+    }
+    long version =
+        changeNodes(
+            node ->
+                region.isEmpty() || node.getRegion().equals(region)
+                    ? node.setRestartBootId(
+                        survey.findState(node.getId()).map(NodeStateResponse::getBootId).orElse(0L))
+                    : node);
+    return Progress.createRunning("Started a rolling restart.", version);
+  }
+
+  /** A restart uses up one of the two tolerated failures, so nothing else may be failing. */
+  private Optional<String> findObstacle(NodeSurvey survey) {
+    List<String> absentNames =
+        survey.snapshot().getNodes().stream()
+            .filter(node -> survey.findState(node.getId()).isEmpty())
+            .map(Node::getName)
+            .toList();
+    if (!absentNames.isEmpty()) {
+      return Optional.of("Waiting for %s to run.".formatted(String.join(", ", absentNames)));
+    }
+    if (!survey.describeGroups().stream()
+        .allMatch(group -> group.state().equals(GroupStatus.HEALTHY))) {
+      return Optional.of("Waiting for every shard to have all its voters.");
+    }
+    return Evacuation.fetchTotals(context).underReplicatedExtentCount() > 0
+        ? Optional.of("Waiting for the repair of under-replicated extents.")
+        : Optional.empty();
+  }
+
+  private static boolean isInUse(NodeSurvey survey, NodeStateResponse state, long mapVersion) {
+    return survey.states().values().stream().anyMatch(other -> other.getMapVersion() < mapVersion)
+        || state.getGroupsList().stream()
+            .anyMatch(
+                group ->
+                    group.getState().equals(State.LEADER.name())
+                        && group.getVoterNodeIdsCount() > 1);
+  }
+
+  private long changeNode(Node node, UnaryOperator<Node.Builder> change) {
+    return changeNodes(entry -> entry.getId() == node.getId() ? change.apply(entry) : entry);
+  }
+
+  /** Returns a map version that has the change. */
+  private long changeNodes(UnaryOperator<Node.Builder> change) {
+    return context.cluster().getTopology().changeNodes(change).join().getVersion();
+  }
+
+  private static Node.Builder clearMarks(Node.Builder node) {
+    return node.clearRestartBootId().clearIsRestartImminent();
+  }
+}

@@ -1,0 +1,106 @@
+package io.homeward.operations.status;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.homeward.cluster.ClusterNode;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.common.Futures;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.operations.LocalRoles;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.operations.GroupState;
+import io.homeward.protocol.operations.LinkActivity;
+import io.homeward.protocol.operations.NodeStateResponse;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+
+/** Describes this node to load balancers and to the node that collects the cluster's status. */
+public final class LocalState {
+  private static final String LINK_COUNTER_NAME = "homeward.link.paced.bytes";
+  private static final String LINK_QUEUE_GAUGE_NAME = "homeward.link.queue.seconds";
+
+  /** The pacer's tag for the region that it calls, which sends the bytes. */
+  private static final String LINK_REGION_TAG = "target_region";
+
+  private final ClusterNode cluster;
+  private final LocalRoles roles;
+  private final MeterRegistry meters;
+
+  public LocalState(ClusterNode cluster, LocalRoles roles, MeterRegistry meters) {
+    this.cluster = cluster;
+    this.roles = roles;
+    this.meters = meters;
+  }
+
+  public boolean isReadyForUploads() {
+    return isStaying() && roles.isReadyForUploads().getAsBoolean();
+  }
+
+  public boolean isReadyForReads() {
+    return isStaying() && roles.isReadyForReads().getAsBoolean();
+  }
+
+  public CompletableFuture<NodeStateResponse> describeNode() {
+    ClusterSnapshot snapshot = cluster.getView().getSnapshot();
+    DiskUsage disk = roles.diskUsage().get();
+    NodeStateResponse.Builder state =
+        NodeStateResponse.newBuilder()
+            .setBootId(cluster.getBootId())
+            .setMapVersion(snapshot.getVersion())
+            .setCapacityBytes(disk.capacityBytes())
+            .setFreeBytes(disk.freeBytes())
+            .setStoredBytes(disk.storedBytes())
+            .setIsReadyForUploads(isReadyForUploads())
+            .setIsReadyForReads(isReadyForReads());
+    for (String region : snapshot.getRegionNames()) {
+      cluster
+          .getHealth()
+          .findRoundTripTime(region)
+          .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
+    }
+    addLinks(state);
+    return Futures.collectAll(
+            cluster.getGroups().getGroupIds().stream().map(this::describeGroup).toList())
+        .thenApply(groups -> state.addAllGroups(groups).build());
+  }
+
+  private boolean isStaying() {
+    return cluster
+        .getView()
+        .getSnapshot()
+        .findNode(cluster.getNodeId())
+        .filter(node -> node.getState() == NodeState.NODE_STATE_ACTIVE)
+        .filter(node -> !node.getIsRestartImminent())
+        .isPresent();
+  }
+
+  private CompletableFuture<GroupState> describeGroup(int groupId) {
+    return cluster.getGroups().getStatus(groupId).thenApply(status -> toMessage(groupId, status));
+  }
+
+  private static GroupState toMessage(int groupId, GroupStatus status) {
+    return GroupState.newBuilder()
+        .setGroupId(groupId)
+        .setState(status.state().name())
+        .setTerm(status.leadership().term())
+        .setAppliedIndex(status.appliedIndex())
+        .addAllVoterNodeIds(status.voterNodeIds())
+        .addAllUnavailableNodeIds(status.unavailableNodeIds())
+        .build();
+  }
+
+  private void addLinks(NodeStateResponse.Builder state) {
+    for (Counter counter : meters.find(LINK_COUNTER_NAME).counters()) {
+      String region = String.valueOf(counter.getId().getTag(LINK_REGION_TAG));
+      Gauge queue = meters.find(LINK_QUEUE_GAUGE_NAME).tag(LINK_REGION_TAG, region).gauge();
+      state.addLinks(
+          LinkActivity.newBuilder()
+              .setSourceRegion(region)
+              .setReceivedBytes((long) counter.count())
+              .setQueueSeconds(queue == null || Double.isNaN(queue.value()) ? 0 : queue.value()));
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.homeward.operations.status;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.consensus.GroupStatus.State;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.OperationsMethods;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.operations.GroupState;
+import io.homeward.protocol.operations.NodeStateRequest;
+import io.homeward.protocol.operations.NodeStateResponse;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The answers of all reachable nodes at one time, by node id. */
+public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateResponse> states) {
+  private static final CallOptions OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
+
+  /** Asks every node that is not known to be down, and blocks until all answer or time out. */
+  public static NodeSurvey collect(OperationsContext context) {
+    ClusterSnapshot snapshot = context.getSnapshot();
+    Map<Integer, NodeStateResponse> states = new ConcurrentSkipListMap<>();
+    var health = context.cluster().getHealth();
+    var request = NodeStateRequest.getDefaultInstance();
+    CompletableFuture<?>[] calls =
+        snapshot.getNodes().stream()
+            .map(Node::getId)
+            .filter(nodeId -> health.getHealth(nodeId).liveness() != Liveness.DOWN)
+            .map(
+                nodeId ->
+                    context
+                        .rpc()
+                        .call(nodeId, OperationsMethods.GET_NODE_STATE, request, OPTIONS)
+                        .thenAccept(state -> states.put(nodeId, state)))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(calls).exceptionally(_ -> null).join();
+    return new NodeSurvey(snapshot, states);
+  }
+
+  public Optional<NodeStateResponse> findState(int nodeId) {
+    return Optional.ofNullable(states.get(nodeId));
+  }
+
+  /** Returns the answers from {@code region}. */
+  public List<NodeStateResponse> getStates(String region) {
+    return snapshot.getNodes(region).stream()
+        .flatMap(node -> findState(node.getId()).stream())
+        .toList();
+  }
+
+  /** Returns what each replica of a group reported, by node id. */
+  public Map<Integer, GroupState> getReplicas(int groupId) {
+    Map<Integer, GroupState> replicas = new TreeMap<>();
+    states.forEach(
+        (nodeId, state) ->
+            state.getGroupsList().stream()
+                .filter(group -> group.getGroupId() == groupId)
+                .forEach(group -> replicas.put(nodeId, group)));
+    return replicas;
+  }
+
+  public List<GroupStatus> describeGroups() {
+    return snapshot.getGroupIds().stream().map(this::describeGroup).toList();
+  }
+
+  public GroupStatus describeGroup(int groupId) {
+    GroupPlacement placement = snapshot.findPlacement(groupId).orElseThrow();
+    Map<Integer, GroupState> replicas = getReplicas(groupId);
+    Optional<Map.Entry<Integer, GroupState>> leader =
+        replicas.entrySet().stream()
+            .filter(replica -> replica.getValue().getState().equals(State.LEADER.name()))
+            .max(Comparator.comparingLong(replica -> replica.getValue().getTerm()));
+    List<Integer> unavailable =
+        placement.getVoterNodeIdsList().stream()
+            .filter(
+                nodeId ->
+                    !replicas.containsKey(nodeId)
+                        || leader.filter(found -> !isVoting(nodeId, found.getValue())).isPresent())
+            .toList();
+    String state;
+    if (leader.isEmpty()) {
+      boolean isAwaiting =
+          replicas.values().stream()
+              .anyMatch(replica -> replica.getState().equals(State.AWAITING_VOTERS.name()));
+      state = isAwaiting ? State.AWAITING_VOTERS.name() : "NO_LEADER";
+    } else if (placement.getLeavingNodeIdsCount() > 0) {
+      state = "MOVING";
+    } else {
+      boolean hasJoiningReplica =
+          placement.getVoterNodeIdsList().stream()
+              .map(replicas::get)
+              .anyMatch(
+                  replica -> replica != null && replica.getState().equals(State.JOINING.name()));
+      state = unavailable.isEmpty() && !hasJoiningReplica ? GroupStatus.HEALTHY : "DEGRADED";
+    }
+    return new GroupStatus(
+        groupId,
+        snapshot.getNode(placement.getVoterNodeIds(0)).getRegion(),
+        state,
+        leader.map(found -> snapshot.getNode(found.getKey()).getName()).orElse(null),
+        leader.map(found -> found.getValue().getAppliedIndex()).orElse(null),
+        getNames(placement.getVoterNodeIdsList()),
+        getNames(unavailable),
+        getNames(placement.getLeavingNodeIdsList()));
+  }
+
+  private static boolean isVoting(int nodeId, GroupState leader) {
+    return leader.getVoterNodeIdsList().contains(nodeId)
+        && !leader.getUnavailableNodeIdsList().contains(nodeId);
+  }
+
+  private List<String> getNames(List<Integer> nodeIds) {
+    return nodeIds.stream().map(nodeId -> snapshot.getNode(nodeId).getName()).toList();
+  }
+}

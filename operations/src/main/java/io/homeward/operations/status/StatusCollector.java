@@ -1,0 +1,147 @@
+package io.homeward.operations.status;
+
+import com.google.common.base.Ascii;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.ClusterStatus;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.ClusterStatus.LinkStatus;
+import io.homeward.operations.api.ClusterStatus.NodeStatus;
+import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.operations.LinkActivity;
+import io.homeward.protocol.operations.NodeStateResponse;
+import io.homeward.replication.ReplicationAdmin;
+import io.homeward.replication.ReplicationStatus;
+import io.homeward.replication.ReplicationStatus.Backlog;
+import io.homeward.replication.ReplicationStatus.Totals;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one {@link ClusterStatus} from the answers of the nodes and the shards. */
+public final class StatusCollector {
+  private final OperationsContext context;
+  private final NodeSurvey survey;
+  private final ClusterSnapshot snapshot;
+  private final ReplicationStatus replication;
+
+  private StatusCollector(
+      OperationsContext context, NodeSurvey survey, ReplicationStatus replication) {
+    this.context = context;
+    this.survey = survey;
+    this.replication = replication;
+    snapshot = survey.snapshot();
+  }
+
+  /** Blocks for a few seconds at most, and leaves null whatever did not answer. */
+  public static ClusterStatus collectStatus(OperationsContext context) {
+    var replication = context.callReplication(ReplicationAdmin::getStatus);
+    return new StatusCollector(context, NodeSurvey.collect(context), replication.join())
+        .createStatus();
+  }
+
+  private ClusterStatus createStatus() {
+    Map<String, RegionStatus> regions = new LinkedHashMap<>();
+    List<LinkStatus> links = new ArrayList<>();
+    for (String region : snapshot.getRegionNames()) {
+      regions.put(region, describeRegion(region));
+      snapshot.getRegionNames().stream()
+          .filter(target -> !target.equals(region))
+          .forEach(target -> links.add(describeLink(region, target)));
+    }
+    List<NodeStatus> nodes = snapshot.getNodes().stream().map(this::describeNode).toList();
+    List<GroupStatus> groups = survey.describeGroups();
+    Optional<Long> lostCount = replication.totals().map(Totals::lostExtentCount);
+    return new ClusterStatus(
+        snapshot.getMap().getClusterId(),
+        snapshot.getVersion(),
+        regions,
+        replication.totals().map(Totals::underReplicatedExtentCount).orElse(null),
+        lostCount.orElse(null),
+        nodes,
+        groups,
+        links,
+        Warnings.listWarnings(regions, nodes, groups, lostCount.orElse(0L)));
+  }
+
+  private RegionStatus describeRegion(String name) {
+    Optional<Backlog> backlog = Optional.ofNullable(replication.backlogsByRegion().get(name));
+    boolean hasEveryDisk =
+        snapshot.getNodes(name).stream()
+            .filter(node -> node.getRolesList().contains(Role.ROLE_STORAGE))
+            .allMatch(node -> survey.findState(node.getId()).isPresent());
+    return new RegionStatus(
+        stripPrefix(snapshot.findRegion(name).orElseThrow().getState()),
+        !snapshot.getShards(name).isEmpty(),
+        !survey.getStates(name).isEmpty(),
+        backlog.map(Backlog::pendingBytes).orElse(null),
+        hasEveryDisk ? sumOverRegion(name, NodeStateResponse::getStoredBytes) : null,
+        sumOverRegion(name, NodeStateResponse::getCapacityBytes),
+        sumOverRegion(name, NodeStateResponse::getFreeBytes),
+        backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null));
+  }
+
+  private @Nullable Long sumOverRegion(String region, ToLongFunction<NodeStateResponse> getValue) {
+    List<NodeStateResponse> states = survey.getStates(region);
+    return states.isEmpty() ? null : states.stream().mapToLong(getValue).sum();
+  }
+
+  private NodeStatus describeNode(Node node) {
+    Optional<NodeStateResponse> state = survey.findState(node.getId());
+    Liveness reported = context.cluster().getHealth().getHealth(node.getId()).liveness();
+    Liveness withoutAnswer = reported == Liveness.DOWN ? Liveness.DOWN : Liveness.UNKNOWN;
+    return new NodeStatus(
+        node.getId(),
+        node.getName(),
+        node.getRegion(),
+        ClusterSnapshot.getFailureDomain(node),
+        node.getRolesList().stream().map(role -> Ascii.toLowerCase(stripPrefix(role))).toList(),
+        stripPrefix(node.getState()),
+        (state.isPresent() ? Liveness.ALIVE : withoutAnswer).name(),
+        node.getS3Endpoint().isEmpty() ? null : node.getS3Endpoint(),
+        state.map(NodeStateResponse::getIsReadyForUploads).orElse(false),
+        state.map(NodeStateResponse::getIsReadyForReads).orElse(false),
+        state.map(NodeStateResponse::getMapVersion).orElse(null),
+        state.map(NodeStateResponse::getCapacityBytes).orElse(null),
+        state.map(NodeStateResponse::getFreeBytes).orElse(null),
+        state.map(NodeStateResponse::getStoredBytes).orElse(null),
+        replication
+            .totals()
+            .map(totals -> totals.replicaCountsByNodeId().getOrDefault(node.getId(), 0L))
+            .orElse(null));
+  }
+
+  private LinkStatus describeLink(String source, String target) {
+    List<NodeStateResponse> receivers = survey.getStates(target);
+    if (receivers.isEmpty() || survey.getStates(source).isEmpty()) {
+      return new LinkStatus(source, target, null, null, null);
+    }
+    List<LinkActivity> activities =
+        receivers.stream()
+            .flatMap(state -> state.getLinksList().stream())
+            .filter(link -> link.getSourceRegion().equals(source))
+            .toList();
+    return new LinkStatus(
+        source,
+        target,
+        receivers.stream()
+            .filter(state -> state.containsRoundTripMicrosByRegion(source))
+            .map(state -> state.getRoundTripMicrosByRegionOrThrow(source) / 1000.0)
+            .min(Double::compare)
+            .orElse(null),
+        activities.stream().mapToLong(LinkActivity::getReceivedBytes).sum(),
+        activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000);
+  }
+
+  /** Turns a constant such as {@code NODE_STATE_ACTIVE} into its last word. */
+  private static String stripPrefix(Enum<?> constant) {
+    return constant.name().substring(constant.name().lastIndexOf('_') + 1);
+  }
+}

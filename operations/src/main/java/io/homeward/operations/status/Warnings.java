@@ -1,0 +1,59 @@
+package io.homeward.operations.status;
+
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.consensus.GroupStatus.State;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.ClusterStatus.NodeStatus;
+import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Says in sentences what in a status needs an operator's attention. */
+final class Warnings {
+  private Warnings() {}
+
+  static List<String> listWarnings(
+      Map<String, RegionStatus> regions,
+      List<NodeStatus> nodes,
+      List<GroupStatus> groups,
+      long lostExtentCount) {
+    List<String> warnings = new ArrayList<>();
+    regions.forEach(
+        (name, region) -> {
+          if (!region.isReachable()) {
+            warnings.add("Region %s is unreachable from the node that answered.".formatted(name));
+          }
+        });
+    List<String> downNames =
+        nodes.stream()
+            .filter(node -> node.health().equals(Liveness.DOWN.name()))
+            .map(NodeStatus::name)
+            .toList();
+    if (!downNames.isEmpty()) {
+      warnings.add("Down: %s.".formatted(String.join(", ", downNames)));
+    }
+    for (GroupStatus group : groups) {
+      if (group.state().equals(State.AWAITING_VOTERS.name())) {
+        warnings.add(describeAwaitingGroup(group));
+      } else if (group.leader() == null) {
+        warnings.add("Group %d has no reachable leader.".formatted(group.id()));
+      }
+    }
+    if (lostExtentCount > 0) {
+      warnings.add(
+          "%d extents are lost. `homeward lost-keys` lists the objects to upload again."
+              .formatted(lostExtentCount));
+    }
+    return warnings;
+  }
+
+  private static String describeAwaitingGroup(GroupStatus group) {
+    return """
+        Group %d resumes by itself once all its voters run; it waits for %s. If they are gone \
+        for good, run `homeward shard force-resume %d --accept-data-loss`: acknowledged writes \
+        that only those voters hold would be lost.\
+        """
+        .formatted(group.id(), group.unavailableVoters(), group.id());
+  }
+}
