@@ -4,31 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
-import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
-import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
-import io.homeward.rpc.CallOptions;
-import io.homeward.rpc.Envelope;
-import io.homeward.rpc.Peer;
-import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.RpcException;
-import io.homeward.rpc.RpcMethod;
-import io.homeward.rpc.RpcNode;
-import io.homeward.rpc.RpcNodeOptions;
-import io.homeward.rpc.TrafficClass;
-import io.homeward.rpc.tls.CertificateAuthority;
-import io.homeward.rpc.tls.NodeTls;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,22 +36,17 @@ final class RaftTestCluster implements AutoCloseable {
 
   private static final int GROUP_ID = 7;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
   private static final ConsensusSettings SETTINGS =
       new ConsensusSettings(Duration.ofMillis(500), Duration.ZERO, 16 << 10, 8 << 20, 1 << 20);
 
   private record Node(
-      EventLoops loops,
-      RpcNode rpc,
-      RaftHost host,
-      ReplicatedGroup<StringValue, EntryContext> group) {}
+      LoopbackNetwork.Node process, ReplicatedGroup<StringValue, EntryContext> group) {}
 
   private final Path directory;
-  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final LoopbackNetwork network = new LoopbackNetwork();
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
   private final List<String> acknowledgedValues = new ArrayList<>();
-  private volatile Set<Integer> isolatedNodeIds = Set.of();
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -87,49 +65,22 @@ final class RaftTestCluster implements AutoCloseable {
   }
 
   void startNode(int nodeId, boolean mayCreate) {
-    var loops = new EventLoops("node" + nodeId, 2);
-    var meters = new SimpleMeterRegistry();
-    var rpc =
-        new RpcNode(
-            new RpcNodeOptions(
-                nodeId,
-                "sin",
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                Optional.empty(),
-                new NodeTls(
-                    AUTHORITY.getCredentials().certificate(),
-                    AUTHORITY.issueNodeCertificate(nodeId, List.of("localhost")))),
-            id -> Optional.ofNullable(peers.get(id)),
-            loops,
-            meters);
-    InetSocketAddress address = rpc.start();
-    peers.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
-    var client = new PartitionedClient(nodeId, rpc.getClient(loops.getScheduler(0)));
-    var host =
-        new RaftHost(
-            nodeId,
-            getDirectory(nodeId),
-            SETTINGS,
-            client,
-            rpc,
-            meters,
-            failure -> fatalErrors.put(nodeId, failure));
+    LoopbackNetwork.Node process =
+        network.startNode(
+            nodeId, getDirectory(nodeId), SETTINGS, failure -> fatalErrors.put(nodeId, failure));
     // Odd nodes run the group on another thread than the network, and even nodes on the same.
     var group =
-        host.openGroup(
-            new GroupOptions(GROUP_ID, FIVE_NODES, mayCreate),
-            loops.getScheduler(nodeId),
-            new ListStateMachine());
-    nodes.put(nodeId, new Node(loops, rpc, host, group));
+        process
+            .host()
+            .openGroup(
+                new GroupOptions(GROUP_ID, FIVE_NODES, mayCreate),
+                process.loops().getScheduler(nodeId),
+                new ListStateMachine());
+    nodes.put(nodeId, new Node(process, group));
   }
 
-  /** Closes the network first, so that the node cannot hand over its leadership. */
   void stopNode(int nodeId) {
-    Node node = nodes.remove(nodeId);
-    peers.remove(nodeId);
-    node.rpc().close();
-    node.host().close();
-    node.loops().close();
+    network.stopNode(nodes.remove(nodeId).process());
   }
 
   Path getDirectory(int nodeId) {
@@ -156,7 +107,7 @@ final class RaftTestCluster implements AutoCloseable {
 
   /** Cuts {@code nodeIds} off from the others. Writes and reads use only the others. */
   void isolate(Integer... nodeIds) {
-    isolatedNodeIds = Set.of(nodeIds);
+    network.isolate(Set.of(nodeIds));
   }
 
   Map<Integer, Throwable> getFatalErrors() {
@@ -167,7 +118,8 @@ final class RaftTestCluster implements AutoCloseable {
       int nodeId,
       Function<ReplicatedGroup<StringValue, EntryContext>, CompletableFuture<T>> operation) {
     Node node = nodes.get(nodeId);
-    return Futures.startOn(node.loops().getScheduler(nodeId), () -> operation.apply(node.group()))
+    return Futures.startOn(
+            node.process().loops().getScheduler(nodeId), () -> operation.apply(node.group()))
         .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 
@@ -188,7 +140,7 @@ final class RaftTestCluster implements AutoCloseable {
     return nodes.entrySet().stream()
         .filter(node -> node.getValue().group().getLeadership().isLeader())
         .map(Map.Entry::getKey)
-        .filter(nodeId -> !isolatedNodeIds.contains(nodeId))
+        .filter(nodeId -> !network.isIsolated(nodeId))
         .toList();
   }
 
@@ -262,40 +214,5 @@ final class RaftTestCluster implements AutoCloseable {
   public void close() {
     List.copyOf(nodes.keySet()).forEach(this::stopNode);
     assertThat(fatalErrors).isEmpty();
-  }
-
-  private final class PartitionedClient implements RpcClient {
-    private final int nodeId;
-    private final RpcClient client;
-
-    PartitionedClient(int nodeId, RpcClient client) {
-      this.nodeId = nodeId;
-      this.client = client;
-    }
-
-    @Override
-    public Scheduler getScheduler() {
-      return client.getScheduler();
-    }
-
-    @Override
-    public <Q extends MessageLite, R extends MessageLite>
-        CompletableFuture<Envelope<R>> callWithPayload(
-            int targetNodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
-      Set<Integer> isolated = isolatedNodeIds;
-      if (isolated.contains(nodeId) == isolated.contains(targetNodeId)) {
-        return client.callWithPayload(targetNodeId, method, request, options);
-      }
-      return CompletableFuture.supplyAsync(
-          () -> {
-            throw new RpcException(RpcException.Reason.NOT_SENT, "partitioned");
-          },
-          getScheduler());
-    }
-
-    @Override
-    public void keepConnected(int targetNodeId, TrafficClass trafficClass) {
-      client.keepConnected(targetNodeId, trafficClass);
-    }
   }
 }
