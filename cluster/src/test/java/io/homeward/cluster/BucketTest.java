@@ -1,0 +1,156 @@
+package io.homeward.cluster;
+
+import static io.homeward.cluster.testing.TestMaps.BUCKET_ID;
+import static io.homeward.cluster.testing.TestMaps.BUCKET_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.Bucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Nodes 1 to 5 are in the home region sin, and 6 to 10 in usw. */
+class BucketTest {
+  private static final int SHARD_COUNT = 4;
+
+  static LongStream getSeeds() {
+    return LongStream.range(0, 100);
+  }
+
+  @Test
+  void createsEachNameOnceFromManyNodes() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.network.setFaults(0, 0.2, Duration.ofMillis(20));
+
+    List<Optional<Bucket>> created =
+        cluster.scheduler.await(
+            Futures.collectAll(
+                IntStream.range(0, 70)
+                    .mapToObj(
+                        index ->
+                            cluster
+                                .getBuckets(index % 10 + 1)
+                                .createBucket("bucket-" + index % 7, "")
+                                .handle((bucket, _) -> Optional.ofNullable(bucket)))
+                    .toList()));
+
+    ClusterSnapshot latest = cluster.scheduler.await(cluster.getNode(8).getView().refresh());
+    assertThat(created.stream().flatMap(Optional::stream))
+        .hasSize(7)
+        .containsExactlyInAnyOrderElementsOf(latest.getBuckets().subList(1, 8));
+  }
+
+  @Test
+  void refusesARegionWithoutShards() {
+    SimulatedCluster cluster = createCluster(1);
+
+    assertThat(cluster.awaitFailure(cluster.getBuckets(6).createBucket("new", "usw")))
+        .isEqualTo(Reason.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void failsWithinFourSecondsWhenTheMapGroupIsUnreachable() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.isolateRegion("usw");
+    long startNanos = cluster.scheduler.getNanoTime();
+
+    assertThat(cluster.awaitFailure(cluster.getBuckets(6).createBucket("new", "")))
+        .isEqualTo(Reason.UNAVAILABLE);
+    assertThat(Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(4));
+  }
+
+  @Test
+  void startsFromItsStoredMapInAPartition() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("new", ""));
+    cluster.waitUntil(() -> cluster.getSnapshot(10).findBucket("new").isPresent(), 3);
+
+    cluster.isolateRegion("usw");
+    cluster.restartNode(10);
+
+    assertThat(cluster.getNode(10).join()).isCompleted();
+    assertThat(cluster.getSnapshot(10).findBucket("new")).isPresent();
+  }
+
+  @Test
+  void neverClosesABucketThatHasObjects() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.shards.putObject(3, BUCKET_ID);
+    long expectedVersion = cluster.getSnapshot(1).getVersion();
+
+    assertThat(cluster.awaitFailure(cluster.getBuckets(6).deleteBucket(BUCKET_NAME)))
+        .isEqualTo(Reason.BUCKET_NOT_EMPTY);
+    assertThat(cluster.getSnapshot(1).getVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void givesARecreatedBucketANewId() {
+    SimulatedCluster cluster = createCluster(1);
+
+    cluster.scheduler.await(cluster.getBuckets(6).deleteBucket(BUCKET_NAME));
+
+    assertThat(cluster.awaitFailure(cluster.getBuckets(7).deleteBucket(BUCKET_NAME)))
+        .isEqualTo(Reason.NOT_FOUND);
+    assertThat(cluster.scheduler.await(cluster.getBuckets(8).createBucket(BUCKET_NAME, "")).getId())
+        .isNotEqualTo(BUCKET_ID);
+  }
+
+  @Test
+  void finishesADeletionWhoseCoordinatorDied() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.getBuckets(6).deleteBucket(BUCKET_NAME);
+    cluster.waitUntil(() -> cluster.shards.isClosedAnywhere(BUCKET_ID), 5);
+
+    cluster.killNode(6);
+
+    cluster.waitUntil(() -> cluster.getSnapshot(1).findBucket(BUCKET_ID).isEmpty(), 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void neverDeletesABucketWithAnObjectAndNeverLeavesOneClosed(long seed) {
+    SimulatedCluster cluster = createCluster(seed);
+    var random = new SplittableRandom(seed);
+    cluster.network.setFaults(0.05, 0.05, Duration.ofMillis(100));
+    cluster.shards.timeoutProbability = 0.05;
+
+    for (int step = 0; step < 40; step++) {
+      int nodeId = random.nextInt(1, 11);
+      switch (random.nextInt(12)) {
+        case 0 -> cluster.restartNode(nodeId);
+        case 1 -> cluster.pauseNode(nodeId, Duration.ofSeconds(random.nextInt(6)));
+        case 2 -> cluster.consensus.electLeader(0, random.nextInt(1, 6));
+        case 3 -> cluster.shards.putObject(random.nextInt(SHARD_COUNT) + 1, BUCKET_ID);
+        case 4, 5, 6 -> cluster.getBuckets(nodeId).deleteBucket(BUCKET_NAME);
+        default -> {}
+      }
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(200)));
+    }
+    cluster.network.setFaults(0, 0, Duration.ZERO);
+    cluster.shards.timeoutProbability = 0;
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    Optional<Bucket> bucket = cluster.getSnapshot(1).findBucket(BUCKET_ID);
+    if (bucket.isPresent()) {
+      assertThat(bucket.get().hasDeletion()).isFalse();
+      assertThat(cluster.shards.isClosedAnywhere(BUCKET_ID)).isFalse();
+    } else {
+      IntStream.rangeClosed(1, SHARD_COUNT).forEach(id -> cluster.shards.putObject(id, BUCKET_ID));
+      assertThat(cluster.shards.hasObject(BUCKET_ID)).isFalse();
+    }
+  }
+
+  private static SimulatedCluster createCluster(long seed) {
+    return new SimulatedCluster(TestMaps.createMap(5, SHARD_COUNT, "sin", "usw"), seed);
+  }
+}

@@ -1,0 +1,109 @@
+package io.homeward.cluster;
+
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Shards that keep only what {@link ShardControl} specifies, and answer after random delays. */
+final class FakeShards implements ShardControl {
+  private record ShardBucket(int shardId, long bucketId) {}
+
+  private record Attempt(long number, boolean isClosed) {}
+
+  final Map<Integer, Long> minimumVersions = new HashMap<>();
+  final Set<Integer> unreachableShardIds = new HashSet<>();
+  double timeoutProbability;
+  private final Map<ShardBucket, Attempt> attempts = new HashMap<>();
+  private final Set<ShardBucket> occupied = new HashSet<>();
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+
+  FakeShards(Scheduler scheduler, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /** Stores an object, unless the bucket is closed in that shard. */
+  void putObject(int shardId, long bucketId) {
+    if (!getAttempt(shardId, bucketId).isClosed()) {
+      occupied.add(new ShardBucket(shardId, bucketId));
+    }
+  }
+
+  boolean hasObject(long bucketId) {
+    return occupied.stream().anyMatch(entry -> entry.bucketId() == bucketId);
+  }
+
+  boolean isClosedAnywhere(long bucketId) {
+    return attempts.entrySet().stream()
+        .anyMatch(entry -> entry.getKey().bucketId() == bucketId && entry.getValue().isClosed());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isBucketEmpty(int shardId, long bucketId) {
+    return call(shardId, () -> !occupied.contains(new ShardBucket(shardId, bucketId)));
+  }
+
+  @Override
+  public CompletableFuture<Void> closeBucket(int shardId, long bucketId, long attempt) {
+    return run(
+        shardId,
+        () -> {
+          if (attempt > getAttempt(shardId, bucketId).number()) {
+            attempts.put(new ShardBucket(shardId, bucketId), new Attempt(attempt, true));
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> reopenBucket(int shardId, long bucketId, long attempt) {
+    return run(
+        shardId,
+        () -> {
+          if (attempt >= getAttempt(shardId, bucketId).number()) {
+            attempts.put(new ShardBucket(shardId, bucketId), new Attempt(attempt, false));
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> raiseMinimumMapVersion(int shardId, long version) {
+    return run(shardId, () -> minimumVersions.merge(shardId, version, Math::max));
+  }
+
+  private Attempt getAttempt(int shardId, long bucketId) {
+    return attempts.getOrDefault(new ShardBucket(shardId, bucketId), new Attempt(0, false));
+  }
+
+  private CompletableFuture<Void> run(int shardId, Runnable operation) {
+    return call(
+        shardId,
+        () -> {
+          operation.run();
+          return null;
+        });
+  }
+
+  /** A call that times out still takes effect, up to 10 s later. */
+  private <T> CompletableFuture<T> call(int shardId, Supplier<T> operation) {
+    if (unreachableShardIds.contains(shardId)) {
+      return CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
+    }
+    if (random.nextDouble() < timeoutProbability) {
+      sleepUpTo(10_000).thenApply(_ -> operation.get());
+      return CompletableFuture.failedFuture(new IllegalStateException("timeout"));
+    }
+    return sleepUpTo(200).thenApply(_ -> operation.get());
+  }
+
+  private CompletableFuture<Void> sleepUpTo(int maxMillis) {
+    return Futures.sleep(scheduler, Duration.ofMillis(random.nextInt(maxMillis)));
+  }
+}

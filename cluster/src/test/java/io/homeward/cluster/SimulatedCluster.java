@@ -1,0 +1,124 @@
+package io.homeward.cluster;
+
+import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.testing.InMemoryMapStore;
+import io.homeward.common.Futures;
+import io.homeward.consensus.testing.InMemoryConsensus;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.testkit.SimulatedNetwork;
+import io.homeward.testkit.SimulatedScheduler;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Production {@link ClusterNode}s in virtual time, with 180 ms between regions. */
+final class SimulatedCluster {
+  static final DiskUsage DISK = new DiskUsage(1000, 600, 300);
+
+  private record RunningNode(
+      SimulatedScheduler scheduler, ClusterNode node, ClusterServices services) {}
+
+  final SimulatedScheduler scheduler = new SimulatedScheduler();
+  final SimulatedNetwork network;
+  final InMemoryConsensus consensus = new InMemoryConsensus(scheduler);
+  final FakeShards shards;
+  private final SplittableRandom random;
+  private final ClusterMap initialMap;
+  private final Map<Integer, Node> configurations = new TreeMap<>();
+  private final Map<Integer, InMemoryMapStore> stores = new TreeMap<>();
+  private final Map<Integer, RunningNode> processes = new TreeMap<>();
+
+  SimulatedCluster(ClusterMap initialMap, long seed) {
+    this.initialMap = initialMap;
+    random = new SplittableRandom(seed);
+    shards = new FakeShards(scheduler, random.split());
+    network = new SimulatedNetwork(scheduler, random.split());
+    network.setDelay(
+        (source, target) ->
+            Duration.ofMillis(getRegion(source).equals(getRegion(target)) ? 1 : 90));
+    initialMap.getNodesList().forEach(this::startNode);
+    scheduler.runFor(Duration.ofSeconds(5));
+  }
+
+  ClusterNode startNode(Node configuration) {
+    int nodeId = configuration.getId();
+    configurations.put(nodeId, configuration);
+    SimulatedScheduler process = scheduler.createProcess(Duration.ZERO);
+    var endpoint = network.addNode(nodeId, process);
+    var copy = new MapCopy(stores.computeIfAbsent(nodeId, _ -> new InMemoryMapStore()), initialMap);
+    var node =
+        new ClusterNode(
+            configuration,
+            copy,
+            endpoint,
+            endpoint,
+            consensus.createHost(nodeId),
+            ClusterSettings.DEFAULTS,
+            random.split());
+    processes.put(nodeId, new RunningNode(process, node, node.startServices(shards, () -> DISK)));
+    return node;
+  }
+
+  void killNode(int nodeId) {
+    processes.get(nodeId).scheduler().stop();
+    network.removeNode(nodeId);
+    consensus.stopNode(nodeId);
+  }
+
+  void restartNode(int nodeId) {
+    killNode(nodeId);
+    startNode(configurations.get(nodeId));
+  }
+
+  void pauseNode(int nodeId, Duration duration) {
+    processes.get(nodeId).scheduler().pause(duration);
+  }
+
+  void isolateRegion(String region) {
+    for (int inside : configurations.keySet()) {
+      for (int outside : configurations.keySet()) {
+        if (getRegion(inside).equals(region) && !getRegion(outside).equals(region)) {
+          network.block(inside, outside);
+          network.block(outside, inside);
+        }
+      }
+    }
+  }
+
+  ClusterNode getNode(int nodeId) {
+    return processes.get(nodeId).node();
+  }
+
+  ClusterSnapshot getSnapshot(int nodeId) {
+    return getNode(nodeId).getView().getSnapshot();
+  }
+
+  BucketClient getBuckets(int nodeId) {
+    return processes.get(nodeId).services().buckets();
+  }
+
+  AccessKeys getAccessKeys(int nodeId) {
+    return processes.get(nodeId).services().accessKeys();
+  }
+
+  void waitUntil(BooleanSupplier condition, int timeoutSeconds) {
+    scheduler.runUntil(condition, Duration.ofSeconds(timeoutSeconds));
+  }
+
+  /** Returns why {@code operation} failed, or null if it succeeded. */
+  ClusterException.Reason awaitFailure(CompletableFuture<?> operation) {
+    return scheduler.await(
+        operation.handle(
+            (_, failure) ->
+                failure == null ? null : ((ClusterException) Futures.unwrap(failure)).getReason()));
+  }
+
+  private String getRegion(int nodeId) {
+    Node node = configurations.get(nodeId);
+    return node == null ? "" : node.getRegion();
+  }
+}
