@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Shared by the benchmark scripts. Needs Linux and jq.
 # Variables: WORK_DIRECTORY (parent of the cluster's state; default: $TMPDIR), BASE_PORT (9100),
-# DEV_OPTIONS (more flags for "homeward dev").
+# DEV_OPTIONS (more flags for "homeward dev"), WARM_UP (20s) and DURATION (30s) of measure_uploads.
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 homeward=$root/bin/homeward
@@ -61,4 +61,25 @@ get_cpu_millis() {
   local pid
   for pid; do sed 's/.*) //' "/proc/$pid/stat"; done |
     awk -v ticks="$(getconf CLK_TCK)" '{ sum += $12 + $13 } END { printf "%.0f\n", sum * 1000 / ticks }'
+}
+
+# Usage: measure_uploads SCRATCH_DIRECTORY IDLE_COMMAND BENCH_OPTION...
+# Prints the latencies, and the CPU time per upload of the processes in the array server_pids.
+# IDLE_COMMAND returns once the servers have finished their background work.
+measure_uploads() {
+  local result_file=$1/result.json idle_command=$2 start_millis cpu_millis
+  shift 2
+  # CPU is counted from idle to idle, so the servers warm up in a run of their own.
+  "$homeward" bench "$@" --warm-up 0 --duration "${WARM_UP:-20s}" >/dev/null
+  "$idle_command"
+  # shellcheck disable=SC2154 # The calling script sets server_pids.
+  start_millis=$(get_cpu_millis "${server_pids[@]}")
+  # In the first seconds the client opens its connections. They count for CPU only.
+  "$homeward" bench "$@" --warm-up 4s --duration "${DURATION:-30s}" --output "$result_file" | sed '$d'
+  "$idle_command"
+  cpu_millis=$(($(get_cpu_millis "${server_pids[@]}") - start_millis))
+  jq -r --argjson cpu "$cpu_millis" '
+    (.operations.put // .operations.large_put) as $put
+    | "p99 excess over RTT: \($put.p99_excess_ms // "infinite") ms, "
+    + "server CPU per upload: \($cpu / .total_upload_count * 1000 | round / 1000) ms"' "$result_file"
 }

@@ -1,0 +1,74 @@
+#!/usr/bin/env bash
+# Usage: benchmarks/peer.sh minio|seaweedfs BENCH_OPTION...
+#
+# Measures another store as main-job.sh measures Homeward, but in one region and without TLS. Both
+# are set to survive two disk losses and to sync each write. Needs "minio" or "weed" on the PATH
+# (conda-forge: minio-server, seaweedfs), curl, and for SeaweedFS a file system with chattr +S.
+# In a container MinIO refuses loopback addresses: set BIND_ADDRESS to another local address.
+set -euo pipefail
+# shellcheck source=benchmarks/lib.sh
+source "$(dirname "$0")/lib.sh"
+print_help_if_requested "${1:---help}"
+
+export AWS_ACCESS_KEY_ID=benchmark AWS_SECRET_ACCESS_KEY=benchmark-secret
+host=${BIND_ADDRESS:-127.0.0.1}
+port=${BASE_PORT:-9100}
+directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/peer-benchmark.XXXXXX")
+server_pids=()
+endpoints=()
+trap 'kill -9 "${server_pids[@]}"; wait 2>/dev/null; rm -rf "$directory"' EXIT
+
+start_server() {
+  (cd "$directory" && exec "$@" >>servers.log 2>&1) &
+  server_pids+=($!)
+}
+
+start_minio() {
+  local node drives=()
+  for node in {0..5}; do
+    endpoints+=("http://$host:$((port + node))")
+    drives+=("${endpoints[node]}$directory/drive$node")
+  done
+  for node in {0..5}; do
+    start_server env MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY \
+      MINIO_STORAGE_CLASS_STANDARD=EC:2 MINIO_CI_CD=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off \
+      MINIO_BROWSER=off MINIO_SCANNER_SPEED=slowest \
+      minio server --certs-dir certs --address "$host:$((port + node))" "${drives[@]}"
+  done
+}
+
+start_seaweedfs() {
+  local node master=$host:$port filer=$host:$((port + 4))
+  mkdir "$directory"/{master,filer,volume1,volume2,volume3}
+  # SeaweedFS does not sync S3 writes by itself.
+  chattr +S "$directory"/{filer,volume?}
+  jq -n '{identities: [{name: "benchmark", actions: ["Admin"], credentials:
+    [{accessKey: env.AWS_ACCESS_KEY_ID, secretKey: env.AWS_SECRET_ACCESS_KEY}]}]}' >"$directory/s3.json"
+  start_server weed master -ip=$host -port="$port" -mdir=master -peers=none -telemetry=false \
+    -defaultReplication=002 -volumeSizeLimitMB=4096
+  for node in 1 2 3; do
+    start_server weed volume -ip=$host -port=$((port + node)) -dir=volume$node -max=64 -master="$master"
+  done
+  start_server weed filer -ip=$host -port=$((port + 4)) -master="$master" -defaultStoreDir=filer \
+    -defaultReplicaPlacement=002 -localSocket=filer.sock
+  start_server weed s3 -ip.bind=$host -port=$((port + 5)) -port.iceberg=0 -filer="$filer" \
+    -config=s3.json -localSocket=s3.sock
+  endpoints=("http://$host:$((port + 5))")
+}
+
+put_until_accepted() {
+  curl --silent --fail --retry 30 --retry-delay 1 --retry-all-errors --request PUT \
+    --aws-sigv4 aws:amz:us-east-1:s3 --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
+    --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@" >/dev/null || {
+    tail "$directory/servers.log" >&2
+    return 1
+  }
+}
+
+"start_$1"
+shift
+put_until_accepted "${endpoints[0]}/clips"
+for endpoint in "${endpoints[@]}"; do
+  put_until_accepted "$endpoint/clips/ready" --data-binary ready
+done
+measure_uploads "$directory" true "${endpoints[@]/#/--endpoint=}" "$@"
