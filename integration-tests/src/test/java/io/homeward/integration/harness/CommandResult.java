@@ -28,7 +28,7 @@ public record CommandResult(List<String> arguments, int exitCode, String output,
   public CommandResult assertSuccess() {
     if (exitCode != 0) {
       throw new AssertionError(
-          "homeward %s exited with %d:%n%s%s"
+          "`%s` exited with %d:%n%s%s"
               .formatted(String.join(" ", arguments), exitCode, output, errors));
     }
     return this;

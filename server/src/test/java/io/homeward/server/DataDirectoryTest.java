@@ -1,0 +1,57 @@
+package io.homeward.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path directory;
+
+  @Test
+  void reopensItsOwnDirectory() throws IOException {
+    Path path = directory.resolve("absent/data");
+    try (var opened = DataDirectory.open(path, "cluster-a", 7)) {
+      opened.createSubdirectory("extents");
+    }
+
+    DataDirectory.open(path, "cluster-a", 7).close();
+
+    assertThat(path.resolve("extents")).isDirectory();
+  }
+
+  @Test
+  void refusesTheDirectoryOfAnotherClusterOrNode() throws IOException {
+    DataDirectory.open(directory, "cluster-a", 7).close();
+
+    assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-b", 7))
+        .hasMessageContainingAll("cluster_id=cluster-a", "cluster_id=cluster-b");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-a", 8))
+        .hasMessageContainingAll("node_id=7", "node_id=8");
+  }
+
+  @Test
+  void refusesANewerFormat() throws IOException {
+    Files.writeString(
+        directory.resolve(DataDirectory.IDENTITY_FILE_NAME), "format_version: 2\nnew_field: x\n");
+
+    assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-a", 7))
+        .hasMessageContaining("has format_version=2");
+  }
+
+  @Test
+  void refusesForeignFilesButNotANewFileSystem() throws IOException {
+    Files.createDirectory(directory.resolve("lost+found"));
+    Path foreignFile = Files.createFile(directory.resolve("notes.txt"));
+
+    assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-a", 7))
+        .hasMessageContaining("it holds [notes.txt]");
+
+    Files.delete(foreignFile);
+    DataDirectory.open(directory, "cluster-a", 7).close();
+  }
+}
