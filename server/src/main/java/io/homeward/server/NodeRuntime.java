@@ -1,23 +1,163 @@
 package io.homeward.server;
 
+import io.homeward.cluster.ClusterNode;
+import io.homeward.cluster.ClusterServices;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.map.FileMapStore;
+import io.homeward.cluster.map.MapCopy;
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.EventLoops;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.raft.RaftHost;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.index.client.IndexRouter;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcNode;
+import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.tls.NodeTls;
 import io.homeward.server.config.NodeConfig;
+import io.homeward.server.config.NodeRole;
+import io.homeward.storage.ClusterStorageTopology;
+import io.homeward.storage.read.ClusterExtentReader;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Constructs and connects the modules of one node, and stops them in reverse order. */
 public final class NodeRuntime implements AutoCloseable {
-  private final NodeConfig config;
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final SecureRandom SEEDS = new SecureRandom();
 
-  public NodeRuntime(NodeConfig config) {
+  private final NodeConfig config;
+  private final Consumer<Throwable> onFatalError;
+  private final ShutdownSequence shutdown = new ShutdownSequence();
+
+  /** {@code onFatalError} must end the process, because the node's state is then unknown. */
+  public NodeRuntime(NodeConfig config, Consumer<Throwable> onFatalError) {
     this.config = config;
+    this.onFatalError = onFatalError;
   }
 
+  /** Returns once the node listens on all its ports. A new node first waits to join. */
   public void start() throws IOException {
-    DataDirectory.open(
-        config.dataDirectory(),
-        config.cluster().readInitialMap().getClusterId(),
-        config.node().id());
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    NodeServices services = joinCluster(meters);
+    var roles = new NodeRoles(config, services, shutdown);
+    Supplier<DiskUsage> diskUsage =
+        config.hasRole(NodeRole.STORAGE) ? roles.startStorage() : () -> DiskUsage.NONE;
+    if (config.hasRole(NodeRole.INDEX)) {
+      roles.startIndex();
+    }
+    ClusterServices clusterServices =
+        services
+            .cluster()
+            .startServices(services.getControlLoop().router().getShardControl(), diskUsage);
+    if (config.hasRole(NodeRole.GATEWAY)) {
+      roles.startGateway(clusterServices.buckets());
+    }
+    LOG.info(
+        "Started node {} in region {} with roles {}",
+        config.node().name(),
+        config.node().region(),
+        config.node().roles());
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    shutdown.run();
+  }
+
+  private NodeServices joinCluster(PrometheusMeterRegistry meters) throws IOException {
+    int nodeId = config.node().id();
+    ClusterMap initialMap = config.cluster().readInitialMap();
+    DataDirectory directory =
+        shutdown.add(
+            "data directory",
+            DataDirectory.open(config.dataDirectory(), initialMap.getClusterId(), nodeId));
+    var mapCopy =
+        new MapCopy(new FileMapStore(config.dataDirectory().resolve("cluster-map")), initialMap);
+    EventLoops eventLoops =
+        shutdown.add(
+            "event loops",
+            new EventLoops(
+                "loop", config.network().getEventLoopCount(), config.simulation().clockOffset()));
+    var peers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
+    RpcNode rpc = shutdown.add("RPC", new RpcNode(createRpcOptions(), peers, eventLoops, meters));
+    rpc.start();
+
+    RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
+    GroupHost groupHost =
+        shutdown.add(
+            "consensus",
+            new RaftHost(
+                nodeId,
+                directory.createSubdirectory("groups"),
+                config.consensus(),
+                controlClient,
+                rpc,
+                meters,
+                onFatalError));
+    ClusterNode cluster =
+        shutdown.add(
+            "membership",
+            new ClusterNode(
+                config.toMapEntry(),
+                mapCopy,
+                controlClient,
+                rpc,
+                groupHost,
+                config.membership(),
+                createRandom()));
+    cluster.join().join();
+
+    var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
+    List<NodeLoop> loops = new ArrayList<>();
+    for (EventLoopScheduler scheduler : eventLoops.getSchedulers()) {
+      RpcClient client = rpc.getClient(scheduler);
+      RandomGenerator random = createRandom();
+      var router = new IndexRouter(client, cluster.getView(), cluster.getHealth());
+      shutdown.add("index router", router::close);
+      loops.add(
+          new NodeLoop(
+              loops.size(),
+              scheduler,
+              client,
+              random,
+              router,
+              new ExtentCatalogClient(router, cluster.getView(), random),
+              new ClusterExtentReader(client, topology)));
+    }
+    return new NodeServices(directory, eventLoops, loops, rpc, groupHost, cluster, topology, meters);
+  }
+
+  private RpcNodeOptions createRpcOptions() throws IOException {
+    return new RpcNodeOptions(
+        config.node().id(),
+        config.node().region(),
+        config.getListenAddress(config.network().rpcPort()),
+        config
+            .simulation()
+            .linkSimulatorPort()
+            .map(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port)),
+        new NodeTls(Files.readString(config.cluster().caCertificateFile()), config.tls().read()),
+        config.network().fixedLinkBitsPerSecond().map(OptionalLong::of).orElse(OptionalLong.empty()));
+  }
+
+  private static RandomGenerator createRandom() {
+    return new SplittableRandom(SEEDS.nextLong());
+  }
 }

@@ -24,17 +24,21 @@ public final class ServerMain {
   public static void run(Path configFile) throws IOException, InterruptedException {
     NodeConfig config = NodeConfig.read(configFile);
     Logging.configureNode(config.log(), config.node().name());
-    var node = new NodeRuntime(config);
+    var node = new NodeRuntime(config, failure -> halt("The node cannot continue", failure));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     try {
       node.start();
-    } catch (IOException | RuntimeException | LinkageError e) {
-      LOG.error("The node cannot start: {}", Futures.unwrap(e).getMessage(), e);
-      Logging.stop();
-      // Nothing was served yet, and every stored format tolerates a crash.
-      Runtime.getRuntime().halt(1);
+    } catch (Exception | LinkageError e) {
+      halt("The node cannot start", e);
     }
     new CountDownLatch(1).await();
+  }
+
+  /** Skips the shutdown sequence: every stored format tolerates a crash. */
+  private static void halt(String summary, Throwable failure) {
+    LOG.error("{}: {}", summary, Futures.unwrap(failure).getMessage(), failure);
+    Logging.stop();
+    Runtime.getRuntime().halt(1);
   }
 
   private static void stop(NodeRuntime node) {

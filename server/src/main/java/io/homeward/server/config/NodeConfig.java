@@ -1,6 +1,13 @@
 package io.homeward.server.config;
 
 import com.google.common.net.HostAndPort;
+import io.homeward.s3.S3Settings;
+import io.homeward.gateway.GatewaySettings;
+import io.homeward.storage.StorageSettings;
+import io.homeward.extents.ExtentSettings;
+import io.homeward.index.IndexSettings;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.cluster.ClusterSettings;
 import io.homeward.protocol.cluster.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +28,13 @@ public record NodeConfig(
     Optional<CertificateFiles> https,
     NetworkSettings network,
     LogSettings log,
+    S3Settings s3,
+    GatewaySettings gateway,
+    StorageSettings storage,
+    ExtentSettings extents,
+    IndexSettings index,
+    ConsensusSettings consensus,
+    ClusterSettings membership,
     SimulationSettings simulation) {
 
   public static NodeConfig read(Path file) throws IOException {

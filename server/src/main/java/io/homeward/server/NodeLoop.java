@@ -1,0 +1,18 @@
+package io.homeward.server;
+
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.index.client.IndexRouter;
+import io.homeward.rpc.RpcClient;
+import io.homeward.storage.ExtentReader;
+import java.util.random.RandomGenerator;
+
+/** The clients that belong to one event loop, and that all roles on that loop share. */
+record NodeLoop(
+    int index,
+    EventLoopScheduler scheduler,
+    RpcClient rpc,
+    RandomGenerator random,
+    IndexRouter router,
+    ExtentCatalogClient catalog,
+    ExtentReader reader) {}

@@ -1,0 +1,151 @@
+package io.homeward.server;
+
+import io.homeward.cluster.BucketClient;
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.extents.leader.LeaderEnvironment;
+import io.homeward.gateway.Gateway;
+import io.homeward.gateway.GatewayContext;
+import io.homeward.gateway.Relay;
+import io.homeward.index.client.ShardedIndexClient;
+import io.homeward.index.host.IndexNode;
+import io.homeward.index.host.ShardLoop;
+import io.homeward.replication.ReplicationService;
+import io.homeward.s3.S3Server;
+import io.homeward.server.config.CertificateFiles;
+import io.homeward.server.config.NodeConfig;
+import io.homeward.storage.ExtentStream;
+import io.homeward.storage.disk.FileSystemDisk;
+import io.homeward.storage.node.StorageNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Starts the storage, index and gateway roles of one node. */
+final class NodeRoles {
+  private final NodeConfig config;
+  private final NodeServices services;
+  private final ShutdownSequence shutdown;
+  private final ClusterView view;
+  private final ClusterHealth health;
+
+  NodeRoles(NodeConfig config, NodeServices services, ShutdownSequence shutdown) {
+    this.config = config;
+    this.services = services;
+    this.shutdown = shutdown;
+    view = services.cluster().getView();
+    health = services.cluster().getHealth();
+  }
+
+  Supplier<DiskUsage> startStorage() throws IOException {
+    NodeLoop loop = services.getStorageLoop();
+    var disk =
+        new FileSystemDisk(services.directory().createSubdirectory("extents"), loop.scheduler());
+    StorageNode storage =
+        StorageNode.start(
+                disk,
+                services.rpcServer(),
+                loop.rpc(),
+                services.topology(),
+                config.storage(),
+                services.meters())
+            .join();
+    shutdown.add("storage", storage);
+    var replication =
+        new ReplicationService(
+            config.node().id(),
+            services.rpcServer(),
+            loop.rpc(),
+            loop.router(),
+            storage.getCopier(),
+            view,
+            loop.random(),
+            services.meters());
+    replication.start();
+    shutdown.add("replication", replication::close);
+    return storage::getDiskUsage;
+  }
+
+  void startIndex() {
+    var index =
+        new IndexNode(
+            config.node().id(),
+            services.groupHost(),
+            services.cluster().getGroups(),
+            services.loops().stream().map(this::createShardLoop).toList(),
+            config.index());
+    index.start(services.rpcServer());
+    shutdown.addAsync("index", index::shutDown);
+  }
+
+  void startGateway(BucketClient buckets) throws IOException {
+    NodeLoop relayLoop = services.getControlLoop();
+    Relay.register(services.rpcServer(), relayLoop.rpc(), relayLoop.reader(), relayLoop.catalog());
+    List<Gateway> gateways =
+        services.loops().stream().map(loop -> createGateway(loop, buckets)).toList();
+    gateways.forEach(Gateway::start);
+    shutdown.addAsync(
+        "gateway",
+        () ->
+            CompletableFuture.allOf(
+                gateways.stream().map(Gateway::shutDown).toArray(CompletableFuture<?>[]::new)));
+
+    var s3 =
+        new S3Server(config.s3(), services.eventLoops(), List.copyOf(gateways), services.meters());
+    InetSocketAddress address = config.getListenAddress(config.network().s3Port());
+    if (config.https().isPresent()) {
+      CertificateFiles files = config.https().get();
+      s3.bindTls(address, files.certificateFile(), files.privateKeyFile());
+    } else {
+      s3.bind(address);
+    }
+    shutdown.add("S3", () -> s3.shutDownGracefully(config.network().shutdownTimeout()));
+  }
+
+  private ShardLoop createShardLoop(NodeLoop loop) {
+    return new ShardLoop(
+        loop.router(),
+        new LeaderEnvironment(
+            loop.rpc(),
+            loop.router(),
+            view,
+            health,
+            loop.random(),
+            config.extents(),
+            services.meters()),
+        (fragments, locations) -> {
+          // The gateway reads the bytes itself if they have moved since the lookup.
+          ExtentStream stream =
+              loop.reader()
+                  .openStream(
+                      fragments,
+                      locations,
+                      extentId ->
+                          CompletableFuture.failedFuture(
+                              new IllegalStateException("extentId=" + extentId + " has moved")));
+          return stream.readNext().whenComplete((_, _) -> stream.close());
+        });
+  }
+
+  private Gateway createGateway(NodeLoop loop, BucketClient buckets) {
+    return new Gateway(
+        config.gateway(),
+        new GatewayContext(
+            config.node().id(),
+            config.node().region(),
+            loop.index(),
+            services.loops().size(),
+            loop.rpc(),
+            view,
+            health,
+            loop.random(),
+            services.meters()),
+        buckets,
+        new ShardedIndexClient(loop.router(), services.meters()),
+        loop.catalog(),
+        loop.reader());
+  }
+}
