@@ -75,13 +75,14 @@ final class NodeRoles {
             config.node().id(),
             services.groupHost(),
             services.cluster().getGroups(),
-            services.loops().stream().map(this::createShardLoop).toList(),
+            // Sharing the loop of the Raft messages saves a thread hand-off per message.
+            List.of(createShardLoop(services.getControlLoop())),
             config.index());
     index.start(services.rpcServer());
     shutdown.addAsync("index", index::shutDown);
   }
 
-  void startGateway(BucketClient buckets) throws IOException {
+  List<Gateway> startGateway(BucketClient buckets) throws IOException {
     NodeLoop relayLoop = services.getControlLoop();
     Relay.register(services.rpcServer(), relayLoop.rpc(), relayLoop.reader(), relayLoop.catalog());
     List<Gateway> gateways =
@@ -94,7 +95,7 @@ final class NodeRoles {
                 gateways.stream().map(Gateway::shutDown).toArray(CompletableFuture<?>[]::new)));
 
     var s3 =
-        new S3Server(config.s3(), services.eventLoops(), List.copyOf(gateways), services.meters());
+        new S3Server(config.s3(), services.eventLoops(), gateways, services.meters());
     InetSocketAddress address = config.getListenAddress(config.network().s3Port());
     if (config.https().isPresent()) {
       CertificateFiles files = config.https().get();
@@ -103,6 +104,7 @@ final class NodeRoles {
       s3.bind(address);
     }
     shutdown.add("S3", () -> s3.shutDownGracefully(config.network().shutdownTimeout()));
+    return gateways;
   }
 
   private ShardLoop createShardLoop(NodeLoop loop) {

@@ -11,6 +11,16 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.raft.RaftHost;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.index.client.IndexRouter;
+import io.homeward.gateway.Gateway;
+import io.homeward.index.client.ShardedIndexClient;
+import io.homeward.operations.LocalRoles;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.OperationsNode;
+import io.homeward.server.config.CertificateFiles;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.util.Optional;
+import java.util.function.Predicate;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcNode;
@@ -45,6 +55,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final NodeConfig config;
   private final Consumer<Throwable> onFatalError;
   private final ShutdownSequence shutdown = new ShutdownSequence();
+  private volatile boolean isStopping;
 
   /** {@code onFatalError} must end the process, because the node's state is then unknown. */
   public NodeRuntime(NodeConfig config, Consumer<Throwable> onFatalError) {
@@ -54,8 +65,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Returns once the node listens on all its ports. A new node first waits to join. */
   public void start() throws IOException {
-    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    NodeServices services = joinCluster(meters);
+    NodeServices services = joinCluster();
     var roles = new NodeRoles(config, services, shutdown);
     Supplier<DiskUsage> diskUsage =
         config.hasRole(NodeRole.STORAGE) ? roles.startStorage() : () -> DiskUsage.NONE;
@@ -66,9 +76,17 @@ public final class NodeRuntime implements AutoCloseable {
         services
             .cluster()
             .startServices(services.getControlLoop().router().getShardControl(), diskUsage);
-    if (config.hasRole(NodeRole.GATEWAY)) {
-      roles.startGateway(clusterServices.buckets());
-    }
+    List<Gateway> gateways =
+        config.hasRole(NodeRole.GATEWAY)
+            ? roles.startGateway(clusterServices.buckets())
+            : List.of();
+    startAdminServer(
+        services,
+        clusterServices,
+        new LocalRoles(
+            diskUsage,
+            () -> areAllReady(gateways, Gateway::isReadyForUploads),
+            () -> areAllReady(gateways, Gateway::isReadyForReads)));
     LOG.info(
         "Started node {} in region {} with roles {}",
         config.node().name(),
@@ -78,10 +96,42 @@ public final class NodeRuntime implements AutoCloseable {
 
   @Override
   public void close() {
+    isStopping = true;
     shutdown.run();
   }
 
-  private NodeServices joinCluster(PrometheusMeterRegistry meters) throws IOException {
+  private boolean areAllReady(List<Gateway> gateways, Predicate<Gateway> isReady) {
+    return !isStopping && !gateways.isEmpty() && gateways.stream().allMatch(isReady);
+  }
+
+  private void startAdminServer(
+      NodeServices services, ClusterServices clusterServices, LocalRoles localRoles)
+      throws IOException {
+    NodeLoop loop = services.getControlLoop();
+    var operations =
+        new OperationsNode(
+            new OperationsContext(
+                services.cluster(),
+                clusterServices,
+                loop.rpc(),
+                loop.router(),
+                new ShardedIndexClient(loop.router(), services.meters())),
+            localRoles,
+            services.rpcServer(),
+            services.meters(),
+            createRandom());
+    Optional<SslContext> tls = Optional.empty();
+    if (config.https().isPresent()) {
+      CertificateFiles files = config.https().get();
+      tls = Optional.of(SslContextBuilder.forServer(files.certificateFile().toFile(), files.privateKeyFile().toFile()).build());
+    }
+    // It closes with the event loops, so that it answers "not ready" while S3 requests drain.
+    operations.startServer(
+            services.eventLoops(), config.getListenAddress(config.network().adminPort()), tls);
+  }
+
+  private NodeServices joinCluster() throws IOException {
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     int nodeId = config.node().id();
     ClusterMap initialMap = config.cluster().readInitialMap();
     DataDirectory directory =
@@ -101,16 +151,18 @@ public final class NodeRuntime implements AutoCloseable {
 
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
     GroupHost groupHost =
-        shutdown.add(
-            "consensus",
-            new RaftHost(
-                nodeId,
-                directory.createSubdirectory("groups"),
-                config.consensus(),
-                controlClient,
-                rpc,
-                meters,
-                onFatalError));
+        config.hasRole(NodeRole.INDEX)
+            ? shutdown.add(
+                "consensus",
+                new RaftHost(
+                    nodeId,
+                    directory.createSubdirectory("consensus"),
+                    config.consensus(),
+                    controlClient,
+                    rpc,
+                    meters,
+                    onFatalError))
+            : new RefusingGroupHost();
     ClusterNode cluster =
         shutdown.add(
             "membership",

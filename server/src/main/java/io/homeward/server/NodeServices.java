@@ -5,7 +5,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.consensus.GroupHost;
 import io.homeward.rpc.RpcServer;
 import io.homeward.storage.StorageTopology;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 
 /** What every node has, whatever its roles. */
@@ -17,7 +17,7 @@ record NodeServices(
     GroupHost groupHost,
     ClusterNode cluster,
     StorageTopology topology,
-    MeterRegistry meters) {
+    PrometheusMeterRegistry meters) {
   /** Returns the loop of the storage role. */
   NodeLoop getStorageLoop() {
     return loops.getFirst();

@@ -10,13 +10,11 @@ import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import io.homeward.server.config.LogSettings;
-import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /** Configures Logback in code, which starts faster than its XML parser. */
 public final class Logging extends ContextAwareBase implements Configurator {
   private static final int QUEUE_CAPACITY = 8192;
-  private static final List<String> VERBOSE_LIBRARIES = List.of("com.alipay", "io.netty");
 
   /** Sets the default of commands, which Logback finds as a service: warnings, as text. */
   @Override
@@ -42,8 +40,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
     root.detachAndStopAllAppenders();
     root.addAppender(queue);
     root.setLevel(Level.convertAnSLF4JLevel(settings.level()));
-    Level libraryLevel = root.isWarnEnabled() ? Level.WARN : Level.ERROR;
-    VERBOSE_LIBRARIES.forEach(name -> context.getLogger(name).setLevel(libraryLevel));
+    // JRaft warns about every message to an unreachable peer.
+    context.getLogger("com.alipay").setLevel(Level.ERROR);
+    context.getLogger("io.netty").setLevel(Level.WARN);
     settings.debugLoggers().forEach(name -> context.getLogger(name).setLevel(Level.DEBUG));
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> root.error("Uncaught exception in {}", thread.getName(), failure));
