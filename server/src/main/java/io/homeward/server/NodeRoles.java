@@ -94,8 +94,7 @@ final class NodeRoles {
             CompletableFuture.allOf(
                 gateways.stream().map(Gateway::shutDown).toArray(CompletableFuture<?>[]::new)));
 
-    var s3 =
-        new S3Server(config.s3(), services.eventLoops(), gateways, services.meters());
+    var s3 = new S3Server(config.s3(), services.eventLoops(), gateways, services.meters());
     InetSocketAddress address = config.getListenAddress(config.network().s3Port());
     if (config.https().isPresent()) {
       CertificateFiles files = config.https().get();

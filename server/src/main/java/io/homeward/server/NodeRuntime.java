@@ -10,28 +10,26 @@ import io.homeward.common.EventLoops;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.raft.RaftHost;
 import io.homeward.extents.ExtentCatalogClient;
-import io.homeward.index.client.IndexRouter;
 import io.homeward.gateway.Gateway;
+import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
-import io.homeward.server.config.CertificateFiles;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.util.Optional;
-import java.util.function.Predicate;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.tls.NodeTls;
+import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,9 +37,11 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -123,11 +123,15 @@ public final class NodeRuntime implements AutoCloseable {
     Optional<SslContext> tls = Optional.empty();
     if (config.https().isPresent()) {
       CertificateFiles files = config.https().get();
-      tls = Optional.of(SslContextBuilder.forServer(files.certificateFile().toFile(), files.privateKeyFile().toFile()).build());
+      tls =
+          Optional.of(
+              SslContextBuilder.forServer(
+                      files.certificateFile().toFile(), files.privateKeyFile().toFile())
+                  .build());
     }
     // It closes with the event loops, so that it answers "not ready" while S3 requests drain.
     operations.startServer(
-            services.eventLoops(), config.getListenAddress(config.network().adminPort()), tls);
+        services.eventLoops(), config.getListenAddress(config.network().adminPort()), tls);
   }
 
   private NodeServices joinCluster() throws IOException {
@@ -193,7 +197,8 @@ public final class NodeRuntime implements AutoCloseable {
               new ExtentCatalogClient(router, cluster.getView(), random),
               new ClusterExtentReader(client, topology)));
     }
-    return new NodeServices(directory, eventLoops, loops, rpc, groupHost, cluster, topology, meters);
+    return new NodeServices(
+        directory, eventLoops, loops, rpc, groupHost, cluster, topology, meters);
   }
 
   private RpcNodeOptions createRpcOptions() throws IOException {
@@ -206,7 +211,11 @@ public final class NodeRuntime implements AutoCloseable {
             .linkSimulatorPort()
             .map(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port)),
         new NodeTls(Files.readString(config.cluster().caCertificateFile()), config.tls().read()),
-        config.network().fixedLinkBitsPerSecond().map(OptionalLong::of).orElse(OptionalLong.empty()));
+        config
+            .network()
+            .fixedLinkBitsPerSecond()
+            .map(OptionalLong::of)
+            .orElse(OptionalLong.empty()));
   }
 
   private static RandomGenerator createRandom() {

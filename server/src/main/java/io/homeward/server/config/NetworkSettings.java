@@ -20,9 +20,18 @@ public record NetworkSettings(
     int s3Port,
     int adminPort,
     int rpcPort,
-    Optional<Integer> eventLoopCount, Duration shutdownTimeout, Optional<Long> fixedLinkBitsPerSecond) {
+    Optional<Integer> eventLoopCount,
+    Duration shutdownTimeout,
+    Optional<Long> fixedLinkBitsPerSecond) {
   public static final NetworkSettings DEFAULTS =
-      new NetworkSettings(Optional.empty(), 9000, 9001, 9002, Optional.empty(), Duration.ofSeconds(20), Optional.empty());
+      new NetworkSettings(
+          Optional.empty(),
+          9000,
+          9001,
+          9002,
+          Optional.empty(),
+          Duration.ofSeconds(20),
+          Optional.empty());
 
   public NetworkSettings {
     checkArgument(
@@ -32,7 +41,8 @@ public record NetworkSettings(
         s3Port,
         adminPort,
         rpcPort);
-    checkArgument(fixedLinkBitsPerSecond.orElse(1L) > 0, "fixed_link_bits_per_second=0 must be positive");
+    checkArgument(
+        fixedLinkBitsPerSecond.orElse(1L) > 0, "fixed_link_bits_per_second=0 must be positive");
     int loopCount = eventLoopCount.orElse(1);
     checkArgument(
         loopCount >= 1 && loopCount <= 256, "event_loop_count=%s must be from 1 to 256", loopCount);

@@ -1,14 +1,14 @@
 package io.homeward.server.config;
 
 import com.google.common.net.HostAndPort;
-import io.homeward.s3.S3Settings;
-import io.homeward.gateway.GatewaySettings;
-import io.homeward.storage.StorageSettings;
-import io.homeward.extents.ExtentSettings;
-import io.homeward.index.IndexSettings;
-import io.homeward.consensus.ConsensusSettings;
 import io.homeward.cluster.ClusterSettings;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.extents.ExtentSettings;
+import io.homeward.gateway.GatewaySettings;
+import io.homeward.index.host.IndexSettings;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.s3.S3Settings;
+import io.homeward.storage.StorageSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
