@@ -65,7 +65,7 @@ final class NodeRoles {
             loop.random(),
             services.meters());
     replication.start();
-    shutdown.add("replication", replication::close);
+    shutdown.add("replication", replication);
     return storage::getDiskUsage;
   }
 

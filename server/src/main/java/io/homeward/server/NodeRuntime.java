@@ -186,7 +186,7 @@ public final class NodeRuntime implements AutoCloseable {
       RpcClient client = rpc.getClient(scheduler);
       RandomGenerator random = createRandom();
       var router = new IndexRouter(client, cluster.getView(), cluster.getHealth());
-      shutdown.add("index router", router::close);
+      shutdown.add("index router", router);
       loops.add(
           new NodeLoop(
               loops.size(),

@@ -30,7 +30,8 @@ class DeploymentIT {
   private static final Path DIRECTORY = Path.of("target/clusters/DeploymentIT").toAbsolutePath();
   private static final Path RELEASE_DIRECTORY = DIRECTORY.resolve("homeward-release");
   private static final Path CLUSTER_DIRECTORY = RELEASE_DIRECTORY.resolve("cluster");
-  private static final String ROOT_COMMANDS = "useradd() { :; }; chown() { :; }; systemctl() { :; }\n";
+  private static final String ROOT_COMMANDS =
+      "useradd() { :; }; chown() { :; }; systemctl() { :; }\n";
 
   private final List<Process> supervisors = new ArrayList<>();
   private List<String> scripts;
@@ -117,7 +118,9 @@ class DeploymentIT {
             .redirectInput(ProcessBuilder.Redirect.PIPE)
             .redirectErrorStream(true)
             .redirectOutput(DIRECTORY.resolve(name + ".log").toFile());
-    supervisor.environment().put("HOMEWARD_JAVA_OPTIONS", "-Xms512m -Xmx512m -Xmn256m -XX:ActiveProcessorCount=2");
+    supervisor
+        .environment()
+        .put("HOMEWARD_JAVA_OPTIONS", "-Xms512m -Xmx512m -Xmn256m -XX:ActiveProcessorCount=2");
     supervisors.add(supervisor.start());
   }
 
@@ -128,7 +131,8 @@ class DeploymentIT {
         S3Client viewer = createClient("sin-2")) {
       waitUntil(
           "an upload to " + nodeName,
-          () -> uploader.putObject(r -> r.bucket("clips").key(key), RequestBody.fromBytes(content)));
+          () ->
+              uploader.putObject(r -> r.bucket("clips").key(key), RequestBody.fromBytes(content)));
       waitUntil(
           "the viewer's gateway to start", () -> viewer.listObjectsV2(r -> r.bucket("clips")));
       assertThat(viewer.getObjectAsBytes(r -> r.bucket("clips").key(key)).asByteArray())
@@ -147,11 +151,14 @@ class DeploymentIT {
 
   /** Runs {@code script} in the shell that unpacking the archive has set up. */
   private String runAsOperator(String script) throws IOException, InterruptedException {
-    return Shell.run(DIRECTORY, "tar() { :; }\n" + scripts.get(1) + script).assertSuccess().output();
+    return Shell.run(DIRECTORY, "tar() { :; }\n" + scripts.get(1) + script)
+        .assertSuccess()
+        .output();
   }
 
   private static String relocatePaths(String text, String root) {
-    for (String prefix : List.of("/opt/homeward", "/etc/homeward", "/etc/systemd", "/var/lib/homeward")) {
+    for (String prefix :
+        List.of("/opt/homeward", "/etc/homeward", "/etc/systemd", "/var/lib/homeward")) {
       text = text.replace(prefix, root + prefix);
     }
     return text;

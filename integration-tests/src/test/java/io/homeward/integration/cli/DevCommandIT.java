@@ -65,7 +65,8 @@ class DevCommandIT {
       assertThat(output).content().contains(ClusterFile.read(directory).secretKey());
       assertDocumentedClusterFile();
       try (S3Client client = createClient("usw")) {
-        client.putObject(r -> r.bucket(TestCluster.BUCKET).key("a"), RequestBody.fromBytes(CONTENT));
+        client.putObject(
+            r -> r.bucket(TestCluster.BUCKET).key("a"), RequestBody.fromBytes(CONTENT));
       }
       assertThat(run("dev --detach").errors()).contains("already running");
       run("dev kill usw-2").assertSuccess();

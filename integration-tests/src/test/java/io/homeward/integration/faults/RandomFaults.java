@@ -60,7 +60,8 @@ final class RandomFaults {
       Collections.shuffle(remainingKinds, random);
     }
     Kind kind = remainingKinds.removeLast();
-    String[] nodes = kind == Kind.OLD_DISK ? oldDisks.keySet().toArray(String[]::new) : pickNodePair();
+    String[] nodes =
+        kind == Kind.OLD_DISK ? oldDisks.keySet().toArray(String[]::new) : pickNodePair();
     List<String> regions = shuffle(REGIONS);
     String first = regions.get(0);
     String second = regions.get(1);
@@ -80,7 +81,13 @@ final class RandomFaults {
       case OLD_DISK -> {
         oldDisks.forEach(cluster::restoreDataDirectory);
         oldDisks.clear();
-        yield new Fault(kind, List.of(nodes), () -> { cluster.start(nodes); copyDisks(); });
+        yield new Fault(
+            kind,
+            List.of(nodes),
+            () -> {
+              cluster.start(nodes);
+              copyDisks();
+            });
       }
       case PARTITION -> {
         cluster.partition(first, second);
@@ -113,7 +120,9 @@ final class RandomFaults {
     return random.nextLong(500, 8_000);
   }
 
-  /** Returns two nodes of one region, where they share the most data. Half are in the home region. */
+  /**
+   * Returns two nodes of one region, where they share the most data. Half are in the home region.
+   */
   private String[] pickNodePair() {
     String region = random.nextBoolean() ? "sin" : REGIONS.get(random.nextInt(1, REGIONS.size()));
     return shuffle(cluster.listNodeNames(region)).subList(0, 2).toArray(String[]::new);
