@@ -1,0 +1,60 @@
+# Example Prometheus alerts. Scrape /metrics on every node and /metrics/cluster on one or two home
+# nodes, both on the admin port and with an admin key as basic_auth.
+groups:
+  - name: homeward
+    rules:
+      - alert: HomewardClusterMetricsAbsent
+        expr: absent(homeward_cluster_map_version)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No node answers /metrics/cluster."}
+      - alert: HomewardShardWithoutLeader
+        expr: max by (group) (homeward_cluster_group_has_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.group }} has no leader; run homeward status."}
+      - alert: HomewardRegionUnreachable
+        expr: max by (region) (homeward_cluster_region_reachable) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Region {{ $labels.region }} is cut off."}
+      - alert: HomewardExtentsLost
+        expr: max(homeward_cluster_lost_extents) > 0
+        labels: {severity: page}
+        annotations: {summary: "Objects are lost; run homeward lost-keys."}
+      - alert: HomewardDisksFillWithin30Minutes
+        expr: min by (region) (predict_linear(homeward_cluster_region_free_bytes[5m], 1800)) < 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Region {{ $labels.region }} will refuse uploads soon."}
+      - alert: HomewardUploadsRefused
+        expr: sum(rate(homeward_gateway_refused_uploads_total[5m])) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Gateways answer 503 SlowDown."}
+      - alert: HomewardDiskSpaceLow
+        expr: >-
+          min by (region)
+          (homeward_cluster_region_free_bytes / homeward_cluster_region_capacity_bytes) < 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Region {{ $labels.region }} has less than 20% free space."}
+      - alert: HomewardBacklogOld
+        expr: max by (region) (homeward_cluster_region_oldest_pending_seconds) > 900
+        labels: {severity: ticket}
+        annotations: {summary: "Bytes have been only in {{ $labels.region }} for 15 minutes."}
+      - alert: HomewardRepairStalled
+        expr: max(homeward_cluster_under_replicated_extents) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Extents have been under-replicated for an hour."}
+      - alert: HomewardShardDegraded
+        expr: max by (group) (homeward_cluster_group_unavailable_voters) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.group }} lacks a voter; add an index node."}
+      - alert: HomewardNodeDown
+        expr: max by (node) (homeward_cluster_node_alive) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.node }} does not answer."}
