@@ -52,6 +52,9 @@ public interface Disk {
   /** Returns {@code length} bytes, or fewer at the end of the file. The caller releases them. */
   CompletableFuture<ByteBuf> read(String name, long position, int length, boolean usesPageCache);
 
+  /** Renames a file that no writer has open. */
+  CompletableFuture<Void> rename(String name, String newName);
+
   /** Deletes the file if it exists. */
   CompletableFuture<Void> delete(String name);
 }

@@ -172,6 +172,16 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public CompletableFuture<Void> rename(String name, String newName) {
+    return submit(writeExecutor, () -> moveFile(directory.resolve(name), newName))
+        .thenApply(_ -> null);
+  }
+
+  private Path moveFile(Path file, String newName) throws IOException {
+    return Files.move(file, directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name) {
     return submit(deleteExecutor, () -> Files.deleteIfExists(directory.resolve(name)))
         .thenApply(_ -> null);
@@ -259,7 +269,7 @@ public final class FileSystemDisk implements Disk {
           () -> {
             getChannel().truncate(size);
             closeChannel();
-            Files.move(path, directory.resolve(finalName), StandardCopyOption.ATOMIC_MOVE);
+            moveFile(path, finalName);
             return null;
           });
     }

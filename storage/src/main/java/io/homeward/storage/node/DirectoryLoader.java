@@ -68,7 +68,7 @@ final class DirectoryLoader {
   }
 
   private CompletableFuture<List<Void>> classifyFiles(List<String> names) {
-    List<String> cacheFiles = new ArrayList<>();
+    List<String> temporaryFiles = new ArrayList<>();
     for (String name : names) {
       switch (FileName.parse(name)) {
         case FileName.Format format -> checkFormat(format);
@@ -76,12 +76,12 @@ final class DirectoryLoader {
             replicas.computeIfAbsent(id, StoredReplica::new).sealedLength = length;
         case FileName.OpenReplica(var id) -> openFiles.add(id);
         case FileName.JournalSegment segment -> segments.add(segment);
-        case FileName.Cache _ -> cacheFiles.add(name);
+        case FileName.Cache _, FileName.Free _ -> temporaryFiles.add(name);
         case FileName.Unknown _ -> LOG.warn("Ignoring unknown file={}", name);
       }
     }
     List<CompletableFuture<Void>> operations = new ArrayList<>();
-    cacheFiles.forEach(name -> operations.add(disk.delete(name)));
+    temporaryFiles.forEach(name -> operations.add(disk.delete(name)));
     String formatName = FORMAT.toString();
     if (!names.contains(formatName)) {
       operations.add(disk.openWriter(formatName, WriteMode.UNSYNCED).finish(0, formatName));
@@ -142,17 +142,45 @@ final class DirectoryLoader {
         openFiles.contains(id)
             ? file.sync()
                 .thenCompose(_ -> disk.getFileSize(name))
-                .thenCompose(size -> verifyTail(id, size))
+                .thenCompose(size -> findWrittenBlockCount(id, Math.ceilDiv(size, BLOCK_SIZE)))
+                .thenCompose(blockCount -> verifyTail(id, blockCount))
             : CompletableFuture.completedFuture(VerifiedPrefix.EMPTY);
     return prefix.thenAccept(verified -> replayJournal(id, file, verified));
   }
 
+  /** Returns the end of the last valid block. A reused file continues with old contents. */
+  private CompletableFuture<Long> findWrittenBlockCount(ReplicaId id, long maxBlockCount) {
+    long firstIndex = Math.max(0, maxBlockCount - ReplicaWriter.MAX_FLUSH_BLOCKS);
+    return readBlocks(id, firstIndex, maxBlockCount)
+        .thenCompose(
+            blocks -> {
+              ByteBuffer view = blocks.nioBuffer();
+              int count = (int) (maxBlockCount - firstIndex);
+              while (count > 0
+                  && id.getFormat()
+                          .verifyBlock(view, (count - 1) * BLOCK_SIZE, firstIndex + count - 1)
+                      == 0) {
+                count--;
+              }
+              blocks.release();
+              return count > 0 || firstIndex == 0
+                  ? CompletableFuture.completedFuture(firstIndex + count)
+                  : findWrittenBlockCount(id, firstIndex);
+            });
+  }
+
+  private CompletableFuture<ByteBuf> readBlocks(ReplicaId id, long firstIndex, long endIndex) {
+    return disk.read(
+        new FileName.OpenReplica(id).toString(),
+        firstIndex * BLOCK_SIZE,
+        (int) (endIndex - firstIndex) * BLOCK_SIZE,
+        /* usesPageCache= */ false);
+  }
+
   /** Only the last write can be torn. Damage before it is left to the scrubber. */
-  private CompletableFuture<VerifiedPrefix> verifyTail(ReplicaId id, long fileSize) {
-    long blockCount = Math.ceilDiv(fileSize, BLOCK_SIZE);
+  private CompletableFuture<VerifiedPrefix> verifyTail(ReplicaId id, long blockCount) {
     long firstIndex = Math.max(0, blockCount - ReplicaWriter.MAX_FLUSH_BLOCKS);
-    int size = (int) (blockCount - firstIndex) * BLOCK_SIZE;
-    return disk.read(new FileName.OpenReplica(id).toString(), firstIndex * BLOCK_SIZE, size, false)
+    return readBlocks(id, firstIndex, blockCount)
         .thenApply(
             blocks -> {
               ByteBuffer view = blocks.nioBuffer();

@@ -40,6 +40,14 @@ sealed interface FileName {
     }
   }
 
+  /** The file of a deleted replica, in the {@link FilePool}. */
+  record Free(long sequence) implements FileName {
+    @Override
+    public String toString() {
+      return "free-" + Long.toHexString(sequence);
+    }
+  }
+
   /** A file of the read cache, which does not outlive its process. */
   record Cache() implements FileName {}
 
@@ -65,6 +73,7 @@ sealed interface FileName {
           case "open" -> new OpenReplica(new ReplicaId(numbers[0], numbers[1]));
           case "replica" -> new SealedReplica(new ReplicaId(numbers[0], numbers[1]), numbers[2]);
           case "journal" -> new JournalSegment(numbers[0], numbers[1]);
+          case "free" -> new Free(numbers[0]);
           default -> new Unknown();
         };
     return numbers[2] >= 0 && parsed.toString().equals(name) ? parsed : new Unknown();

@@ -42,6 +42,7 @@ final class ReplicaStore {
   private final Map<ReplicaId, StoredReplica> openReplicas = new LinkedHashMap<>();
   private final SpaceLedger space;
   private final Journal journal;
+  private final FilePool filePool;
   private final MeterRegistry meters;
   private final Counter appendedBytesCounter;
   private final long maxUnsyncedBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
@@ -68,6 +69,7 @@ final class ReplicaStore {
     long capacityBytes =
         settings.capacityBytes() > 0 ? settings.capacityBytes() : usedBytes + deviceFreeBytes;
     space = new SpaceLedger(capacityBytes, usedBytes, deviceFreeBytes);
+    filePool = new FilePool(disk, scheduler, space);
     journal =
         new Journal(
             disk, scheduler, space.getJournalSegmentBytes(), settings.syncInterval(), meters);
@@ -190,8 +192,7 @@ final class ReplicaStore {
     var replica = new StoredReplica(id);
     replica.lastAppendNanos = scheduler.getNanoTime();
     replicas.put(id, replica);
-    Disk.FileWriter file =
-        disk.openWriter(new FileName.OpenReplica(id).toString(), Disk.WriteMode.SYNCED);
+    Disk.FileWriter file = filePool.createFile(new FileName.OpenReplica(id).toString());
     attachWriter(replica, new ReplicaWriter(id, file, scheduler, 0, Unpooled.EMPTY_BUFFER));
     return replica;
   }
@@ -243,7 +244,9 @@ final class ReplicaStore {
   }
 
   private void deleteSealedFile(StoredReplica replica) {
-    disk.delete(replica.getFile(disk).name()).thenRun(() -> setReservation(replica, 0));
+    filePool
+        .releaseFile(replica.getFile(disk).name(), BlockFormat.getFileSize(replica.sealedLength))
+        .thenRun(() -> setReservation(replica, 0));
   }
 
   ListReplicasResponse listReplicas(ListReplicasRequest request) {
@@ -265,7 +268,7 @@ final class ReplicaStore {
     return page.build();
   }
 
-  /** Seals idle replicas, expires journal segments and measures the device's free space. */
+  /** Seals idle replicas, expires old files and measures the device's free space. */
   void runPeriodicTasks() {
     long idleSinceNanos = scheduler.getNanoTime() - IDLE_TIMEOUT.toNanos();
     for (StoredReplica replica : List.copyOf(openReplicas.values())) {
@@ -274,6 +277,7 @@ final class ReplicaStore {
       }
     }
     journal.expireSegments();
+    filePool.deleteExpiredFiles();
     disk.getUsableBytes()
         .thenAccept(bytes -> space.setDeviceFreeBytes(bytes - getUnwrittenBytes()));
   }

@@ -214,6 +214,16 @@ public final class InMemoryDisk implements Disk {
   }
 
   @Override
+  public CompletableFuture<Void> rename(String name, String newName) {
+    return runLater(
+        () -> {
+          files.put(newName, getFile(name));
+          files.remove(name);
+          return null;
+        });
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name) {
     return runLater(() -> files.remove(name)).thenApply(_ -> null);
   }

@@ -66,14 +66,26 @@ class PowerLossTest {
     assertThat(cluster.getDisk(NODE).getFileNames()).noneMatch(name -> name.startsWith("journal"));
   }
 
+  private static ExtentLocation createExtent(SimulatedStorageCluster cluster) {
+    return SimulatedStorageCluster.withReplicas(
+        cluster.createNearbyExtent(Placements.REPLICATED), List.of(cluster.createReplica(NODE, 0)));
+  }
+
+  private static void poolDeletedFile(SimulatedStorageCluster cluster) {
+    ExtentLocation extent = createExtent(cluster);
+    cluster.append(extent, 0, new byte[3 << 20]);
+    cluster.client.seal(extent);
+    cluster.scheduler.runFor(Duration.ofMillis(20));
+    long replicaId = extent.getPlacement().getReplicas(0).getReplicaId();
+    cluster.client.deleteReplicas(
+        NODE, List.of(Placements.createKey(extent.getExtentId(), replicaId)));
+  }
+
   private static List<WrittenExtent> appendRandomly(SimulatedStorageCluster cluster) {
+    poolDeletedFile(cluster);
     List<WrittenExtent> extents = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      extents.add(
-          new WrittenExtent(
-              SimulatedStorageCluster.withReplicas(
-                  cluster.createNearbyExtent(Placements.REPLICATED),
-                  List.of(cluster.createReplica(NODE, 0)))));
+      extents.add(new WrittenExtent(createExtent(cluster)));
     }
     for (int remaining = cluster.random.nextInt(120); remaining >= 0; remaining--) {
       WrittenExtent extent = extents.get(cluster.random.nextInt(extents.size()));

@@ -119,7 +119,8 @@ public final class StorageBenchmark {
       int index = random.nextInt(lengths.length);
       if (lengths[index] + size >= EXTENT_BYTES) {
         var full = new ReplicaId(extentIds[index], 0);
-        scheduler.schedule(Duration.ofSeconds(3), () -> store.deleteReplica(full));
+        scheduler.execute(() -> store.sealReplica(full));
+        scheduler.schedule(Duration.ofSeconds(1), () -> store.deleteReplica(full));
         extentIds[index] = random.nextLong();
         lengths[index] = 0;
       }

@@ -168,6 +168,28 @@ class StorageNodeTest {
   }
 
   @Test
+  void reusesFileOfDeletedReplicaWithoutExposingItsBytes() {
+    List<ExtentLocation> deleted = List.of(createExtent(), createExtent());
+    for (ExtentLocation old : deleted) {
+      cluster.append(old, 0, cluster.createBytes(2_500_000));
+      cluster.client.seal(old);
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+      cluster.client.deleteReplicas(NODE, List.of(getKey(old)));
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+      if (old.equals(deleted.getFirst())) {
+        append(0, new byte[200_000]);
+        assertThat(cluster.getDisk(NODE).getUsedBytes()).isBetween(2_500_000L, 2_600_000L);
+        cluster.restartAfterPowerLoss(NODE);
+      }
+    }
+
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, 200_000)).isEqualTo(new byte[200_000]);
+    assertThat(cluster.getDisk(NODE).getUsedBytes()).isBetween(200_000L, 210_000L);
+  }
+
+  @Test
   void sealsIdleReplica() {
     append(0, cluster.createBytes(SMALL_SIZE));
 

@@ -1,0 +1,108 @@
+package io.homeward.storage.node;
+
+import io.homeward.common.Scheduler;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.Disk.FileWriter;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Turns the files of deleted replicas into those of new ones. Freeing and allocating blocks stalls
+ * every sync on the device, and a nearby region does both at the rate of its uploads. The old
+ * contents cannot be mistaken for new ones, since checksums cover the replica's id.
+ */
+final class FilePool {
+  private static final long MIN_FILE_BYTES = 1 << 20;
+  private static final long MAX_POOL_BYTES = 2L << 30;
+
+  /** A replica that starts with less is unlikely to grow large. */
+  private static final int MIN_FIRST_WRITE_BYTES = 128 << 10;
+
+  /** Deleted objects must not linger. */
+  private static final Duration MAX_AGE = Duration.ofSeconds(10);
+
+  private record FreeFile(String name, long size, long freedNanos) {}
+
+  private final Disk disk;
+  private final Scheduler scheduler;
+  private final SpaceLedger space;
+  private final Deque<FreeFile> files = new ArrayDeque<>();
+  private long pooledBytes;
+  private long nextSequence;
+
+  FilePool(Disk disk, Scheduler scheduler, SpaceLedger space) {
+    this.disk = disk;
+    this.scheduler = scheduler;
+    this.space = space;
+  }
+
+  /** Keeps the file for reuse, or deletes it. Pooled files live in otherwise free space. */
+  CompletableFuture<Void> releaseFile(String name, long size) {
+    if (size < MIN_FILE_BYTES
+        || pooledBytes + size > Math.min(MAX_POOL_BYTES, space.getFreeBytes() / 8)) {
+      return disk.delete(name);
+    }
+    String freeName = new FileName.Free(nextSequence++).toString();
+    pooledBytes += size;
+    return disk.rename(name, freeName)
+        .thenRun(() -> files.add(new FreeFile(freeName, size, scheduler.getNanoTime())))
+        .exceptionallyCompose(
+            _ -> {
+              pooledBytes -= size;
+              return disk.delete(name);
+            });
+  }
+
+  void deleteExpiredFiles() {
+    while (!files.isEmpty()
+        && scheduler.getNanoTime() - files.getFirst().freedNanos() > MAX_AGE.toNanos()) {
+      disk.delete(takeOldestFile().name());
+    }
+  }
+
+  private FreeFile takeOldestFile() {
+    FreeFile file = files.removeFirst();
+    pooledBytes -= file.size();
+    return file;
+  }
+
+  /** Returns a writer for a new file, which may hold old bytes beyond those that it writes. */
+  FileWriter createFile(String name) {
+    FileWriter writer = disk.openWriter(name, Disk.WriteMode.SYNCED);
+    return new FileWriter() {
+      private boolean isCreated;
+
+      @Override
+      public CompletableFuture<Void> write(long position, ByteBuf data) {
+        boolean isReusing =
+            !isCreated && !files.isEmpty() && data.readableBytes() >= MIN_FIRST_WRITE_BYTES;
+        isCreated = true;
+        if (!isReusing) {
+          return writer.write(position, data);
+        }
+        String freeName = takeOldestFile().name();
+        return disk.rename(freeName, name)
+            .exceptionallyCompose(_ -> disk.delete(freeName).exceptionally(_ -> null))
+            .thenCompose(_ -> writer.write(position, data));
+      }
+
+      @Override
+      public CompletableFuture<Void> finish(long size, String finalName) {
+        return writer.finish(size, finalName);
+      }
+
+      @Override
+      public CompletableFuture<Void> sync() {
+        return writer.sync();
+      }
+
+      @Override
+      public CompletableFuture<Void> delete() {
+        return writer.delete();
+      }
+    };
+  }
+}
