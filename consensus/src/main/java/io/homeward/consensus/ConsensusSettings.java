@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param electionTimeout how long a follower waits for its leader before it starts an election. It
  *     grows up to eightfold while timeouts repeat, as on an overloaded machine.
- * @param batchInterval the least time between two log entries of a busy group. Longer intervals
- *     save CPU and fsyncs, and add up to this much to a commit.
+ * @param batchInterval a group proposes one log entry per interval, unless entries are full. Longer
+ *     intervals save CPU and fsyncs, and add up to this much to a commit in a busy group.
  * @param snapshotIntervalBytes the log growth after which a replica takes a snapshot. It bounds the
  *     replay after a restart.
  * @param blockCacheBytes the cache of index blocks, outside the heap, shared by all groups
@@ -21,7 +21,8 @@ public record ConsensusSettings(
     long blockCacheBytes,
     long writeBufferBytes) {
   public static final ConsensusSettings DEFAULTS =
-      new ConsensusSettings(Duration.ofMillis(500), Duration.ZERO, 32 << 20, 256 << 20, 16 << 20);
+      new ConsensusSettings(
+          Duration.ofMillis(500), Duration.ofMillis(4), 32 << 20, 256 << 20, 16 << 20);
 
   public ConsensusSettings {
     if (electionTimeout.toMillis() < 100) {

@@ -21,15 +21,23 @@ import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes requests from the network to one JRaft node. */
 final class RaftReceiver {
+  /** Shorter than the heartbeat interval, so that an idle group's next heartbeat commits. */
+  private static final Duration MAX_DEFERRAL = Duration.ofMillis(80);
+
+  private static final int MAX_DEFERRED_BYTES = 16 << 10;
+
   private final NodeImpl node;
   private final GroupDisk disk;
   private final BooleanSupplier isApplyQueueFull;
+  private long lastCommitNanos = System.nanoTime();
+  private long deferredBytes;
 
   RaftReceiver(NodeImpl node, GroupDisk disk, BooleanSupplier isApplyQueueFull) {
     this.node = node;
@@ -75,7 +83,22 @@ final class RaftReceiver {
     if (request.getEntriesCount() > 0 && isApplyQueueFull.getAsBoolean()) {
       return ErrorResponse.newBuilder().setErrorCode(RaftError.EBUSY.getNumber()).build();
     }
-    return node.handleAppendEntriesRequest(request, closure);
+    return node.handleAppendEntriesRequest(deferCommit(request), closure);
+  }
+
+  /**
+   * Hides the commit index from most requests, so that a follower applies in fewer and larger
+   * batches, with fewer thread switches. Nobody waits for a follower to apply.
+   */
+  private AppendEntriesRequest deferCommit(AppendEntriesRequest request) {
+    long nowNanos = System.nanoTime();
+    deferredBytes += request.getData().size();
+    if (deferredBytes < MAX_DEFERRED_BYTES && nowNanos - lastCommitNanos < MAX_DEFERRAL.toNanos()) {
+      return request.toBuilder().setCommittedIndex(0).build();
+    }
+    deferredBytes = 0;
+    lastCommitNanos = nowNanos;
+    return request;
   }
 
   private Message handleVote(RequestVoteRequest request) throws IOException {

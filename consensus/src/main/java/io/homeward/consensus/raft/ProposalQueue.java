@@ -146,7 +146,10 @@ final class ProposalQueue<C extends MessageLite, R> {
   private void proposeNext(LeaderClock clock) {
     Proposal proposal = waiting.removeFirst();
     inFlight.addLast(proposal);
-    nextEntryNanos = scheduler.getNanoTime() + batchIntervalNanos;
+    long nowNanos = scheduler.getNanoTime();
+    // The intervals of all groups begin together, so that their entries share packets and fsyncs.
+    nextEntryNanos =
+        nowNanos + batchIntervalNanos - Math.floorMod(nowNanos, Math.max(1, batchIntervalNanos));
     LogBatch.Builder batch =
         LogBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
