@@ -20,7 +20,9 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaKey;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,9 +38,12 @@ public final class ExtentCatalogClient {
   /** How often a writer renews its session. Safety rests on fences, not on this interval. */
   public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
+  private record SlotKey(String homeRegion, int slot) {}
+
   private final ShardRouter router;
   private final ClusterView clusterView;
   private final RandomGenerator random;
+  private final Map<SlotKey, Long> openTokens = new HashMap<>();
 
   public ExtentCatalogClient(ShardRouter router, ClusterView clusterView, RandomGenerator random) {
     this.router = router;
@@ -52,12 +57,18 @@ public final class ExtentCatalogClient {
    * @param slot from {@link SessionIds#createSlot}
    */
   public CompletableFuture<Long> openSession(String homeRegion, int slot) {
-    var open = OpenSession.newBuilder().setSlot(slot).setOpenToken(random.nextLong());
-    return callSessionShard(
-            homeRegion,
-            SessionIds.create(slot, 0),
-            CatalogRequest.newBuilder().setOpenSession(open))
-        .thenApply(CatalogResponse::getSessionId);
+    // Every attempt until the first answer has one token, so that a delayed attempt cannot expire
+    // the session that a later one opened.
+    var key = new SlotKey(homeRegion, slot);
+    long token = openTokens.computeIfAbsent(key, _ -> random.nextLong());
+    var open = OpenSession.newBuilder().setSlot(slot).setOpenToken(token);
+    var request = CatalogRequest.newBuilder().setOpenSession(open);
+    return callSessionShard(homeRegion, SessionIds.create(slot, 0), request)
+        .thenApply(
+            response -> {
+              openTokens.remove(key, token);
+              return response.getSessionId();
+            });
   }
 
   /** Extends the session's lease, without a log entry. */

@@ -6,12 +6,14 @@ import io.homeward.cluster.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
-import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogStatistics;
 import io.homeward.protocol.extents.GetStatistics;
 import io.homeward.protocol.extents.ListExtents;
+import io.homeward.protocol.extents.Rebalance;
+import io.homeward.protocol.extents.RebalanceState;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.StorageClient;
@@ -65,13 +67,20 @@ public final class ReplicationAdmin {
    * ended. The caller repeats it until the result is done. It fails if a shard is unreachable.
    */
   public CompletableFuture<RebalanceProgress> rebalance(String homeRegion) {
-    ClusterSnapshot snapshot = view.getSnapshot();
-    Map<Integer, CatalogStatistics> statistics = new TreeMap<>();
-    return callEach(snapshot.getShards(homeRegion), shard -> addStatistics(shard, statistics))
-        .thenCompose(
-            _ ->
-                new Rebalancer(router, health)
-                    .runRound(snapshot.getActiveNodes(homeRegion, Role.ROLE_STORAGE), statistics));
+    var request = CatalogRequest.newBuilder().setRebalance(Rebalance.getDefaultInstance()).build();
+    return Futures.collectAll(
+            view.getSnapshot().getShards(homeRegion).stream()
+                .map(
+                    shard ->
+                        router
+                            .callCatalog(shard.getId(), request)
+                            .thenApply(CatalogResponse::getRebalance))
+                .toList())
+        .thenApply(
+            shards ->
+                new RebalanceProgress(
+                    shards.stream().mapToLong(RebalanceState::getSurplusBytes).sum(),
+                    shards.stream().mapToLong(RebalanceState::getMovingExtentCount).sum()));
   }
 
   /**

@@ -191,7 +191,7 @@ class DrainTest {
     long extentId = writer.writeExtent(EXTENT_BYTES, 11, 12, 13);
     int workerNodeId = runUntilWorkerReaches(step);
 
-    cluster.pause(workerNodeId, Duration.ofSeconds(120));
+    cluster.pause(workerNodeId, Duration.ofMinutes(2));
     cluster.runUntil(() -> cluster.isAtHome(extentId), 110);
     ExtentRow expectedRow = cluster.getRow(extentId);
 

@@ -10,11 +10,9 @@ import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
-import io.homeward.protocol.extents.EvictReplicas;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.protocol.storage.Fragment;
-import io.homeward.protocol.storage.ReplicaKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +30,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final NodeStates nodes;
   private final CatalogLog log;
   private final CatalogQueries queries;
+  private final RebalancePlanner rebalancePlanner;
   private final SessionKeeper sessions;
   private final LeaseKeeper leases;
   private final TaskScheduler tasks;
@@ -45,12 +44,13 @@ public final class CatalogLeader implements AutoCloseable {
         environment.view().getSnapshot().findShard(shardId).orElseThrow().getHomeRegion();
     policy = new PlacementPolicy(environment, homeRegion);
     log = new CatalogLog(shard, environment.settings(), policy);
-    queries = new CatalogQueries(environment, homeRegion);
     sessions =
         new SessionKeeper(environment, log, new SessionRecovery(environment, log, homeRegion));
     leases = new LeaseKeeper(environment, log);
     nodes = new NodeStates(environment.view(), environment.health());
-    var leasePlanner = new LeasePlanner(policy, nodes);
+    var leasePlanner = new LeasePlanner(policy, nodes, log);
+    queries = new CatalogQueries(environment);
+    rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
     var planner = new TaskPlanner(environment, leasePlanner, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, hints);
@@ -88,7 +88,7 @@ public final class CatalogLeader implements AutoCloseable {
           log.read(catalog -> CatalogQueries.listReferences(catalog, request.getListReferences()));
       case LIST_EXTENTS ->
           log.read(catalog -> CatalogQueries.listExtents(catalog, request.getListExtents()));
-      case EVICT_REPLICAS -> evictReplicas(request.getEvictReplicas());
+      case REBALANCE -> log.read(rebalancePlanner::planRound).thenCompose(this::startRound);
       case GET_STATISTICS -> log.read(queries::getStatistics);
       case REQUEST_NOT_SET -> completedFuture(createResponse(false));
     };
@@ -149,14 +149,10 @@ public final class CatalogLeader implements AutoCloseable {
     return log.proposeForCaller(CatalogCommand.newBuilder().setRevokeLease(abandon.getLease()));
   }
 
-  private CompletableFuture<CatalogResponse> evictReplicas(EvictReplicas evict) {
-    List<ReplicaKey> keys =
-        queries.chooseEvictions(log.getLocalState(), evict.getNodeId(), evict.getBytes());
-    return log.propose(
-            CatalogCommand.newBuilder()
-                .setMarkEvicted(ReplicaKeyList.newBuilder().addAllKeys(keys)))
-        .thenApply(
-            response -> CatalogResponse.newBuilder().addAllRows(response.getRowsList()).build());
+  private CompletableFuture<CatalogResponse> startRound(RebalancePlanner.Round round) {
+    var keys = ReplicaKeyList.newBuilder().addAllKeys(round.evictedKeys());
+    return log.propose(CatalogCommand.newBuilder().setMarkEvicted(keys))
+        .thenApply(_ -> CatalogResponse.newBuilder().setRebalance(round.progress()).build());
   }
 
   private static CatalogResponse createResponse(boolean isSuccess) {

@@ -12,9 +12,7 @@ import io.homeward.protocol.extents.RegionBacklog;
 import io.homeward.protocol.extents.ReplicaReference;
 import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.Fragment;
-import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +27,10 @@ final class CatalogQueries {
 
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
-  private final String homeRegion;
 
-  CatalogQueries(LeaderEnvironment environment, String homeRegion) {
+  CatalogQueries(LeaderEnvironment environment) {
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
-    this.homeRegion = homeRegion;
   }
 
   static CatalogResponse locateExtents(CatalogReader catalog, List<Long> extentIds) {
@@ -92,37 +88,6 @@ final class CatalogQueries {
     return CatalogResponse.newBuilder().addAllRows(rows).setHasMore(rows.size() == limit).build();
   }
 
-  /** Chooses home replicas on a node that add up to at most {@code bytes}. */
-  List<ReplicaKey> chooseEvictions(CatalogReader catalog, int nodeId, long bytes) {
-    List<ReplicaKey> chosen = new ArrayList<>();
-    long remainingBytes = bytes;
-    for (ReplicaKey key :
-        catalog.listReferences(nodeId, ReplicaKey.getDefaultInstance(), MAX_PAGE_SIZE)) {
-      ExtentRow row = catalog.findExtent(key.getExtentId()).orElseThrow();
-      long length = ExtentRows.getReplicaLength(row);
-      if (ExtentRows.hasLiveBytes(row)
-          && ExtentRows.getRegion(row).equals(homeRegion)
-          && !row.hasLease()
-          && row.getEvictedReplicaIdsCount() == 0
-          && length <= remainingBytes
-          && hasEmptierNode(row, nodeId, length)) {
-        chosen.add(key);
-        remainingBytes -= length;
-      }
-    }
-    return chosen;
-  }
-
-  /** Returns whether moving a replica would leave its target emptier than its source is now. */
-  private boolean hasEmptierNode(ExtentRow row, int sourceNodeId, long length) {
-    List<Integer> occupiedNodeIds =
-        ExtentRows.getPlacement(row).getReplicasList().stream().map(Replica::getNodeId).toList();
-    double sourceFillRatio = nodes.getFillRatio(sourceNodeId, 0);
-    return nodes.listWorkingNodes(homeRegion).stream()
-        .filter(node -> !occupiedNodeIds.contains(node.getId()))
-        .anyMatch(node -> nodes.getFillRatio(node.getId(), length) < sourceFillRatio);
-  }
-
   CatalogResponse getStatistics(CatalogReader catalog) {
     Map<Integer, UsageRow> usageByNodeId = catalog.getUsageByNodeId();
     CatalogStatistics.Builder statistics =
@@ -130,7 +95,6 @@ final class CatalogQueries {
             .putAllNodes(usageByNodeId)
             .setUnderReplicatedExtentCount(countUnderReplicatedExtents(catalog, usageByNodeId))
             .setLostExtentCount(catalog.countFlaggedExtents(ExtentFlag.LOST))
-            .setEvictingExtentCount(catalog.countFlaggedExtents(ExtentFlag.EVICTING))
             .addAllOpenExtents(catalog.listFlaggedExtents(ExtentFlag.OPEN));
     long nowMillis = environment.getScheduler().getEpochMillis();
     catalog

@@ -11,7 +11,6 @@ import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.storage.Placements;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,8 +18,10 @@ import java.util.Optional;
 final class LeasePlanner {
   private final PlacementPolicy policy;
   private final NodeStates nodes;
+  private final CatalogLog log;
 
-  LeasePlanner(PlacementPolicy policy, NodeStates nodes) {
+  LeasePlanner(PlacementPolicy policy, NodeStates nodes, CatalogLog log) {
+    this.log = log;
     this.policy = policy;
     this.nodes = nodes;
   }
@@ -81,16 +82,14 @@ final class LeasePlanner {
     if (candidates.size() < replaced.size()) {
       return Optional.empty();
     }
-    if (task.action() == Action.MOVE) {
-      candidates = selectEmptierHalf(candidates, replaced.size());
-    }
-    List<Integer> keptNodeIds =
-        ExtentRows.getPlacement(row).getReplicasList().stream()
-            .filter(replica -> !replaced.contains(replica))
-            .map(Replica::getNodeId)
-            .toList();
     List<Integer> nodeIds =
-        policy.chooseNodes(candidates, replaced.size(), keptNodeIds, lease.getWorkerNodeId());
+        task.action() == Action.MOVE
+            ? chooseMoveTargets(row, replaced, candidates, new NodeLoad(log.getLocalState(), nodes))
+            : policy.chooseNodes(
+                candidates,
+                replaced.size(),
+                listKeptNodeIds(row, replaced),
+                lease.getWorkerNodeId());
     boolean isPrefixCopy = task.action() == Action.COPY_PREFIX;
     for (int i = 0; i < replaced.size(); i++) {
       lease.addTargets(
@@ -107,10 +106,29 @@ final class LeasePlanner {
             .build());
   }
 
-  private List<Node> selectEmptierHalf(List<Node> candidates, int minCount) {
-    return candidates.stream()
-        .sorted(Comparator.comparingDouble(node -> nodes.getFillRatio(node.getId(), 0)))
-        .limit(Math.max(minCount, Math.ceilDiv(candidates.size(), 2)))
+  /** Returns the node to which {@code replica} would move, if the nodes were as {@code load}. */
+  Optional<Integer> findMoveTarget(ExtentRow row, Replica replica, NodeLoad load) {
+    List<Replica> replaced = List.of(replica);
+    List<Node> candidates = listSubstitutes(row, replaced, ExtentRows.getReplicaLength(row));
+    return candidates.isEmpty()
+        ? Optional.empty()
+        : Optional.of(chooseMoveTargets(row, replaced, candidates, load).getFirst());
+  }
+
+  private List<Integer> chooseMoveTargets(
+      ExtentRow row, List<Replica> replaced, List<Node> candidates, NodeLoad load) {
+    long length = ExtentRows.getReplicaLength(row);
+    return policy.chooseLowestNodes(
+        candidates,
+        replaced.size(),
+        listKeptNodeIds(row, replaced),
+        node -> load.getFillRatio(node.getId(), length));
+  }
+
+  private static List<Integer> listKeptNodeIds(ExtentRow row, List<Replica> replaced) {
+    return ExtentRows.getPlacement(row).getReplicasList().stream()
+        .filter(replica -> !replaced.contains(replica))
+        .map(Replica::getNodeId)
         .toList();
   }
 

@@ -2,7 +2,6 @@ package io.homeward.extents.leader;
 
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterView;
-import io.homeward.cluster.DiskUsage;
 import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
@@ -48,10 +47,8 @@ record NodeStates(ClusterView view, ClusterHealth health) {
         .toList();
   }
 
-  /** Returns the share of the node's disk that is stored after {@code addedBytes} more. */
-  double getFillRatio(int nodeId, long addedBytes) {
-    DiskUsage disk = health.getHealth(nodeId).disk();
-    return (double) (disk.storedBytes() + addedBytes) / Math.max(1, disk.capacityBytes());
+  long getCapacityBytes(int nodeId) {
+    return health.getHealth(nodeId).disk().capacityBytes();
   }
 
   private boolean hasState(int nodeId, NodeState state) {

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /** Chooses the layout of home extents, and the nodes of new replicas. */
 final class PlacementPolicy {
@@ -99,29 +100,45 @@ final class PlacementPolicy {
   }
 
   /**
-   * Chooses {@code count} of {@code candidates}: first from the failure domains with the fewest of
-   * the extent's replicas, and among those at random, weighted so that all disks fill at one pace.
+   * Chooses {@code count} of {@code candidates} at random, weighted so that all disks fill at one
+   * pace, within the limits of {@link #chooseLowestNodes}.
    *
-   * @param keptNodeIds the nodes of the replicas that stay
    * @param workerNodeId is chosen if its disk is no fuller than average, which saves a transfer
    */
   List<Integer> chooseNodes(
       List<Node> candidates, int count, Collection<Integer> keptNodeIds, int workerNodeId) {
+    double meanFreeRatio = candidates.stream().mapToDouble(this::getFreeRatio).average().orElse(0);
+    // Sorting by an exponential variate over the weight samples without replacement.
+    return chooseLowestNodes(
+        candidates,
+        count,
+        keptNodeIds,
+        node ->
+            node.getId() == workerNodeId && getFreeRatio(node) >= meanFreeRatio
+                ? 0
+                : environment.random().nextExponential() / getWeight(node));
+  }
+
+  /**
+   * Chooses {@code count} of {@code candidates}: first from the failure domains with the fewest of
+   * the extent's replicas, and among those by the lowest sort key.
+   *
+   * @param keptNodeIds the nodes of the replicas that stay
+   */
+  List<Integer> chooseLowestNodes(
+      List<Node> candidates,
+      int count,
+      Collection<Integer> keptNodeIds,
+      ToDoubleFunction<Node> getSortKey) {
     ClusterSnapshot snapshot = environment.view().getSnapshot();
     Multiset<String> usedDomains = HashMultiset.create();
-    keptNodeIds.forEach(
-        nodeId ->
-            snapshot
-                .findNode(nodeId)
-                .map(ClusterSnapshot::getFailureDomain)
-                .ifPresent(usedDomains::add));
-    double meanFreeRatio = candidates.stream().mapToDouble(this::getFreeRatio).average().orElse(0);
+    for (int nodeId : keptNodeIds) {
+      snapshot.findNode(nodeId).map(ClusterSnapshot::getFailureDomain).ifPresent(usedDomains::add);
+    }
     List<Candidate> remaining = new ArrayList<>();
     for (Node node : candidates) {
-      boolean isPreferred = node.getId() == workerNodeId && getFreeRatio(node) >= meanFreeRatio;
-      // Sorting by an exponential variate over the weight samples without replacement.
-      double sortKey = isPreferred ? 0 : environment.random().nextExponential() / getWeight(node);
-      remaining.add(new Candidate(node.getId(), ClusterSnapshot.getFailureDomain(node), sortKey));
+      String domain = ClusterSnapshot.getFailureDomain(node);
+      remaining.add(new Candidate(node.getId(), domain, getSortKey.applyAsDouble(node)));
     }
     List<Integer> chosen = new ArrayList<>();
     while (chosen.size() < count) {
