@@ -40,5 +40,10 @@
       <artifactId>homeward-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>apache-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -15,6 +15,7 @@ import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
@@ -187,8 +188,8 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<ObjectReader> openObject(
-      BucketAccess access, String key, ByteSelection selection, boolean prefetch) {
-    return reads.openObject(access, key, selection, true, prefetch);
+      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+    return reads.openObject(access, key, selection, intent);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.Fragment;
@@ -65,20 +66,17 @@ final class Reads {
   }
 
   CompletableFuture<ObjectReader> openObject(
-      BucketAccess access,
-      String key,
-      ByteSelection selection,
-      boolean includesFragments,
-      boolean includesBytes) {
+      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
     return indexAccess.call(
         access,
         bucket -> {
           var cacheKey = new CacheKey(bucket.bucketId(), key, selection);
-          boolean isInlined = includesBytes && !bucket.homeRegion().equals(context.region());
+          boolean isInlined =
+              intent == ReadIntent.PREFETCH && !bucket.homeRegion().equals(context.region());
           FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
           LookupRequest request =
               createRequest(key, selection)
-                  .setIncludeFragments(includesFragments)
+                  .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
                   .setMaxInlineBytes(isInlined ? MAX_INLINE_BYTES : 0)
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();

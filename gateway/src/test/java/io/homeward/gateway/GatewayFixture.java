@@ -17,6 +17,7 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.Digests;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.object.Checksum;
@@ -151,7 +152,7 @@ final class GatewayFixture {
   }
 
   ObjectReader openObject(String key, ByteSelection selection) {
-    return scheduler.await(gateway.openObject(getAccess(), key, selection, true));
+    return scheduler.await(gateway.openObject(getAccess(), key, selection, ReadIntent.PREFETCH));
   }
 
   byte[] getObject(String key, ByteSelection selection) {

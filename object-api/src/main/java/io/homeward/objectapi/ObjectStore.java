@@ -66,13 +66,9 @@ public interface ObjectStore {
   CompletableFuture<UploadSink<PartInfo>> beginPart(
       BucketAccess access, String key, String uploadId, int partNumber, long size);
 
-  /**
-   * Looks up the current version. The caller must close the reader.
-   *
-   * @param prefetch whether the caller expects to read, so that bytes may come with the lookup
-   */
+  /** Looks up the current version. The caller must close the reader. */
   CompletableFuture<ObjectReader> openObject(
-      BucketAccess access, String key, ByteSelection selection, boolean prefetch);
+      BucketAccess access, String key, ByteSelection selection, ReadIntent intent);
 
   /** Deletes the key. A missing key is a success, unless {@code condition} names an ETag. */
   CompletableFuture<Void> deleteObject(BucketAccess access, String key, WriteCondition condition);

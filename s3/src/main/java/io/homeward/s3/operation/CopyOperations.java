@@ -3,6 +3,7 @@ package io.homeward.s3.operation;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectInfo;
@@ -127,7 +128,9 @@ final class CopyOperations {
     return context
         .accessControl()
         .authorize(context.caller(), Action.ACTION_READ, source.bucketName(), source.key())
-        .thenCompose(access -> context.store().openObject(access, source.key(), selection, false))
+        .thenCompose(
+            access ->
+                context.store().openObject(access, source.key(), selection, ReadIntent.LOCATE))
         .thenCompose(
             reader ->
                 CompletableFuture.completedFuture(reader)

@@ -5,6 +5,7 @@ import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.s3.auth.CorsRules;
@@ -87,7 +88,8 @@ final class ReadOperations {
             access ->
                 context
                     .store()
-                    .openObject(access, context.getKey(), new ByteSelection.All(), false))
+                    .openObject(
+                        access, context.getKey(), new ByteSelection.All(), ReadIntent.INFO_ONLY))
         .thenApply(
             reader -> {
               try (reader) {
@@ -112,7 +114,11 @@ final class ReadOperations {
     boolean isHead = context.request().method().equals(HttpMethod.HEAD);
     return context
         .store()
-        .openObject(access, context.getKey(), selection, !isHead)
+        .openObject(
+            access,
+            context.getKey(),
+            selection,
+            isHead ? ReadIntent.INFO_ONLY : ReadIntent.PREFETCH)
         .thenCompose(
             reader -> {
               if (RangeHeader.isRange(selection)

@@ -1,0 +1,146 @@
+package io.homeward.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FormUploadTest {
+  private static final String SCOPE = "20270101/auto/s3/aws4_request";
+
+  @RegisterExtension final TestServer server = new TestServer();
+  private final Map<String, String> fields = new LinkedHashMap<>();
+
+  @BeforeEach
+  void fillForm() {
+    fields.put("key", "ana/${filename}");
+    fields.put("Content-Type", "video/mp4");
+    fields.put("x-amz-algorithm", "AWS4-HMAC-SHA256");
+    fields.put("x-amz-credential", "ROOT/" + SCOPE);
+    signPolicy(Instant.now().plusSeconds(600));
+  }
+
+  @Test
+  void storesFileUnderItsName() {
+    byte[] file = TestServer.createBytes(500_000);
+    fields.put("success_action_status", "201");
+
+    RawResponse response = createForm(file).send().assertStatus(201);
+
+    assertThat(response.getText()).contains("<Key>ana/é clip.mp4</Key>");
+    var stored = server.store.objects.get("ana/é clip.mp4");
+    assertThat(stored.bytes().toByteArray()).isEqualTo(file);
+    assertThat(stored.info().getMetadata().getContentType()).isEqualTo("video/mp4");
+  }
+
+  @Test
+  void redirectsAfterSuccess() {
+    fields.put("success_action_redirect", "https://example.com/done?a=b");
+
+    RawResponse response = createForm(new byte[10]).send().assertStatus(303);
+
+    assertThat(response.headers().get("location"))
+        .startsWith(
+            "https://example.com/done?a=b&bucket=clips&key=ana%2F%C3%A9%20clip.mp4&etag=%22");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "key, bob/k, 403, AccessDenied",
+    "Content-Type, 'video/mp4, text/html', 403, AccessDenied",
+    "x-amz-meta-extra, x, 403, AccessDenied",
+    "x-amz-signature, 00, 403, SignatureDoesNotMatch",
+    "bucket, other, 400, InvalidArgument"
+  })
+  void refusesFieldThatViolatesPolicy(String name, String value, int status, String code) {
+    fields.put(name, value);
+
+    createForm(new byte[10]).send().assertError(status, code);
+
+    assertThat(server.store.objects).isEmpty();
+  }
+
+  @Test
+  void enforcesSizesAndExpiry() {
+    createForm(new byte[9]).send().assertError(400, "EntityTooSmall");
+    createForm(new byte[500_001]).send().assertError(400, "EntityTooLarge");
+    signPolicy(Instant.now().minusSeconds(1));
+    createForm(new byte[10]).send().assertError(403, "AccessDenied");
+    fields.put("x-ignore-padding", "x".repeat(21_000));
+    createForm(new byte[10]).send().assertError(400, "MaxPostPreDataLengthExceededError");
+
+    assertThat(server.store.objects).isEmpty();
+  }
+
+  @Test
+  void refusesFormWithoutFinalBoundary() {
+    byte[] body = encodeForm(new byte[100]);
+
+    createForm(new byte[0])
+        .setBody(Arrays.copyOf(body, body.length - 20))
+        .send()
+        .assertError(400, "MalformedPOSTRequest");
+    createForm(new byte[0]).setBody("").send().assertError(400, "MalformedPOSTRequest");
+
+    assertThat(server.store.objects).isEmpty();
+  }
+
+  @Test
+  void abortsUploadThatIsAdmittedAfterDisconnect() throws IOException {
+    var admission = new CompletableFuture<Void>();
+    server.store.admission = admission;
+    byte[] request = createForm(new byte[1000]).encode();
+    try (RawConnection connection = server.connect()) {
+      connection.write(Arrays.copyOf(request, request.length - 500));
+      TestServer.waitUntil(() -> assertThat(admission.getNumberOfDependents()).isPositive());
+    }
+
+    server.runOnLoop(() -> admission.complete(null));
+
+    TestServer.waitUntil(() -> assertThat(server.store.openSinkCount).hasValue(0));
+    assertThat(server.store.objects).isEmpty();
+  }
+
+  private void signPolicy(Instant expiration) {
+    String policy =
+        """
+        {"expiration": "%s", "conditions": [{"bucket": "clips"}, ["starts-with", "$key", "ana/"],
+          ["starts-with", "$Content-Type", "video/"], ["content-length-range", 10, 500000],
+          ["starts-with", "$success_action_status", ""], ["starts-with", "$success_action_redirect", ""],
+          {"x-amz-algorithm": "AWS4-HMAC-SHA256"}, ["eq", "$x-amz-credential", "ROOT/%s"]]}
+        """
+            .formatted(expiration, SCOPE);
+    fields.put("policy", Base64.getEncoder().encodeToString(policy.getBytes(UTF_8)));
+    fields.put("x-amz-signature", RawRequest.sign(TestServer.SECRET, SCOPE, fields.get("policy")));
+  }
+
+  private RawRequest createForm(byte[] file) {
+    return server
+        .createRequest("POST", "/clips")
+        .omitSignature()
+        .setHeader("content-type", "multipart/form-data; boundary=\"b=1\"")
+        .setBody(encodeForm(file));
+  }
+
+  private byte[] encodeForm(byte[] file) {
+    String partStart = "--b=1\r\nContent-Disposition: form-data; name=";
+    var head = new StringBuilder();
+    fields.forEach(
+        (name, value) -> head.append(partStart + '"' + name + "\"\r\n\r\n" + value + "\r\n"));
+    head.append(
+        partStart + "\"file\"; filename=\"é clip.mp4\"\r\nContent-Type: text/plain\r\n\r\n");
+    return Bytes.concat(head.toString().getBytes(UTF_8), file, "\r\n--b=1--\r\n".getBytes(UTF_8));
+  }
+}
