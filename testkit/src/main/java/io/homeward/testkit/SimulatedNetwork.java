@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -42,6 +43,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, Endpoint> endpoints = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
   private BiFunction<Integer, Integer, Duration> getDelay = (_, _) -> Duration.ofMillis(1);
+  private Function<Message, Duration> getExtraDelay = _ -> Duration.ZERO;
   private Predicate<Message> dropFilter = _ -> false;
   private double lossProbability;
   private double duplicateProbability;
@@ -68,6 +70,11 @@ public final class SimulatedNetwork {
   /** Sets the one-way delay as a function of source and target node id. */
   public void setDelay(BiFunction<Integer, Integer, Duration> getDelay) {
     this.getDelay = getDelay;
+  }
+
+  /** Delays single messages beyond their direction's delay, so that others overtake them. */
+  public void setExtraDelay(Function<Message, Duration> getExtraDelay) {
+    this.getExtraDelay = getExtraDelay;
   }
 
   /** Sets random faults for all messages between nodes. Jitter reorders messages. */
@@ -104,7 +111,10 @@ public final class SimulatedNetwork {
         || random.nextDouble() < lossProbability) {
       return;
     }
-    Duration delay = getDelay.apply(message.sourceNodeId(), message.targetNodeId());
+    Duration delay =
+        getDelay
+            .apply(message.sourceNodeId(), message.targetNodeId())
+            .plus(getExtraDelay.apply(message));
     int copyCount = random.nextDouble() < duplicateProbability ? 2 : 1;
     for (int i = 0; i < copyCount; i++) {
       scheduler.schedule(delay.plusNanos(random.nextLong(maxJitter.toNanos() + 1)), delivery);

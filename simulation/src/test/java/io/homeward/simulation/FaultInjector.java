@@ -1,0 +1,294 @@
+package io.homeward.simulation;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.simulation.SimulatedNode.DiskState;
+import io.homeward.storage.StorageMethods;
+import io.homeward.storage.testing.InMemoryDisk;
+import io.homeward.testkit.SimulatedNetwork.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Injects random faults that end by themselves. At most two disks lose data between repairs. */
+final class FaultInjector {
+  /** Which faults occur. A narrow mix reaches one kind of race within few seeds. */
+  enum Mix {
+    ALL,
+    SLOW_LINK,
+    EXPIRED_SESSIONS,
+    LATE_WORKERS
+  }
+
+  /** Every fault ends within this time. */
+  static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(20);
+
+  private static final List<String> STEP_NAMES =
+      List.of(
+          "WRITE",
+          "FENCE_SESSION_ID",
+          "CLOSE_BUCKET",
+          "REOPEN_BUCKET",
+          "EMPTY_BUCKET_ID",
+          "OWNED_RANGES",
+          "OPEN_SESSION",
+          "REGISTER_EXTENTS",
+          "UPDATE_EXTENTS",
+          "RELEASE_RANGES",
+          "ACQUIRE_TASK",
+          "COMPLETE_TASK",
+          "LIST_REFERENCES",
+          StorageMethods.APPEND.name(),
+          StorageMethods.DELETE.name());
+
+  private final SimulatedCluster cluster;
+  private final Random random;
+  private final List<Runnable> faults;
+  private final List<String> log = new ArrayList<>();
+
+  FaultInjector(SimulatedCluster cluster, Mix mix) {
+    this.cluster = cluster;
+    random = cluster.random;
+    faults =
+        switch (mix) {
+          case SLOW_LINK -> List.of(this::delayLink);
+          case EXPIRED_SESSIONS -> List.of(this::dropRenewals, this::pauseNode);
+          case LATE_WORKERS -> List.of(this::delayRelocation);
+          case ALL ->
+              List.of(
+                  this::restartNode,
+                  this::restartNode,
+                  this::replaceDisk,
+                  this::flipBits,
+                  this::failWrites,
+                  this::pauseNode,
+                  this::pauseNode,
+                  this::cutPowerOfRegion,
+                  this::partitionRegions,
+                  this::isolateNode,
+                  this::delayNode,
+                  this::delayLink,
+                  this::delayLink,
+                  this::delayStep,
+                  this::delayStep,
+                  this::delayRelocation,
+                  this::dropRenewals,
+                  this::disturbMessages,
+                  this::electLeader,
+                  this::removeQuorum);
+        };
+  }
+
+  void injectFault() {
+    cluster.choose(faults).run();
+  }
+
+  List<String> getLog() {
+    return log;
+  }
+
+  private void restartNode() {
+    restart(chooseNode(), DiskState.CURRENT);
+  }
+
+  private void replaceDisk() {
+    SimulatedNode node = chooseNode();
+    if (node.isRunning() && reserveDamage(node)) {
+      restart(node, random.nextBoolean() ? DiskState.EMPTY : DiskState.OLD);
+    }
+  }
+
+  private void restart(SimulatedNode node, DiskState diskState) {
+    if (node.isRunning()) {
+      node.crash();
+      endLater("crash " + node.self.getName() + ", disk " + diskState, () -> node.start(diskState));
+    }
+  }
+
+  private void cutPowerOfRegion() {
+    String region = chooseNode().self.getRegion();
+    cluster.nodes.stream()
+        .filter(node -> node.self.getRegion().equals(region))
+        .forEach(node -> restart(node, DiskState.CURRENT));
+  }
+
+  private void flipBits() {
+    SimulatedNode node = chooseNode();
+    if (reserveDamage(node)) {
+      record("flip bits on " + node.self.getName());
+      for (String name : node.getDisk().getFileNames()) {
+        if (name.startsWith("replica-") && random.nextBoolean()) {
+          node.getDisk().flipBit(name, random.nextInt(Integer.MAX_VALUE));
+        }
+      }
+    }
+  }
+
+  private void failWrites() {
+    SimulatedNode node = chooseNode();
+    InMemoryDisk disk = node.getDisk();
+    disk.setFailingWrites(true);
+    endLater("fail writes on " + node.self.getName(), () -> disk.setFailingWrites(false));
+  }
+
+  private void pauseNode() {
+    SimulatedNode node = chooseNode();
+    node.pause(endLater("pause " + node.self.getName(), () -> {}));
+  }
+
+  private void partitionRegions() {
+    String source = chooseNode().self.getRegion();
+    boolean isOneWay = random.nextBoolean();
+    dropMessages(
+        isOneWay ? "partition from " + source : "partition",
+        message -> {
+          String region = cluster.getRegion(message.sourceNodeId());
+          return !region.equals(cluster.getRegion(message.targetNodeId()))
+              && (!isOneWay || region.equals(source));
+        });
+  }
+
+  private void isolateNode() {
+    int nodeId = chooseNode().self.getId();
+    boolean isOneWay = random.nextBoolean();
+    dropMessages(
+        (isOneWay ? "drop messages to nodeId=" : "isolate nodeId=") + nodeId,
+        message ->
+            message.targetNodeId() == nodeId || (!isOneWay && message.sourceNodeId() == nodeId));
+  }
+
+  /** Expires the node's session and leases while its commits and completions still arrive. */
+  private void dropRenewals() {
+    int nodeId = chooseNode().self.getId();
+    dropMessages(
+        "drop renewals of nodeId=" + nodeId,
+        message ->
+            message.sourceNodeId() == nodeId
+                && message.body() instanceof ShardRequest request
+                && (request.getQuery().getCatalog().hasRenewSessionId()
+                    || request.getQuery().getCatalog().hasRenewLeases()));
+  }
+
+  private void delayNode() {
+    int nodeId = chooseNode().self.getId();
+    delayMessages("from nodeId=" + nodeId, message -> message.sourceNodeId() == nodeId);
+  }
+
+  private void delayLink() {
+    String region = chooseNode().self.getRegion();
+    delayMessages(
+        "out of " + region,
+        message ->
+            cluster.getRegion(message.sourceNodeId()).equals(region)
+                && !cluster.getRegion(message.targetNodeId()).equals(region));
+  }
+
+  /** Holds back one step of the protocols, so that their later steps overtake it. */
+  private void delayStep() {
+    String step = cluster.choose(STEP_NAMES);
+    delayMessages(step, message -> message.isRequest() && getStepName(message).equals(step));
+  }
+
+  /** Leases expire while their completions are on the way, and the next workers copy slowly. */
+  private void delayRelocation() {
+    Set<String> steps = Set.of("COMPLETE_TASK", "RENEW_LEASES");
+    delayMessages("of workers", message -> steps.contains(getStepName(message)));
+    Function<Message, Duration> rule =
+        message ->
+            message.methodName().equals(StorageMethods.READ.name())
+                ? Duration.ofMillis(200)
+                : Duration.ZERO;
+    cluster.delayRules.add(rule);
+    endLater("slow reads", () -> cluster.delayRules.remove(rule));
+  }
+
+  /** Some or all of the selected messages arrive late, many of them after every timeout. */
+  private void delayMessages(String description, Predicate<Message> isSelected) {
+    long maxDelayMillis = random.nextLong(1000, MAX_FAULT_DURATION.toMillis());
+    double probability = random.nextDouble(0.5, 1.5);
+    Function<Message, Duration> rule =
+        message ->
+            isSelected.test(message) && random.nextDouble() < probability
+                ? Duration.ofMillis(random.nextLong(maxDelayMillis / 2, maxDelayMillis))
+                : Duration.ZERO;
+    cluster.delayRules.add(rule);
+    endLater(
+        "delay messages %s by up to %d ms".formatted(description, maxDelayMillis),
+        () -> cluster.delayRules.remove(rule));
+  }
+
+  private static String getStepName(Message message) {
+    if (!(message.body() instanceof ShardRequest request)) {
+      return message.methodName();
+    }
+    if (request.hasCommand()) {
+      return request.getCommand().getKindCase().name();
+    }
+    Query query = request.getQuery();
+    return query.hasCatalog()
+        ? query.getCatalog().getRequestCase().name()
+        : query.getKindCase().name();
+  }
+
+  private void disturbMessages() {
+    cluster.network.setFaults(
+        random.nextDouble(0.1), random.nextDouble(0.2), Duration.ofMillis(random.nextInt(100)));
+    endLater("lose, duplicate and reorder", () -> cluster.network.setFaults(0, 0, Duration.ZERO));
+  }
+
+  private void electLeader() {
+    int groupId = chooseGroupId();
+    var placement = cluster.getNewestSnapshot().findPlacement(groupId).orElseThrow();
+    int nodeId = cluster.choose(placement.getVoterNodeIdsList());
+    if (cluster.getNode(nodeId).findProcess() != null && placement.getLeavingNodeIdsCount() == 0) {
+      record("elect nodeId=" + nodeId + " in groupId=" + groupId);
+      cluster.consensus.electLeader(groupId, nodeId);
+    }
+  }
+
+  private void removeQuorum() {
+    int groupId = chooseGroupId();
+    cluster.consensus.setAvailable(groupId, false);
+    endLater(
+        "no quorum in groupId=" + groupId, () -> cluster.consensus.setAvailable(groupId, true));
+  }
+
+  private void dropMessages(String description, Predicate<Message> rule) {
+    cluster.dropRules.add(rule);
+    endLater(description, () -> cluster.dropRules.remove(rule));
+  }
+
+  private boolean reserveDamage(SimulatedNode node) {
+    if (cluster.damagedNodeIds.size() < ExtentRows.TOLERATED_FAILURE_COUNT) {
+      cluster.damagedNodeIds.add(node.self.getId());
+    }
+    return cluster.damagedNodeIds.contains(node.self.getId());
+  }
+
+  /** Returns the fault's duration. Half of all faults are shorter than any timeout. */
+  private Duration endLater(String description, Runnable end) {
+    long maxMillis = random.nextBoolean() ? 1500 : MAX_FAULT_DURATION.toMillis();
+    Duration duration = Duration.ofMillis(random.nextLong(1, maxMillis));
+    record(description + " for " + duration.toMillis() + " ms");
+    cluster.timeline.schedule(duration, end);
+    return duration;
+  }
+
+  private void record(String description) {
+    log.add("%.3f s: %s".formatted(cluster.timeline.getNanoTime() / 1e9, description));
+  }
+
+  private SimulatedNode chooseNode() {
+    return cluster.choose(cluster.nodes);
+  }
+
+  private int chooseGroupId() {
+    return ClusterSnapshot.MAP_GROUP_ID + random.nextInt(cluster.initialMap.getShardsCount() + 1);
+  }
+}

@@ -1,0 +1,169 @@
+package io.homeward.simulation;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.homeward.consensus.EntryContext;
+import io.homeward.extents.ExtentIds;
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.Write;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Placement;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.simulation.KeyHistories.ObjectKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+
+/** Checks the index after every command of every shard. */
+final class IndexInvariants {
+  private final Violations violations;
+  private final KeyHistories histories;
+  private final BiPredicate<Long, Replica> isReplicaWritten;
+  private final Map<Integer, ReferenceShard> shardsById = new TreeMap<>();
+
+  /** {@code isReplicaWritten} tells whether a replica of the extent with an id reached its disk. */
+  IndexInvariants(
+      Violations violations, KeyHistories histories, BiPredicate<Long, Replica> isReplicaWritten) {
+    this.violations = violations;
+    this.histories = histories;
+    this.isReplicaWritten = isReplicaWritten;
+  }
+
+  void observeCommand(int shardId, EntryContext context, Command command, CommandResult result) {
+    ReferenceShard shard = getShard(shardId);
+    if (!shard.hasApplied(context)) {
+      if (command.hasWrite()) {
+        applyWrite(shard, context, command);
+      } else {
+        applyBackgroundCommand(shard, context, command);
+      }
+    }
+    violations.check(
+        shard.getResult(context).equals(result),
+        "The replicas of shardId=%d disagree at index=%d",
+        shardId,
+        context.index());
+  }
+
+  void checkReplicaIsRetired(int nodeId, ReplicaKey key) {
+    List<Replica> referenced =
+        findExtent(key.getExtentId()).map(ExtentRows::listReferencedReplicas).orElse(List.of());
+    violations.check(
+        referenced.stream()
+            .noneMatch(
+                each -> each.getReplicaId() == key.getReplicaId() && each.getNodeId() == nodeId),
+        "I7: replicaId=%d of extentId=%x is deleted while a row refers to it",
+        key.getReplicaId(),
+        key.getExtentId());
+  }
+
+  List<ExtentRow> listExtents() {
+    return shardsById.values().stream()
+        .flatMap(shard -> shard.getCatalog().listExtents(0, Integer.MAX_VALUE).stream())
+        .toList();
+  }
+
+  private void applyWrite(ReferenceShard shard, EntryContext context, Command command) {
+    Write write = command.getWrite();
+    List<String> names =
+        switch (write.getMutationCase()) {
+          case PUT_OBJECT -> List.of(write.getPutObject().getKey());
+          case COMPLETE_UPLOAD -> List.of(write.getCompleteUpload().getKey());
+          case DELETE_OBJECTS ->
+              write.getDeleteObjects().getObjectsList().stream().map(DeleteObject::getKey).toList();
+          default -> List.of();
+        };
+    List<ObjectKey> keys =
+        names.stream().map(name -> new ObjectKey(write.getBucketId(), name)).toList();
+    List<LookupResult> before = keys.stream().map(shard::lookUp).toList();
+    shard.applyCommand(context, command);
+    for (int i = 0; i < keys.size(); i++) {
+      LookupResult after = shard.lookUp(keys.get(i));
+      if (!after.equals(before.get(i)) && keys.indexOf(keys.get(i)) == i) {
+        String tag =
+            write.hasDeleteObjects()
+                ? write.getDeleteObjects().getObjects(i).getCondition().getIfMatchEtags(0)
+                : after.getInfo().getMetadata().getContentType();
+        histories.recordEffect(
+            keys.get(i), tag, after.getInfo().getVersion(), after.getFragmentsList());
+        after.getFragmentsList().forEach(fragment -> checkFragmentIsLive(tag, fragment));
+      }
+    }
+  }
+
+  private void applyBackgroundCommand(ReferenceShard shard, EntryContext context, Command command) {
+    long relocatedExtentId = command.getCatalog().getCompleteTask().getLease().getExtentId();
+    Optional<ExtentRow> before = shard.getCatalog().findExtent(relocatedExtentId);
+    shard.applyCommand(context, command);
+    if (before.isPresent()) {
+      findExtent(relocatedExtentId).ifPresent(after -> checkSwap(before.get(), after));
+    }
+    for (var live : histories.listLiveVersions()) {
+      for (Fragment fragment : live.getValue().fragments()) {
+        if (getShard(ExtentIds.getShardId(fragment.getExtentId())).equals(shard)) {
+          checkFragmentIsLive(live.getValue().write().tag, fragment);
+        }
+      }
+    }
+  }
+
+  private void checkSwap(ExtentRow before, ExtentRow after) {
+    Placement placement = ExtentRows.getPlacement(after);
+    long extentId = ExtentRows.getId(after);
+    violations.check(
+        ExtentRows.countSpareReplicas(placement, _ -> true) >= ExtentRows.TOLERATED_FAILURE_COUNT,
+        "I6: extentId=%x no longer survives two losses",
+        extentId);
+    for (Replica replica : placement.getReplicasList()) {
+      violations.check(
+          ExtentRows.getPlacement(before).getReplicasList().contains(replica)
+              || isReplicaWritten.test(extentId, replica),
+          "I6: extentId=%x was swapped to replicaId=%d, which nobody wrote",
+          extentId,
+          replica.getReplicaId());
+    }
+  }
+
+  private void checkFragmentIsLive(String tag, Fragment fragment) {
+    long extentId = fragment.getExtentId();
+    RangeSet<Long> live = TreeRangeSet.create();
+    findExtent(extentId)
+        .ifPresent(
+            row ->
+                getShard(ExtentIds.getShardId(extentId))
+                    .getCatalog()
+                    .listRetainedRanges(
+                        extentId,
+                        row.getSealed() ? row.getLength() : Long.MAX_VALUE,
+                        Long.MAX_VALUE)
+                    .forEach(range -> live.add(createRange(range.getOffset(), range.getLength()))));
+    violations.check(
+        live.encloses(createRange(fragment.getOffset(), fragment.getLength())),
+        "I7: %s refers to offset=%d of extentId=%x, whose live ranges are %s",
+        tag,
+        fragment.getOffset(),
+        extentId,
+        live);
+  }
+
+  private Optional<ExtentRow> findExtent(long extentId) {
+    return getShard(ExtentIds.getShardId(extentId)).getCatalog().findExtent(extentId);
+  }
+
+  private ReferenceShard getShard(int shardId) {
+    return shardsById.computeIfAbsent(shardId, ReferenceShard::new);
+  }
+
+  private static Range<Long> createRange(long offset, long length) {
+    return Range.closedOpen(offset, offset + length);
+  }
+}

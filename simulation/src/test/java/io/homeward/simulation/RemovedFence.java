@@ -1,0 +1,53 @@
+package io.homeward.simulation;
+
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.catalog.CatalogReader;
+import io.homeward.protocol.extents.CompleteTask;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.ShardTime;
+
+/**
+ * Disables one safety mechanism, to show that the simulation notices. Each rewrites commands on
+ * their way from the log to the state machine, so production code has no switch for it.
+ */
+enum RemovedFence {
+  NONE,
+  /** Every write is on time. */
+  DEADLINE,
+  /** Every copy of a write has a request slot of its own. */
+  DEDUPLICATION,
+  /** Recovery's fence has no effect. */
+  SESSION,
+  /** Closing a bucket has no effect. */
+  CLOSED_BUCKET,
+  /** A worker's completion counts for whichever lease is current. */
+  TASK_LEASE;
+
+  Command rewriteCommand(KeyValueReader store, EntryContext context, Command command) {
+    Command noOperation = Command.newBuilder().setMinimumMapVersion(0).build();
+    Command.Builder rewritten = command.toBuilder();
+    if (this == DEADLINE && command.hasWrite()) {
+      rewritten
+          .getWriteBuilder()
+          .setDeadline(ShardTime.newBuilder().setTerm(context.term()).setMillis(Long.MAX_VALUE));
+    } else if (this == DEDUPLICATION && command.hasWrite()) {
+      rewritten.getWriteBuilder().setRequestSlot((int) context.index());
+    } else if (this == SESSION && command.hasFenceSessionId()) {
+      return noOperation;
+    } else if (this == CLOSED_BUCKET && command.hasCloseBucket()) {
+      return noOperation;
+    } else if (this == TASK_LEASE && command.getCatalog().hasCompleteTask()) {
+      CompleteTask.Builder completion = rewritten.getCatalogBuilder().getCompleteTaskBuilder();
+      new CatalogReader(store)
+          .findExtent(completion.getLease().getExtentId())
+          .ifPresent(
+              row ->
+                  completion
+                      .setEpoch(row.getLocation().getEpoch())
+                      .getLeaseBuilder()
+                      .setLeaseId(row.getLease().getLeaseId()));
+    }
+    return rewritten.build();
+  }
+}

@@ -1,0 +1,138 @@
+package io.homeward.simulation;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.consensus.testing.InMemoryConsensus;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.storage.DeleteReplicasRequest;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.testkit.SimulatedNetwork;
+import io.homeward.testkit.SimulatedNetwork.Message;
+import io.homeward.testkit.SimulatedScheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Two regions of production nodes in virtual time. The seed decides their shape. */
+final class SimulatedCluster {
+  static final String HOME_REGION = "sin";
+  static final String NEARBY_REGION = "usw";
+
+  final SimulatedScheduler timeline = new SimulatedScheduler();
+  final Violations violations = new Violations();
+  final KeyHistories histories = new KeyHistories(timeline, violations);
+  final IndexInvariants invariants =
+      new IndexInvariants(violations, histories, this::isReplicaWritten);
+  final InMemoryConsensus consensus = new InMemoryConsensus(timeline);
+  final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** A message that any of these matches is lost. */
+  final List<Predicate<Message>> dropRules = new ArrayList<>();
+
+  /** Each of these adds to the delay of a message. */
+  final List<Function<Message, Duration>> delayRules = new ArrayList<>();
+
+  /** Nodes whose disk has lost data since the cluster last had full redundancy. */
+  final Set<Integer> damagedNodeIds = new HashSet<>();
+
+  final Random random;
+  final RemovedFence removedFence;
+  final SimulatedNetwork network;
+  final ClusterMap initialMap;
+  final boolean usesNearbyCoding;
+  private ClusterSnapshot newestSnapshot;
+
+  SimulatedCluster(long seed, RemovedFence removedFence) {
+    this.removedFence = removedFence;
+    // Consecutive seeds give Random similar first values.
+    random = new Random(new Random(seed).nextLong());
+    network = new SimulatedNetwork(timeline, random);
+    network.setDelay(this::getDelay);
+    network.setExtraDelay(this::getExtraDelay);
+    network.setDropFilter(this::inspectMessage);
+    initialMap =
+        TestMaps.createMap(random.nextInt(5, 9), random.nextInt(1, 5), HOME_REGION, NEARBY_REGION);
+    newestSnapshot = new ClusterSnapshot(initialMap);
+    usesNearbyCoding = random.nextBoolean();
+    initialMap.getNodesList().forEach(node -> nodes.add(new SimulatedNode(node, this)));
+    nodes.forEach(node -> node.start(SimulatedNode.DiskState.CURRENT));
+    timeline.scheduleRepeatedly(Duration.ofMillis(100), this::checkDeletedBuckets);
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  String getRegion(int nodeId) {
+    return getNode(nodeId).self.getRegion();
+  }
+
+  List<SimulatedNode.NodeProcess> listProcesses() {
+    return nodes.stream().map(SimulatedNode::findProcess).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the newest map that any node has had. */
+  ClusterSnapshot getNewestSnapshot() {
+    for (SimulatedNode.NodeProcess process : listProcesses()) {
+      if (process.view().getSnapshot().getVersion() > newestSnapshot.getVersion()) {
+        newestSnapshot = process.view().getSnapshot();
+      }
+    }
+    return newestSnapshot;
+  }
+
+  <T> T choose(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  Duration createClockOffset() {
+    return Duration.ofMillis(random.nextInt(-180_000, 180_000));
+  }
+
+  private Duration getDelay(int sourceNodeId, int targetNodeId) {
+    return getRegion(sourceNodeId).equals(getRegion(targetNodeId))
+        ? Duration.ofNanos(300_000)
+        : Duration.ofMillis(90);
+  }
+
+  private Duration getExtraDelay(Message message) {
+    Duration delay = Duration.ZERO;
+    for (var rule : delayRules) {
+      delay = delay.plus(rule.apply(message));
+    }
+    return delay;
+  }
+
+  private boolean inspectMessage(Message message) {
+    if (message.isRequest() && message.body() instanceof DeleteReplicasRequest request) {
+      request
+          .getKeysList()
+          .forEach(key -> invariants.checkReplicaIsRetired(message.targetNodeId(), key));
+    }
+    return message.sourceNodeId() != message.targetNodeId()
+        && dropRules.stream().anyMatch(rule -> rule.test(message));
+  }
+
+  private boolean isReplicaWritten(long extentId, Replica replica) {
+    String id = "-%x-%x-".formatted(extentId, replica.getReplicaId());
+    return damagedNodeIds.contains(replica.getNodeId())
+        || getNode(replica.getNodeId()).getDisk().getFileNames().stream()
+            .anyMatch(name -> (name + "-").contains(id));
+  }
+
+  private void checkDeletedBuckets() {
+    ClusterSnapshot snapshot = getNewestSnapshot();
+    for (var live : histories.listLiveVersions()) {
+      violations.check(
+          snapshot.findBucket(live.getKey().bucketId()).isPresent(),
+          "P1: %s exists, but its bucket was deleted",
+          live.getKey());
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package io.homeward.simulation;
+
+import io.homeward.cluster.ClusterNode;
+import io.homeward.cluster.ClusterSettings;
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.testing.InMemoryMapStore;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.extents.ExtentSettings;
+import io.homeward.extents.leader.LeaderEnvironment;
+import io.homeward.gateway.Gateway;
+import io.homeward.gateway.GatewayContext;
+import io.homeward.gateway.GatewaySettings;
+import io.homeward.gateway.Relay;
+import io.homeward.index.client.IndexRouter;
+import io.homeward.index.client.ShardedIndexClient;
+import io.homeward.index.host.IndexNode;
+import io.homeward.index.host.IndexSettings;
+import io.homeward.index.host.ShardLoop;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.replication.ReplicationAdmin;
+import io.homeward.replication.ReplicationService;
+import io.homeward.storage.ClusterStorageTopology;
+import io.homeward.storage.ExtentStream;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.node.StorageNode;
+import io.homeward.storage.testing.InMemoryDisk;
+import io.homeward.testkit.SimulatedNetwork;
+import io.homeward.testkit.SimulatedScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk that outlives crashes, and a process with the production roles. */
+final class SimulatedNode {
+  /** What a restarted node finds on its disk. */
+  enum DiskState {
+    CURRENT,
+    EMPTY,
+    OLD
+  }
+
+  /** One run of the node, once it serves requests. */
+  record NodeProcess(
+      SimulatedScheduler scheduler, ClusterView view, Gateway gateway, ReplicationAdmin admin) {}
+
+  // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
+  private static final ExtentSettings EXTENT_SETTINGS =
+      new ExtentSettings(
+          /* gracePeriod= */ Duration.ofSeconds(4),
+          /* eraseDeadline= */ Duration.ofSeconds(20),
+          /* repairDelay= */ Duration.ofSeconds(8),
+          /* sessionTimeout= */ Duration.ofSeconds(6),
+          ExtentSettings.DEFAULTS.minCodedBytes());
+  private static final IndexSettings INDEX_SETTINGS = new IndexSettings(Duration.ofSeconds(60));
+  private static final ClusterSettings CLUSTER_SETTINGS =
+      new ClusterSettings(Duration.ofSeconds(10));
+  private static final MeterRegistry METERS = new CompositeMeterRegistry();
+
+  final Node self;
+  private final SimulatedCluster cluster;
+  private SimulatedScheduler scheduler;
+  private InMemoryDisk disk;
+  private InMemoryDisk backup;
+  private InMemoryMapStore mapStore = new InMemoryMapStore();
+  private @Nullable NodeProcess process;
+  private boolean isRunning;
+
+  SimulatedNode(Node self, SimulatedCluster cluster) {
+    this.self = self;
+    this.cluster = cluster;
+    scheduler = cluster.timeline;
+    disk = new InMemoryDisk(scheduler, cluster.random);
+    backup = disk.takeSnapshot(scheduler);
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Returns null while the node is down or starting. */
+  @Nullable NodeProcess findProcess() {
+    return process;
+  }
+
+  InMemoryDisk getDisk() {
+    return disk;
+  }
+
+  void takeBackup() {
+    backup = disk.takeSnapshot(cluster.timeline);
+  }
+
+  void pause(Duration duration) {
+    if (isRunning) {
+      scheduler.pause(duration);
+    }
+  }
+
+  /** Cuts the power, which drops unsynced writes. */
+  void crash() {
+    if (isRunning) {
+      isRunning = false;
+      process = null;
+      scheduler.stop();
+      disk = disk.losePower(cluster.timeline);
+      cluster.network.removeNode(self.getId());
+      cluster.consensus.stopNode(self.getId());
+    }
+  }
+
+  /** Starts a process whose clocks are off by up to three minutes either way. */
+  void start(DiskState diskState) {
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    scheduler = cluster.timeline.createProcess(cluster.createClockOffset());
+    disk =
+        switch (diskState) {
+          case CURRENT -> disk.takeSnapshot(scheduler);
+          case OLD -> backup.takeSnapshot(scheduler);
+          case EMPTY -> new InMemoryDisk(scheduler, cluster.random);
+        };
+    if (diskState != DiskState.CURRENT) {
+      mapStore = new InMemoryMapStore();
+    }
+    SimulatedNetwork.Endpoint rpc = cluster.network.addNode(self.getId(), scheduler);
+    var member =
+        new ClusterNode(
+            self,
+            new MapCopy(mapStore, cluster.initialMap),
+            rpc,
+            rpc,
+            cluster.consensus.createHost(self.getId()),
+            CLUSTER_SETTINGS,
+            cluster.random);
+    var topology = new ClusterStorageTopology(self.getId(), member.getView(), member.getHealth());
+    StorageNode.start(disk, rpc, rpc, topology, StorageSettings.DEFAULTS, METERS)
+        .thenAccept(storage -> startRoles(rpc, member, storage))
+        .whenComplete(
+            (_, failure) ->
+                cluster.violations.check(
+                    failure == null, "node=%s failed to start: %s", self.getName(), failure));
+  }
+
+  private void startRoles(SimulatedNetwork.Endpoint rpc, ClusterNode member, StorageNode storage) {
+    ClusterView view = member.getView();
+    var router = new IndexRouter(rpc, view, member.getHealth());
+    if (self.getRolesList().contains(Role.ROLE_INDEX)) {
+      startIndex(rpc, member, router, storage);
+    }
+    new ReplicationService(
+            self.getId(), rpc, rpc, router, storage.getCopier(), view, cluster.random, METERS)
+        .start();
+    var services = member.startServices(router.getShardControl(), storage::getDiskUsage);
+    var catalog = new ExtentCatalogClient(router, view, cluster.random);
+    Relay.register(rpc, rpc, storage.getReader(), catalog);
+    var gateway =
+        new Gateway(
+            GatewaySettings.DEFAULTS.withNearbyCoding(cluster.usesNearbyCoding),
+            new GatewayContext(
+                self.getId(),
+                self.getRegion(),
+                0,
+                1,
+                rpc,
+                view,
+                member.getHealth(),
+                cluster.random,
+                METERS),
+            services.buckets(),
+            new ShardedIndexClient(router, METERS),
+            catalog,
+            storage.getReader());
+    gateway.start();
+    process =
+        new NodeProcess(
+            scheduler, view, gateway, new ReplicationAdmin(rpc, router, view, member.getHealth()));
+  }
+
+  private void startIndex(
+      SimulatedNetwork.Endpoint rpc, ClusterNode member, IndexRouter router, StorageNode storage) {
+    var environment =
+        new LeaderEnvironment(
+            rpc,
+            router,
+            member.getView(),
+            member.getHealth(),
+            cluster.random,
+            EXTENT_SETTINGS,
+            METERS);
+    var loop =
+        new ShardLoop(
+            router,
+            environment,
+            (fragments, locations) -> {
+              ExtentStream stream =
+                  storage
+                      .getReader()
+                      .openStream(
+                          fragments,
+                          locations,
+                          _ -> CompletableFuture.failedFuture(new IllegalStateException()));
+              return stream.readNext().whenComplete((_, _) -> stream.close());
+            });
+    var groupHost =
+        new LogObserver(
+            cluster.consensus.createHost(self.getId()), cluster.invariants, cluster.removedFence);
+    new IndexNode(self.getId(), groupHost, member.getGroups(), List.of(loop), INDEX_SETTINGS)
+        .start(rpc);
+  }
+}

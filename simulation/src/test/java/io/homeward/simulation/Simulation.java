@@ -1,0 +1,183 @@
+package io.homeward.simulation;
+
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.extents.ExtentRows;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.replication.FsckReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * One run. Each episode injects faults under load, heals, and waits until every live byte is home
+ * with full redundancy. At the end every object is deleted, and every disk must become empty.
+ */
+final class Simulation {
+  private static final int EPISODE_COUNT = 2;
+  private static final Duration EPISODE_DURATION = Duration.ofSeconds(40);
+  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private final long seed;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+
+  Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
+    this.seed = seed;
+    cluster = new SimulatedCluster(seed, removedFence);
+    workload = new Workload(cluster);
+    faults = new FaultInjector(cluster, mix);
+  }
+
+  /** Returns a summary that depends on every step, or throws an error that names the seed. */
+  String run() {
+    try {
+      runFor(Duration.ofSeconds(5));
+      for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+        runEpisode();
+        awaitRecovery();
+        readEverything();
+      }
+      deleteEverything();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "%s%nat %.3f s of seed=%d, after:%n%s"
+              .formatted(
+                  e.getMessage(),
+                  cluster.timeline.getNanoTime() / 1e9,
+                  seed,
+                  String.join("\n", faults.getLog())),
+          e);
+    }
+    return "seed=%d successCount=%d virtualSeconds=%d nextRandom=%x"
+        .formatted(
+            seed,
+            workload.getSuccessCount(),
+            Duration.ofNanos(cluster.timeline.getNanoTime()).toSeconds(),
+            cluster.random.nextInt());
+  }
+
+  private void runEpisode() {
+    Duration faultInterval = Duration.ofMillis(cluster.random.nextInt(700, 4000));
+    List<Cancellable> timers =
+        List.of(
+            cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, workload::startRandomRequest),
+            cluster.timeline.scheduleRepeatedly(faultInterval, faults::injectFault),
+            cluster.timeline.scheduleRepeatedly(
+                Duration.ofSeconds(2), () -> cluster.choose(cluster.nodes).takeBackup()));
+    runFor(EPISODE_DURATION);
+    timers.forEach(Cancellable::cancel);
+    // Messages that were delayed at the end of a fault arrive later still.
+    runFor(FaultInjector.MAX_FAULT_DURATION.multipliedBy(2));
+    awaitCondition(workload::isIdle, () -> "A request was never answered");
+  }
+
+  private void awaitRecovery() {
+    awaitCondition(
+        () -> findUnfinishedExtent().isEmpty(),
+        () -> "P5: an extent is not settled at home: " + findUnfinishedExtent().orElseThrow());
+    awaitCondition(
+        () -> countLiveExtentBytes() == countObjectBytes(),
+        () ->
+            "Extents have liveBytes=%d, but objects have %d"
+                .formatted(countLiveExtentBytes(), countObjectBytes()));
+    awaitCondition(() -> checkDisks().isClean(), () -> "P1: fsck reports " + checkDisks());
+    cluster.damagedNodeIds.clear();
+  }
+
+  private void readEverything() {
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    for (KeyHistories.ObjectKey key : listLiveKeys()) {
+      if (key.bucketId() == TestMaps.BUCKET_ID) {
+        reads.add(
+            workload.send(
+                TestMaps.BUCKET_NAME,
+                client -> client.readObject(key.name(), new ByteSelection.All())));
+      }
+    }
+    reads.add(workload.send(TestMaps.BUCKET_NAME, CheckedClient::listObjects));
+    reads.forEach(this::await);
+  }
+
+  private void deleteEverything() {
+    for (KeyHistories.ObjectKey key : listLiveKeys()) {
+      Bucket bucket = cluster.getNewestSnapshot().findBucket(key.bucketId()).orElseThrow();
+      await(workload.send(bucket.getName(), client -> client.deleteObject(key.name())));
+    }
+    cluster.listProcesses().forEach(process -> process.gateway().shutDown());
+    awaitCondition(
+        () -> cluster.invariants.listExtents().isEmpty(),
+        () -> "An extent row leaked: " + cluster.invariants.listExtents().getFirst());
+    awaitCondition(
+        () -> listReplicaFiles().isEmpty(), () -> "Replicas leaked: " + listReplicaFiles());
+  }
+
+  private List<KeyHistories.ObjectKey> listLiveKeys() {
+    return cluster.histories.listLiveVersions().stream().map(live -> live.getKey()).toList();
+  }
+
+  /** Unwritten extents that gateways hold in reserve stay open, and do not count. */
+  private Optional<ExtentRow> findUnfinishedExtent() {
+    return cluster.invariants.listExtents().stream()
+        .filter(row -> ExtentRows.getLiveBytes(row) > 0)
+        .filter(
+            row ->
+                row.getSessionId() != 0
+                    || !ExtentRows.getRegion(row).equals(SimulatedCluster.HOME_REGION))
+        .findFirst();
+  }
+
+  private long countLiveExtentBytes() {
+    return cluster.invariants.listExtents().stream().mapToLong(ExtentRows::getLiveBytes).sum();
+  }
+
+  private long countObjectBytes() {
+    return cluster.histories.listLiveVersions().stream()
+        .mapToLong(live -> live.getValue().write().size)
+        .sum();
+  }
+
+  private List<String> listReplicaFiles() {
+    return cluster.nodes.stream()
+        .flatMap(
+            node ->
+                node.getDisk().getFileNames().stream()
+                    .filter(name -> name.startsWith("replica-") || name.startsWith("open-"))
+                    .map(name -> node.self.getName() + "/" + name))
+        .toList();
+  }
+
+  private FsckReport checkDisks() {
+    return await(cluster.listProcesses().getFirst().admin().checkConsistency(true));
+  }
+
+  private void awaitCondition(BooleanSupplier condition, Supplier<String> describeFailure) {
+    long endNanos = cluster.timeline.getNanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (cluster.timeline.getNanoTime() > endNanos) {
+        throw new AssertionError(describeFailure.get());
+      }
+      runFor(POLL_INTERVAL);
+    }
+  }
+
+  private void runFor(Duration duration) {
+    await(Futures.sleep(cluster.timeline, duration));
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    cluster.timeline.runUntil(
+        () -> cluster.violations.throwIfAny() || future.isDone(), RECOVERY_TIMEOUT);
+    return future.join();
+  }
+}
