@@ -79,9 +79,11 @@
               <goal>exec</goal>
             </goals>
             <configuration>
-              <executable>touch</executable>
+              <executable>${java.home}/bin/java</executable>
               <arguments>
-                <argument>${project.build.directory}/lib/build.stamp</argument>
+                <argument>-cp</argument>
+                <argument>${project.build.directory}/lib/homeward.jar</argument>
+                <argument>io.homeward.cli.build.InstallationBuilder</argument>
               </arguments>
             </configuration>
           </execution>

@@ -7,6 +7,7 @@ import io.homeward.cli.ClusterFile;
 import io.homeward.cli.topology.ClusterGenerator;
 import io.homeward.linksimulator.LinkSimulator;
 import io.homeward.server.ServerMain;
+import io.homeward.server.config.NodeRole;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -76,6 +77,21 @@ final class DevCluster {
     }
   }
 
+  /** Writes all files for a start of the whole cluster, with the default links. */
+  void prepare(DevState state) throws IOException, InterruptedException {
+    if (!listRunningNodes().isEmpty()) {
+      throw new IOException(
+          "a cluster is already running in %1$s; end it with `homeward dev stop --dir %1$s`"
+              .formatted(directory));
+    }
+    kill(List.of(getLinkSimulator()));
+    var ports = new PortLayout(state.parameters().basePort());
+    ports.checkFree(state.nodes().size());
+    configure(state);
+    links.getControl().create(ports.getLinkSimulatorPort());
+    links.addMissingLinks(state);
+  }
+
   /** Writes the configurations for {@code state}. Running nodes read theirs at the next start. */
   void configure(DevState state) throws IOException {
     new ClusterGenerator(directory, DevTopology.create(state)).generate();
@@ -119,10 +135,15 @@ final class DevCluster {
         .toList();
   }
 
-  /** Ends all processes, the link simulator last so that nodes can close their sessions. */
+  /** Ends all processes. Nodes without the index go first, so that they can close their sessions. */
   void stopAll(boolean isForced) throws IOException, InterruptedException {
     List<ManagedProcess> nodes = listRunningNodes();
     if (!isForced) {
+      terminate(
+          readState().nodes().stream()
+              .filter(node -> !node.roles().contains(NodeRole.INDEX))
+              .map(node -> getProcess(node.name()))
+              .toList());
       terminate(nodes);
     }
     kill(nodes);

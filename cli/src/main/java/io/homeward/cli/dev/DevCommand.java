@@ -60,7 +60,7 @@ public final class DevCommand implements Callable<Integer> {
     }
     DevState state = startOptions.createState(previous);
     var cluster = new DevCluster(Files.createDirectories(directory));
-    cluster.update(() -> prepare(cluster, state));
+    cluster.update(() -> cluster.prepare(state));
 
     // From here on, Ctrl-C or a failure ends every process.
     var stopHook = new Thread(() -> stop(cluster), "stop");
@@ -92,21 +92,6 @@ public final class DevCommand implements Callable<Integer> {
       // A signal arrived, and the hook is what ended the processes.
       hook.join();
     }
-  }
-
-  private static void prepare(DevCluster cluster, DevState state)
-      throws IOException, InterruptedException {
-    if (!cluster.listRunningNodes().isEmpty()) {
-      throw new IOException(
-          "a cluster is already running in %1$s; end it with `homeward dev stop --dir %1$s`"
-              .formatted(cluster.getDirectory()));
-    }
-    DevCluster.kill(List.of(cluster.getLinkSimulator()));
-    var ports = new PortLayout(state.parameters().basePort());
-    ports.checkFree(state.nodes().size());
-    cluster.configure(state);
-    cluster.getLinks().getControl().create(ports.getLinkSimulatorPort());
-    cluster.getLinks().addMissingLinks(state);
   }
 
   private static boolean isAnyProcessRunning(DevCluster cluster) throws IOException {

@@ -1,7 +1,7 @@
 package io.homeward.cli.dev;
 
 import com.google.common.base.Splitter;
-import java.net.URISyntaxException;
+import io.homeward.cli.build.Installation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,27 +12,15 @@ final class JvmArguments {
 
   /** Gives the heap and direct buffers {@code memoryBytes} together. */
   static List<String> create(long memoryBytes, Class<?> mainClass, Path file) {
-    Path jar = findJar();
     long halfMebibytes = memoryBytes >> 21;
-    List<String> arguments = new ArrayList<>();
-    arguments.add("@" + jar.resolveSibling("common.options"));
-    arguments.add("@" + jar.resolveSibling("dev.options"));
+    List<String> arguments = new ArrayList<>(Installation.locate().listJvmOptions("dev"));
     arguments.add("-Xmx" + halfMebibytes + "m");
     arguments.add("-XX:MaxDirectMemorySize=" + halfMebibytes + "m");
     arguments.addAll(
         Splitter.on(' ')
             .omitEmptyStrings()
             .splitToList(System.getenv().getOrDefault("HOMEWARD_NODE_JAVA_OPTIONS", "")));
-    arguments.addAll(List.of("-cp", jar.toString(), mainClass.getName(), file.toString()));
+    arguments.addAll(List.of(mainClass.getName(), file.toString()));
     return arguments;
-  }
-
-  private static Path findJar() {
-    try {
-      return Path.of(
-          JvmArguments.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    } catch (URISyntaxException e) {
-      throw new IllegalStateException("Cannot locate homeward.jar", e);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.homeward.cli.dev;
 
+import io.homeward.cli.build.Installation;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -21,7 +22,7 @@ record ManagedProcess(Path directory, String name) {
     if (Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(Installation.getJavaExecutable());
     command.add(getMarker());
     command.addAll(javaArguments);
     Files.createDirectories(getLogFile().resolveSibling(""));
