@@ -135,7 +135,9 @@ final class DevCluster {
         .toList();
   }
 
-  /** Ends all processes. Nodes without the index go first, so that they can close their sessions. */
+  /**
+   * Ends all processes. Nodes without the index go first, so that they can close their sessions.
+   */
   void stopAll(boolean isForced) throws IOException, InterruptedException {
     List<ManagedProcess> nodes = listRunningNodes();
     if (!isForced) {

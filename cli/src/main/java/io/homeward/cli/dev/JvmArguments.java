@@ -8,12 +8,18 @@ import java.util.List;
 
 /** Builds the command lines of a local cluster's JVMs from the files beside homeward.jar. */
 final class JvmArguments {
+  /** On fewer cores, profiling and the optimizing compiler take most of the machine. */
+  private static final int MIN_CORE_COUNT_FOR_C2 = 6;
+
   private JvmArguments() {}
 
   /** Gives the heap and direct buffers {@code memoryBytes} together. */
   static List<String> create(long memoryBytes, Class<?> mainClass, Path file) {
     long halfMebibytes = memoryBytes >> 21;
     List<String> arguments = new ArrayList<>(Installation.locate().listJvmOptions("dev"));
+    if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_C2) {
+      arguments.add("-XX:TieredStopAtLevel=1");
+    }
     arguments.add("-Xmx" + halfMebibytes + "m");
     arguments.add("-XX:MaxDirectMemorySize=" + halfMebibytes + "m");
     arguments.addAll(

@@ -59,12 +59,16 @@ public final class TrainingRun {
         }
       }
       BenchTarget target = BenchTarget.readClusterFile(directory.resolve(ClusterFile.NAME));
-      try (var workload = CheckedWorkload.start(target, WorkloadOptions.DEFAULTS.withSizes(2_000_000, 0.05))) {
+      try (var workload =
+          CheckedWorkload.start(target, WorkloadOptions.DEFAULTS.withSizes(2_000_000, 0.05))) {
         workload.awaitAcknowledgedWrites(WRITE_COUNT);
       }
-      for (List<String> command : List.of(List.of("status"), List.of("status", "--json"), List.of("dev", "heal"))) {
+      for (List<String> command :
+          List.of(List.of("status"), List.of("status", "--json"), List.of("dev", "heal"))) {
         HomewardCommand.createCommandLine()
-            .execute(Stream.concat(command.stream(), Stream.of("--dir=" + directory)).toArray(String[]::new));
+            .execute(
+                Stream.concat(command.stream(), Stream.of("--dir=" + directory))
+                    .toArray(String[]::new));
       }
     }
   }

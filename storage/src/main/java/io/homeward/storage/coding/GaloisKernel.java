@@ -8,6 +8,7 @@ import java.util.List;
 
 /** Computes linear combinations of buffers over GF(2^8), in tiles that stay in the L1 cache. */
 final class GaloisKernel {
+  private static final String VECTOR_MODULE = "jdk.incubator.vector";
   private static final int TILE_SIZE = 8 << 10;
   private static final byte[][] PRODUCTS = createProductTables();
   private static final boolean IS_VECTORIZED = isVectorApiCompiled();
@@ -53,10 +54,25 @@ final class GaloisKernel {
 
   /** Only C2 compiles the Vector API to vector instructions; elsewhere a table is far faster. */
   private static boolean isVectorApiCompiled() {
-    return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-        && ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
             .getVMOption("TieredStopAtLevel")
             .getValue()
-            .equals("4");
+            .equals("4")
+        && (ModuleLayer.boot().findModule(VECTOR_MODULE).isPresent() || loadVectorModule());
+  }
+
+  /**
+   * Adds the module to a running JVM, as the JDK does for agents. The local cluster needs this,
+   * because an incubating module on the command line disables most of the AOT cache.
+   */
+  private static boolean loadVectorModule() {
+    try {
+      Class.forName("jdk.internal.module.Modules")
+          .getMethod("loadModule", String.class)
+          .invoke(null, VECTOR_MODULE);
+      return true;
+    } catch (ReflectiveOperationException e) {
+      return false;
+    }
   }
 }
