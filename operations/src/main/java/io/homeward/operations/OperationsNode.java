@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.console.Console;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.http.AdminServer;
 import io.homeward.operations.http.HttpReply;
@@ -60,11 +61,7 @@ public final class OperationsNode {
     new RegionOperations(context).register(router);
     new GroupOperations(context).register(router);
     new RollingRestart(context).register(router);
-  }
-
-  /** Returns the routes of the admin port, to which the console adds its own. */
-  public AdminRouter getRouter() {
-    return router;
+    Console.register(router, context);
   }
 
   /** Opens the admin port, with HTTPS if {@code tls} is present. The caller closes the server. */

@@ -2,14 +2,16 @@ package io.homeward.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.objectapi.ObjectStore;
-import io.homeward.objectapi.UploadActivity;
+import io.homeward.protocol.console.UploadActivity;
 import io.homeward.s3.http.BufferBudget;
 import io.homeward.s3.http.ConnectionGroup;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.homeward.s3.operation.RequestDispatcher;
+import io.homeward.s3.operation.UploadActivities;
 import io.homeward.s3.operation.UploadTracker;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,6 +26,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,7 +79,7 @@ public final class S3Server implements AutoCloseable {
     Gauge.builder("homeward.s3.connections", connectionCount::get).register(meters);
     var limits =
         new ConnectionGroup.Limits(
-            settings.maxConnectionCount(), settings.idleTimeout(), settings.stallTimeout());
+            getMaxConnectionCount(settings), settings.idleTimeout(), settings.stallTimeout());
     long maxBufferedBytes =
         settings.maxBufferedBytes() > 0
             ? settings.maxBufferedBytes()
@@ -108,7 +111,7 @@ public final class S3Server implements AutoCloseable {
 
   /** Returns the uploads of the last few seconds. Any thread may call it. */
   public UploadActivity getUploadActivity() {
-    return UploadActivity.merge(uploadTrackers.stream().map(UploadTracker::getActivity).toList());
+    return UploadActivities.merge(uploadTrackers.stream().map(UploadTracker::getActivity).toList());
   }
 
   /** Stops accepting, lets running requests finish for at most {@code timeout}, and closes. */
@@ -127,6 +130,13 @@ public final class S3Server implements AutoCloseable {
   public void close() {
     closeListeners();
     groupsByLoop.values().forEach(ConnectionGroup::close);
+  }
+
+  /** Leaves a quarter of the file descriptors to extents, the index and internal connections. */
+  private static int getMaxConnectionCount(S3Settings settings) {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? (int) Math.min(settings.maxConnectionCount(), system.getMaxFileDescriptorCount() / 4 * 3)
+        : settings.maxConnectionCount();
   }
 
   private void closeListeners() {

@@ -10,7 +10,8 @@ import java.util.Locale;
  * Settings of the S3 endpoint.
  *
  * @param domains host names under which {@code <bucket>.<domain>} addresses a bucket
- * @param maxConnectionCount open connections above which new ones are answered with SlowDown
+ * @param maxConnectionCount open connections above which new ones are answered with SlowDown; at
+ *     most three quarters of the limit on open files
  * @param maxBufferedBytes memory for bytes that wait for a client or for the store; 0 selects a
  *     quarter of the JVM's direct memory limit
  * @param idleTimeout time in which a connection must deliver the headers of its next request

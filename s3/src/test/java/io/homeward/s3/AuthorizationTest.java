@@ -8,6 +8,8 @@ import com.google.common.hash.Hashing;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Grant;
+import io.homeward.s3.auth.Presigner;
+import io.netty.handler.codec.http.HttpMethod;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.time.Instant;
@@ -91,6 +93,20 @@ class AuthorizationTest {
     startAnonymous("PUT", presignPutWithChecksum("AAAAAA==")).setBody("x").send().assertStatus(200);
 
     server.createRequest("HEAD", "/clips/k").send().assertHeader("x-amz-meta-owner", "ana");
+  }
+
+  @Test
+  void acceptsUrlOfOwnPresigner() {
+    var presigner =
+        new Presigner(server.store.accessKeys.get("ROOT"), Instant.now(), Duration.ofHours(1));
+    String url = presigner.createUrl(HttpMethod.PUT, server.getEndpoint(), BUCKET, "é +?");
+
+    startAnonymous("PUT", url.replace(server.getEndpoint().toString(), ""))
+        .setBody("x")
+        .send()
+        .assertStatus(200);
+
+    assertThat(server.store.objects).containsOnlyKeys("é +?");
   }
 
   @Test

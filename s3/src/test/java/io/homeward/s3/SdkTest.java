@@ -5,8 +5,9 @@ import static io.homeward.s3.TestServer.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.homeward.objectapi.UploadActivity;
-import io.homeward.objectapi.UploadActivity.Rate;
+import io.homeward.protocol.console.UploadActivity;
+import io.homeward.protocol.console.UploadRate;
+import io.homeward.s3.operation.UploadActivities;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -271,9 +272,11 @@ class SdkTest {
 
     UploadActivity activity = server.server.getUploadActivity();
 
-    assertThat(activity.prefixes().getFirst().name()).isEqualTo("clips/hot/");
-    assertThat(activity.accessKeys()).extracting(Rate::name).containsExactly("ROOT");
-    assertThat(activity.getLatencyMillis(0.99)).isNotNegative();
+    assertThat(activity.getPrefixes(0).getName()).isEqualTo("clips/hot/");
+    assertThat(activity.getAccessKeysList())
+        .extracting(UploadRate::getName)
+        .containsExactly("ROOT");
+    assertThat(UploadActivities.findLatencyMillis(activity, 0.99)).isPresent();
   }
 
   private void putText(String key, String text) {

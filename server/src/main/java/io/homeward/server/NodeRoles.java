@@ -11,6 +11,7 @@ import io.homeward.gateway.Relay;
 import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.index.host.IndexNode;
 import io.homeward.index.host.ShardLoop;
+import io.homeward.operations.console.UploadSurvey;
 import io.homeward.replication.ReplicationService;
 import io.homeward.s3.S3Server;
 import io.homeward.server.config.CertificateFiles;
@@ -95,6 +96,8 @@ final class NodeRoles {
                 gateways.stream().map(Gateway::shutDown).toArray(CompletableFuture<?>[]::new)));
 
     var s3 = new S3Server(config.s3(), services.eventLoops(), gateways, services.meters());
+    UploadSurvey.registerGateway(
+        services.rpcServer(), relayLoop.scheduler(), s3::getUploadActivity);
     InetSocketAddress address = config.getListenAddress(config.network().s3Port());
     if (config.https().isPresent()) {
       CertificateFiles files = config.https().get();

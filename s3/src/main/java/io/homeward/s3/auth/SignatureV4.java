@@ -122,6 +122,16 @@ record SignatureV4(
 
   /** Throws unless the signature is that of {@code request} under {@code key}. */
   ChunkVerifier verify(S3Request request, SigningKey key) {
+    Signatures.checkEqual(computeSignature(request, key), signature, "request");
+    return new ChunkVerifier(key, timestamp, signature);
+  }
+
+  static String formatTimestamp(Instant time) {
+    return DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'")
+        .format(time.atOffset(ZoneOffset.UTC));
+  }
+
+  String computeSignature(S3Request request, SigningKey key) {
     List<String> signedNames = NAME_SPLITTER.splitToList(signedHeaders);
     checkSignedNames(request.headers(), signedNames);
     var canonical = new StringBuilder(512);
@@ -133,9 +143,7 @@ record SignatureV4(
     }
     canonical.append('\n').append(signedHeaders).append('\n').append(payloadHash);
     byte[] hash = Digests.SHA256.create().digest(canonical.toString().getBytes(ISO_8859_1));
-    Signatures.checkEqual(
-        key.sign(ALGORITHM, timestamp, ByteBufUtil.hexDump(hash)), signature, "request");
-    return new ChunkVerifier(key, timestamp, signature);
+    return key.sign(ALGORITHM, timestamp, ByteBufUtil.hexDump(hash));
   }
 
   /** Without this check, the holder of a presigned PUT could add x-amz-copy-source. */
@@ -214,8 +222,7 @@ record SignatureV4(
         HttpDates.parseSeconds(headers.get(HttpHeaderNames.DATE))
             .orElseThrow(
                 () -> S3Error.ACCESS_DENIED.createException("The header x-amz-date is missing"));
-    return DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'")
-        .format(LocalDateTime.ofEpochSecond(seconds, 0, ZoneOffset.UTC));
+    return formatTimestamp(Instant.ofEpochSecond(seconds));
   }
 
   /** Returns seconds since the epoch. A DateTimeFormatter would allocate a map per call. */

@@ -27,6 +27,9 @@ public final class ConnectionGroup {
           .setMaxHeaderSize(S3Limits.MAX_HEADER_BYTES)
           .setMaxChunkSize(Integer.MAX_VALUE);
 
+  /** This many connections above the limit get an answer. Further ones are closed at once. */
+  private static final int MAX_REFUSING_CONNECTION_COUNT = 1024;
+
   /** See {@code S3Settings}. The connection count applies to all groups together. */
   public record Limits(int maxConnectionCount, Duration idleTimeout, Duration stallTimeout) {}
 
@@ -55,8 +58,13 @@ public final class ConnectionGroup {
 
   /** Starts to serve {@code channel}, which belongs to this group's loop. */
   public void accept(Channel channel) {
-    boolean isOverLimit = totalConnectionCount.incrementAndGet() > limits.maxConnectionCount();
-    var connection = new HttpConnection(channel, this, isOverLimit);
+    int excessCount = totalConnectionCount.incrementAndGet() - limits.maxConnectionCount();
+    if (excessCount > MAX_REFUSING_CONNECTION_COUNT) {
+      totalConnectionCount.decrementAndGet();
+      channel.close();
+      return;
+    }
+    var connection = new HttpConnection(channel, this, excessCount > 0);
     connections.add(connection);
     channel
         .pipeline()

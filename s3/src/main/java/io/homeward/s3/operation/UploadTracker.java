@@ -2,8 +2,8 @@ package io.homeward.s3.operation;
 
 import io.homeward.common.Scheduler;
 import io.homeward.objectapi.BucketAccess;
-import io.homeward.objectapi.UploadActivity;
-import io.homeward.objectapi.UploadActivity.Rate;
+import io.homeward.protocol.console.UploadActivity;
+import io.homeward.protocol.console.UploadRate;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -49,7 +49,8 @@ public final class UploadTracker {
     long nowNanos = scheduler.getNanoTime();
     advanceWindows(nowNanos);
     double seconds = (nowNanos - previous.startNanos) / 1e9;
-    return UploadActivity.merge(List.of(previous.toActivity(seconds), current.toActivity(seconds)));
+    return UploadActivities.merge(
+        List.of(previous.toActivity(seconds), current.toActivity(seconds)));
   }
 
   long getNanoTime() {
@@ -100,8 +101,12 @@ public final class UploadTracker {
       byteCount += size;
     }
 
-    Rate toRate(String name, double seconds) {
-      return new Rate(name, uploadCount / seconds, byteCount / seconds);
+    UploadRate toRate(String name, double seconds) {
+      return UploadRate.newBuilder()
+          .setName(name)
+          .setUploadsPerSecond(uploadCount / seconds)
+          .setBytesPerSecond(byteCount / seconds)
+          .build();
     }
   }
 
@@ -117,14 +122,15 @@ public final class UploadTracker {
     }
 
     UploadActivity toActivity(double seconds) {
-      return new UploadActivity(
-          total.toRate("", seconds),
-          latencyCounts,
-          toRates(accessKeys, seconds),
-          toRates(prefixes, seconds));
+      return UploadActivity.newBuilder()
+          .setTotal(total.toRate("", seconds))
+          .putAllCountsByLatencyMillis(latencyCounts)
+          .addAllAccessKeys(toRates(accessKeys, seconds))
+          .addAllPrefixes(toRates(prefixes, seconds))
+          .build();
     }
 
-    private static List<Rate> toRates(Map<String, Sum> ranking, double seconds) {
+    private static List<UploadRate> toRates(Map<String, Sum> ranking, double seconds) {
       return ranking.entrySet().stream()
           .map(entry -> entry.getValue().toRate(entry.getKey(), seconds))
           .toList();
