@@ -6,7 +6,12 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import path from "node:path";
-import { GetObjectCommand, PutBucketCorsCommand, PutObjectCommand, S3Client } from "@aws-sdk/client-s3";
+import {
+  GetObjectCommand,
+  PutBucketCorsCommand,
+  PutObjectCommand,
+  S3Client,
+} from "@aws-sdk/client-s3";
 import { createPresignedPost } from "@aws-sdk/s3-presigned-post";
 import { getSignedUrl } from "@aws-sdk/s3-request-presigner";
 import { chromium } from "playwright-core";
@@ -36,17 +41,28 @@ async function openPage(browser, options = {}) {
 
 async function takeScreenshot(page, name) {
   if (process.env.SCREENSHOT_DIRECTORY) {
-    await page.screenshot({ path: path.join(process.env.SCREENSHOT_DIRECTORY, name), fullPage: true });
+    await page.screenshot({
+      path: path.join(process.env.SCREENSHOT_DIRECTORY, name),
+      fullPage: true,
+    });
   }
 }
 
 async function waitForPlayback(page, seconds) {
-  await page.waitForFunction((minimum) => document.querySelector("video").currentTime > minimum, seconds);
+  await page.waitForFunction(
+    (minimum) => document.querySelector("video").currentTime > minimum,
+    seconds,
+  );
 }
 
 /** An application page on its own origin, which holds no secret key. */
 async function checkApplicationPage(browser, origin) {
-  const rule = { AllowedOrigins: [origin], AllowedMethods: ["GET", "PUT", "POST"], AllowedHeaders: ["*"], ExposeHeaders: ["ETag"] };
+  const rule = {
+    AllowedOrigins: [origin],
+    AllowedMethods: ["GET", "PUT", "POST"],
+    AllowedHeaders: ["*"],
+    ExposeHeaders: ["ETag"],
+  };
   await writer.send(new PutBucketCorsCommand({ Bucket, CORSConfiguration: { CORSRules: [rule] } }));
   const putUrl = await getSignedUrl(writer, new PutObjectCommand({ Bucket, Key: "app/put.mp4" }));
   const form = await createPresignedPost(writer, { Bucket, Key: "app/form.mp4" });
@@ -67,15 +83,24 @@ async function checkApplicationPage(browser, origin) {
         await fetch(form.url, { method: "POST", body }),
         await fetch(putUrl.replace("put.mp4", "other.mp4"), { method: "PUT", body: "x" }),
       ];
-      return responses.map((response) => ({ status: response.status, etag: response.headers.get("ETag") }));
+      return responses.map((response) => ({
+        status: response.status,
+        etag: response.headers.get("ETag"),
+      }));
     },
     { putUrl, form },
   );
 
-  assert.deepEqual(results.map((result) => result.status), [200, 204, 403]);
+  assert.deepEqual(
+    results.map((result) => result.status),
+    [200, 204, 403],
+  );
   assert.match(results[0].etag, /^"[0-9a-f]{32}"$/);
   assert.equal(results[1].etag, results[0].etag);
-  await page.evaluate((src) => Object.assign(document.querySelector("video"), { src, currentTime: 40 }), playUrl);
+  await page.evaluate(
+    (src) => Object.assign(document.querySelector("video"), { src, currentTime: 40 }),
+    playUrl,
+  );
   await waitForPlayback(page, 40.5);
   await page.close();
 }
@@ -83,7 +108,9 @@ async function checkApplicationPage(browser, origin) {
 async function checkConsole(browser) {
   assert.equal((await fetch(consoleUrl)).status, 401);
   assert.equal((await fetch(`${consoleUrl}/api/uploads`)).status, 401);
-  const page = await openPage(browser, { httpCredentials: { username: cluster.access_key, password: cluster.secret_key } });
+  const page = await openPage(browser, {
+    httpCredentials: { username: cluster.access_key, password: cluster.secret_key },
+  });
   const problems = [];
   const hosts = new Set();
   page.on("pageerror", (error) => problems.push(error.message));
@@ -96,7 +123,9 @@ async function checkConsole(browser) {
   const deadline = Date.now() + TIMEOUT_MILLIS;
   do {
     assert.ok(Date.now() < deadline, "The console does not show the hostile prefix");
-    await writer.send(new PutObjectCommand({ Bucket, Key: HOSTILE_KEY, Body: "x".repeat(100_000) }));
+    await writer.send(
+      new PutObjectCommand({ Bucket, Key: HOSTILE_KEY, Body: "x".repeat(100_000) }),
+    );
   } while (!(await hostileRow.isVisible()));
   await page.getByLabel("Key", { exact: true }).fill(HOSTILE_KEY);
   await page.getByRole("button", { name: "Locate" }).click();
@@ -117,7 +146,10 @@ async function checkConsole(browser) {
   assert.equal(await page.evaluate(() => window.isInjected), undefined);
   assert.equal(await page.locator("img").count(), 0);
   assert.deepEqual(problems, []);
-  assert.deepEqual([...hosts].filter((host) => host !== "" && host !== new URL(consoleUrl).hostname), []);
+  assert.deepEqual(
+    [...hosts].filter((host) => host !== "" && host !== new URL(consoleUrl).hostname),
+    [],
+  );
 }
 
 const application = createServer((_, response) => {
@@ -126,7 +158,8 @@ const application = createServer((_, response) => {
 }).listen(0, "127.0.0.1");
 await once(application, "listening");
 const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  executablePath:
+    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   args: ["--disable-background-networking", "--disable-component-update", "--disable-quic"],
 });
 try {

@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
 import test from "node:test";
-import { estimateSecondsToZero, History } from "../operations/src/main/resources/io/homeward/operations/console/history.js";
+import {
+  estimateSecondsToZero,
+  History,
+} from "../operations/src/main/resources/io/homeward/operations/console/history.js";
 
 function createHistory(...samples) {
   const history = new History();

@@ -3,7 +3,13 @@ import assert from "node:assert/strict";
 import { createReadStream } from "node:fs";
 import { readdir, readFile } from "node:fs/promises";
 import path from "node:path";
-import { DeleteObjectsCommand, GetObjectCommand, ListObjectsV2Command, PutObjectCommand, S3Client } from "@aws-sdk/client-s3";
+import {
+  DeleteObjectsCommand,
+  GetObjectCommand,
+  ListObjectsV2Command,
+  PutObjectCommand,
+  S3Client,
+} from "@aws-sdk/client-s3";
 import { Upload } from "@aws-sdk/lib-storage";
 import { getSignedUrl } from "@aws-sdk/s3-request-presigner";
 
@@ -26,10 +32,18 @@ const keys = [];
 for (const name of await readdir(directory)) {
   const file = path.join(directory, name);
   const content = await readFile(file);
-  const [managed, streamed, presigned] = ["managed", "streamed", "presigned"].map((method) => `js/${method}/${name}`);
-  await new Upload({ client: writer, params: { Bucket, Key: managed, Body: createReadStream(file) } }).done();
+  const [managed, streamed, presigned] = ["managed", "streamed", "presigned"].map(
+    (method) => `js/${method}/${name}`,
+  );
+  await new Upload({
+    client: writer,
+    params: { Bucket, Key: managed, Body: createReadStream(file) },
+  }).done();
   await writer.send(new PutObjectCommand({ Bucket, Key: streamed, Body: createReadStream(file) }));
-  const url = await getSignedUrl(writer, new PutObjectCommand({ Bucket, Key: presigned, Metadata: { owner: "ana" } }));
+  const url = await getSignedUrl(
+    writer,
+    new PutObjectCommand({ Bucket, Key: presigned, Metadata: { owner: "ana" } }),
+  );
   const response = await fetch(url, { method: "PUT", body: content });
   assert.equal(response.status, 200, await response.text());
   for (const key of [managed, streamed, presigned]) {
@@ -38,5 +52,7 @@ for (const name of await readdir(directory)) {
   }
 }
 assert.deepEqual(await listKeys(), keys.toSorted());
-await writer.send(new DeleteObjectsCommand({ Bucket, Delete: { Objects: keys.map((Key) => ({ Key })) } }));
+await writer.send(
+  new DeleteObjectsCommand({ Bucket, Delete: { Objects: keys.map((Key) => ({ Key })) } }),
+);
 assert.deepEqual(await listKeys(), []);

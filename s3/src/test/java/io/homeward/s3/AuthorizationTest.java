@@ -10,6 +10,7 @@ import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Grant;
 import io.homeward.s3.auth.Presigner;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.time.Instant;
@@ -187,6 +188,20 @@ class AuthorizationTest {
     assertThat(startScoped("POST", "/clips?delete").setBody(batch).send().getText())
         .contains("<Deleted><Key>ana/k</Key>", "<Error><Key>bob/k</Key><Code>AccessDenied</Code>");
     assertThat(server.store.objects).containsOnlyKeys("bob/k");
+  }
+
+  @Test
+  void refusesBucketChangeByKeyThatWasRevokedDuringRequest() throws IOException {
+    RawRequest request = server.createRequest("PUT", "/clips?policy").setBody(PUBLIC_POLICY);
+    try (RawConnection connection = server.connect()) {
+      connection.write(request.setHeader("expect", "100-continue").encodeHead());
+      connection.readResponse().assertStatus(100);
+      server.store.accessKeys.clear();
+      connection.write(PUBLIC_POLICY);
+
+      connection.readResponse().assertError(403, "AccessDenied");
+    }
+    assertThat(server.store.buckets.get(BUCKET).getPolicyJson()).isEmpty();
   }
 
   @Test

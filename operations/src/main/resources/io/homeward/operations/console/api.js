@@ -2,7 +2,10 @@ const TIMEOUT_MILLIS = 20_000;
 
 async function callApi(path, options) {
   // A URL relative to the page would inherit credentials from the address bar, which fetch refuses.
-  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(TIMEOUT_MILLIS), ...options });
+  const response = await fetch(location.origin + path, {
+    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    ...options,
+  });
   const body = await response.json();
   if (!response.ok) {
     throw new Error(body.error);
@@ -15,7 +18,11 @@ export function getJson(path, parameters = {}) {
 }
 
 export function postJson(path, body) {
-  return callApi(path, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) });
+  return callApi(path, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+  });
 }
 
 export function sleep(millis) {

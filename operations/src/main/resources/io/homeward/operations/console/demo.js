@@ -53,9 +53,16 @@ async function followObject(bucket, key) {
 async function runDemo(file, uploadRegion, playRegion) {
   const key = `${uploadRegion}/${file.name}`;
   replaceContent("demo-status", `Uploading in ${uploadRegion}…`);
-  const demo = await postJson("/api/demo", { key, upload_node: selectGateway(uploadRegion), play_node: selectGateway(playRegion) });
+  const demo = await postJson("/api/demo", {
+    key,
+    upload_node: selectGateway(uploadRegion),
+    play_node: selectGateway(playRegion),
+  });
   const millis = await uploadFile(demo.upload_url, file);
-  replaceContent("demo-status", `Saved in ${uploadRegion} after ${formatNumber(millis, " ms")}. Playing from ${playRegion}.`);
+  replaceContent(
+    "demo-status",
+    `Saved in ${uploadRegion} after ${formatNumber(millis, " ms")}. Playing from ${playRegion}.`,
+  );
   document.getElementById("demo-result").hidden = false;
   document.querySelector("video").src = demo.play_url;
   followObject(demo.bucket, key);

@@ -20,12 +20,30 @@ export function createBadge(className, text) {
 /** The columns from `firstNumberColumn` on are aligned to the right. */
 export function createTable(headings, firstNumberColumn, rows) {
   const createRow = (cellTagName, cells) =>
-    createElement("tr", "", ...cells.map((cell, index) => createElement(cellTagName, index >= firstNumberColumn ? "number" : "", cell)));
-  return createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+    createElement(
+      "tr",
+      "",
+      ...cells.map((cell, index) =>
+        createElement(cellTagName, index >= firstNumberColumn ? "number" : "", cell),
+      ),
+    );
+  return createElement(
+    "table",
+    "",
+    createRow("th", headings),
+    ...rows.map((row) => createRow("td", row)),
+  );
 }
 
 export function createDefinitions(entries) {
-  return createElement("dl", "", ...entries.flatMap(([term, value]) => [createElement("dt", "", term), createElement("dd", "", value)]));
+  return createElement(
+    "dl",
+    "",
+    ...entries.flatMap(([term, value]) => [
+      createElement("dt", "", term),
+      createElement("dd", "", value),
+    ]),
+  );
 }
 
 /** Draws samples of a History, scaled from zero to their maximum. */
@@ -38,7 +56,10 @@ export function createAreaChart(label, samples) {
   if (samples.length > 1) {
     const duration = samples.at(-1).seconds - samples[0].seconds;
     const maximum = Math.max(1, ...samples.map((sample) => sample.value));
-    const points = samples.map((sample) => `${(sample.seconds - samples[0].seconds) / duration},${1 - sample.value / maximum}`);
+    const points = samples.map(
+      (sample) =>
+        `${(sample.seconds - samples[0].seconds) / duration},${1 - sample.value / maximum}`,
+    );
     const area = document.createElementNS(SVG_NAMESPACE, "polygon");
     area.setAttribute("points", `0,1 ${points.join(" ")} 1,1`);
     chart.append(area);
@@ -50,6 +71,8 @@ export function createAreaChart(label, samples) {
 export function setOptions(select, values, defaultValue) {
   if (values.join() !== [...select.options].map((option) => option.value).join()) {
     const selected = values.includes(select.value) ? select.value : defaultValue;
-    select.replaceChildren(...values.map((value) => new Option(value, value, false, value === selected)));
+    select.replaceChildren(
+      ...values.map((value) => new Option(value, value, false, value === selected)),
+    );
   }
 }

@@ -14,11 +14,19 @@ export function formatBytes(byteCount) {
 }
 
 export function formatBandwidth(bytesPerSecond) {
-  return formatScaled(bytesPerSecond === null ? null : bytesPerSecond * 8, ["bps", "kbps", "Mbps", "Gbps", "Tbps"]);
+  return formatScaled(bytesPerSecond === null ? null : bytesPerSecond * 8, [
+    "bps",
+    "kbps",
+    "Mbps",
+    "Gbps",
+    "Tbps",
+  ]);
 }
 
 export function formatNumber(value, suffix = "") {
-  return value === null ? UNKNOWN : value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) + suffix;
+  return value === null
+    ? UNKNOWN
+    : value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) + suffix;
 }
 
 export function formatDuration(seconds) {
@@ -28,5 +36,7 @@ export function formatDuration(seconds) {
   if (seconds < 7200) {
     return formatNumber(seconds / 60, " min");
   }
-  return seconds < 172_800 ? formatNumber(seconds / 3600, " h") : formatNumber(seconds / 86_400, " days");
+  return seconds < 172_800
+    ? formatNumber(seconds / 3600, " h")
+    : formatNumber(seconds / 86_400, " days");
 }

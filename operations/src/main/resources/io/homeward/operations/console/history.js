@@ -17,7 +17,9 @@ export class History {
   /** Returns the recent change per second, or null without two recent samples. */
   getRate() {
     const last = this.samples.at(-1);
-    const first = this.samples.find((sample) => sample.seconds >= last.seconds - RATE_WINDOW_SECONDS);
+    const first = this.samples.find(
+      (sample) => sample.seconds >= last.seconds - RATE_WINDOW_SECONDS,
+    );
     return first === last ? null : (last.value - first.value) / (last.seconds - first.seconds);
   }
 }

@@ -8,11 +8,23 @@ const MAX_EXTENT_ROW_COUNT = 50;
 export async function showLocation(id, bucket, key) {
   try {
     const { state, size, extents } = await getJson("/api/locate", { bucket, key });
-    const rows = extents.slice(0, MAX_EXTENT_ROW_COUNT).map((extent) => [extent.region, extent.nodes.join(", "), extent.layout, formatBytes(extent.bytes)]);
+    const rows = extents
+      .slice(0, MAX_EXTENT_ROW_COUNT)
+      .map((extent) => [
+        extent.region,
+        extent.nodes.join(", "),
+        extent.layout,
+        formatBytes(extent.bytes),
+      ]);
     const omittedCount = extents.length - rows.length;
     replaceContent(
       id,
-      createElement("p", "", createBadge(state === "HOME" ? "good" : "warning", state), ` ${key}, ${formatBytes(size)}`),
+      createElement(
+        "p",
+        "",
+        createBadge(state === "HOME" ? "good" : "warning", state),
+        ` ${key}, ${formatBytes(size)}`,
+      ),
       createTable(["Region", "Nodes", "Layout", "Bytes"], 3, rows),
       omittedCount > 0 ? `and ${omittedCount} more extents` : "",
     );

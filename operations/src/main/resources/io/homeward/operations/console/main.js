@@ -23,7 +23,12 @@ locateForm.addEventListener("submit", (event) => {
 while (true) {
   // Each refresh calls every node, so a hidden tab makes none.
   if (!document.hidden) {
-    await refreshOverview().catch((error) => replaceContent("summary", createElement("span", "bad", `These figures are outdated: ${error.message}`)));
+    await refreshOverview().catch((error) =>
+      replaceContent(
+        "summary",
+        createElement("span", "bad", `These figures are outdated: ${error.message}`),
+      ),
+    );
   }
   await sleep(REFRESH_MILLIS);
 }

@@ -1,4 +1,11 @@
-import { createAreaChart, createBadge, createDefinitions, createElement, createTable, replaceContent } from "./elements.js";
+import {
+  createAreaChart,
+  createBadge,
+  createDefinitions,
+  createElement,
+  createTable,
+  replaceContent,
+} from "./elements.js";
 import { formatBandwidth, formatBytes, formatDuration, formatNumber } from "./format.js";
 import { estimateSecondsToZero, History } from "./history.js";
 
@@ -21,14 +28,22 @@ function describeDiskUse(usage) {
   if (!usage.capacity_bytes) {
     return formatBytes(null);
   }
-  const meter = Object.assign(createElement("meter", ""), { low: 0.7, high: 0.9, optimum: 0, value: 1 - usage.free_bytes / usage.capacity_bytes });
+  const meter = Object.assign(createElement("meter", ""), {
+    low: 0.7,
+    high: 0.9,
+    optimum: 0,
+    value: 1 - usage.free_bytes / usage.capacity_bytes,
+  });
   return createElement("span", "", `${formatBytes(usage.free_bytes)} free`, meter);
 }
 
 function describeRegion(name, region, uploads) {
   const backlog = recordSample(`backlog ${name}`, region.pending_bytes);
   // stored_bytes is null while a node is silent, and free_bytes would then seem to drop.
-  const freeSpace = recordSample(`free ${name}`, region.stored_bytes === null ? null : region.free_bytes);
+  const freeSpace = recordSample(
+    `free ${name}`,
+    region.stored_bytes === null ? null : region.free_bytes,
+  );
   const drainSeconds = estimateSecondsToZero(backlog);
   const fillSeconds = estimateSecondsToZero(freeSpace);
   const badges = [
@@ -41,15 +56,28 @@ function describeRegion(name, region, uploads) {
     "",
     createElement("h2", "", name, ...badges.filter(Boolean)),
     createDefinitions([
-      ["Uploads", `${formatNumber(uploads?.uploads_per_second ?? null, "/s")}, ${formatBandwidth(uploads?.bytes_per_second ?? null)}`],
-      ["Latency p50 / p99", `${formatNumber(uploads?.p50_millis ?? null)} / ${formatNumber(uploads?.p99_millis ?? null, " ms")}`],
+      [
+        "Uploads",
+        `${formatNumber(uploads?.uploads_per_second ?? null, "/s")}, ${formatBandwidth(uploads?.bytes_per_second ?? null)}`,
+      ],
+      [
+        "Latency p50 / p99",
+        `${formatNumber(uploads?.p50_millis ?? null)} / ${formatNumber(uploads?.p99_millis ?? null, " ms")}`,
+      ],
       ["Backlog", formatBytes(region.pending_bytes)],
-      ["Oldest pending", formatDuration(region.pending_bytes === 0 ? null : region.oldest_pending_seconds)],
+      [
+        "Oldest pending",
+        formatDuration(region.pending_bytes === 0 ? null : region.oldest_pending_seconds),
+      ],
       ["Time to drain", drainSeconds === Infinity ? "not shrinking" : formatDuration(drainSeconds)],
       ["Disks", describeDiskUse(region)],
       [
         "Time until full",
-        createElement("span", fillSeconds !== null && fillSeconds < URGENT_FILL_SECONDS ? "bad" : "", fillSeconds === Infinity ? "not filling" : formatDuration(fillSeconds)),
+        createElement(
+          "span",
+          fillSeconds !== null && fillSeconds < URGENT_FILL_SECONDS ? "bad" : "",
+          fillSeconds === Infinity ? "not filling" : formatDuration(fillSeconds),
+        ),
       ],
     ]),
     createAreaChart(`Backlog of ${name} in the last five minutes`, backlog.samples),
@@ -68,7 +96,8 @@ function describeLink(link) {
 }
 
 function describeNode(node, groups) {
-  const isRefusing = node.endpoint !== null && node.health === "ALIVE" && !node.is_ready_for_uploads;
+  const isRefusing =
+    node.endpoint !== null && node.health === "ALIVE" && !node.is_ready_for_uploads;
   const badges = [
     createBadge(HEALTH_CLASSES[node.health], node.health.toLowerCase()),
     node.state !== "ACTIVE" && createBadge("warning", node.state.toLowerCase()),
@@ -86,7 +115,13 @@ function describeNode(node, groups) {
 }
 
 function createRanking(heading, rates) {
-  const rows = rates.slice(0, RANKING_ROW_COUNT).map((rate) => [rate.name, formatNumber(rate.uploads_per_second, "/s"), formatBandwidth(rate.bytes_per_second)]);
+  const rows = rates
+    .slice(0, RANKING_ROW_COUNT)
+    .map((rate) => [
+      rate.name,
+      formatNumber(rate.uploads_per_second, "/s"),
+      formatBandwidth(rate.bytes_per_second),
+    ]);
   return createTable([heading, "Uploads", "Bandwidth"], 1, rows);
 }
 
@@ -100,12 +135,28 @@ export function showOverview(status, uploads) {
       `${formatNumber(status.under_replicated_extent_count)} under-replicated extents`,
   );
   replaceContent("warnings", ...status.warnings.map((text) => createElement("li", "", text)));
-  replaceContent("regions", ...Object.entries(status.regions).map(([name, region]) => describeRegion(name, region, uploads.regions[name])));
-  replaceContent("links", createTable(["Direction", "Round trip", "Copies and reads", "Queueing"], 1, status.links.map(describeLink)));
+  replaceContent(
+    "regions",
+    ...Object.entries(status.regions).map(([name, region]) =>
+      describeRegion(name, region, uploads.regions[name]),
+    ),
+  );
+  replaceContent(
+    "links",
+    createTable(
+      ["Direction", "Round trip", "Copies and reads", "Queueing"],
+      1,
+      status.links.map(describeLink),
+    ),
+  );
   replaceContent("access-keys", createRanking("Access key", uploads.access_keys));
   replaceContent("prefixes", createRanking("Prefix", uploads.prefixes));
   replaceContent(
     "nodes",
-    createTable(["Node", "Health", "Roles", "Groups led", "Replicas", "Stored", "Disk"], 3, status.nodes.map((node) => describeNode(node, status.groups))),
+    createTable(
+      ["Node", "Health", "Roles", "Groups led", "Replicas", "Stored", "Disk"],
+      3,
+      status.nodes.map((node) => describeNode(node, status.groups)),
+    ),
   );
 }

@@ -31,7 +31,7 @@ final class BucketConfigurationOperations {
             context,
             (bucket, document) -> {
               CorsRules.parse(document);
-              return context.store().setBucketCors(bucket, document);
+              return context.changeMap(() -> context.store().setBucketCors(bucket, document));
             })
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
@@ -39,7 +39,8 @@ final class BucketConfigurationOperations {
   static CompletableFuture<S3Response> deleteCors(RequestContext context) {
     return context
         .authorize(Action.ACTION_MANAGE)
-        .thenCompose(access -> context.store().setBucketCors(access.bucket(), ""))
+        .thenCompose(
+            access -> context.changeMap(() -> context.store().setBucketCors(access.bucket(), "")))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
@@ -56,7 +57,7 @@ final class BucketConfigurationOperations {
             context,
             (bucket, document) -> {
               BucketPolicy.parse(document, bucket.getName());
-              return context.store().setBucketPolicy(bucket, document);
+              return context.changeMap(() -> context.store().setBucketPolicy(bucket, document));
             })
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
@@ -64,7 +65,8 @@ final class BucketConfigurationOperations {
   static CompletableFuture<S3Response> deletePolicy(RequestContext context) {
     return context
         .authorize(Action.ACTION_MANAGE)
-        .thenCompose(access -> context.store().setBucketPolicy(access.bucket(), ""))
+        .thenCompose(
+            access -> context.changeMap(() -> context.store().setBucketPolicy(access.bucket(), "")))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
@@ -95,7 +97,7 @@ final class BucketConfigurationOperations {
     String name = context.request().bucketName();
     return context
         .authorize(Action.ACTION_MANAGE)
-        .thenCompose(_ -> context.store().listBuckets())
+        .thenCompose(_ -> context.refreshAuthorization())
         .thenApply(
             buckets ->
                 buckets.stream()

@@ -43,7 +43,8 @@ final class BucketOperations {
     }
     return context
         .readText(S3Limits.MAX_CONFIGURATION_BYTES)
-        .thenCompose(text -> context.store().createBucket(name, parseHomeRegion(text)))
+        .thenApply(BucketOperations::parseHomeRegion)
+        .thenCompose(region -> context.changeMap(() -> context.store().createBucket(name, region)))
         .thenApply(
             _ ->
                 S3Response.createEmpty(HttpResponseStatus.OK)
@@ -53,7 +54,8 @@ final class BucketOperations {
   static CompletableFuture<S3Response> deleteBucket(RequestContext context) {
     return context
         .authorize(Action.ACTION_MANAGE)
-        .thenCompose(access -> context.store().deleteBucket(access.bucket()))
+        .thenCompose(
+            access -> context.changeMap(() -> context.store().deleteBucket(access.bucket())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
@@ -87,8 +89,7 @@ final class BucketOperations {
             ? Long.MAX_VALUE
             : S3Request.parseNumber("max-buckets", pageSizeText, 1, MAX_BUCKET_PAGE_SIZE);
     return context
-        .store()
-        .listBuckets()
+        .refreshAuthorization()
         .thenApply(
             buckets ->
                 buckets.stream()

@@ -2,14 +2,20 @@ package io.homeward.s3.operation;
 
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStore;
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Caller;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.wire.RequestBody;
+import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Request;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** An authenticated request, and what an operation needs to serve it. */
 record RequestContext(
@@ -30,6 +36,33 @@ record RequestContext(
   /** Authorizes {@code action} on the request's key, which is empty for a whole bucket. */
   CompletableFuture<BucketAccess> authorize(Action action) {
     return accessControl.authorize(caller, action, request.bucketName(), request.key());
+  }
+
+  /**
+   * Returns all buckets from the current cluster map, or fails if that map no longer holds the
+   * caller's key. Requests that reach no index shard need this, because a shard is what otherwise
+   * refuses a gateway that has missed a revocation.
+   */
+  CompletableFuture<List<Bucket>> refreshAuthorization() {
+    AccessKey accessKey = Objects.requireNonNull(caller.accessKey());
+    return store
+        .listBuckets()
+        .thenCompose(
+            buckets ->
+                store
+                    .findAccessKey(accessKey.getId())
+                    .thenApply(
+                        current -> {
+                          if (current.isEmpty()) {
+                            throw S3Error.ACCESS_DENIED.createException("%s is revoked", caller);
+                          }
+                          return buckets;
+                        }));
+  }
+
+  /** Starts a change to the cluster map after {@link #refreshAuthorization}. */
+  <T> CompletableFuture<T> changeMap(Supplier<CompletableFuture<T>> change) {
+    return refreshAuthorization().thenCompose(_ -> change.get());
   }
 
   CompletableFuture<BucketAccess> findVisibleBucket() {
