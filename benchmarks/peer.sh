@@ -44,14 +44,14 @@ start_seaweedfs() {
   chattr +S "$directory"/{filer,volume?}
   jq -n '{identities: [{name: "benchmark", actions: ["Admin"], credentials:
     [{accessKey: env.AWS_ACCESS_KEY_ID, secretKey: env.AWS_SECRET_ACCESS_KEY}]}]}' >"$directory/s3.json"
-  start_server weed master -ip=$host -port="$port" -mdir=master -peers=none -telemetry=false \
+  start_server weed master -ip="$host" -port="$port" -mdir=master -peers=none -telemetry=false \
     -defaultReplication=002 -volumeSizeLimitMB=4096
   for node in 1 2 3; do
-    start_server weed volume -ip=$host -port=$((port + node)) -dir=volume$node -max=64 -master="$master"
+    start_server weed volume -ip="$host" -port=$((port + node)) -dir=volume$node -max=64 -master="$master"
   done
-  start_server weed filer -ip=$host -port=$((port + 4)) -master="$master" -defaultStoreDir=filer \
+  start_server weed filer -ip="$host" -port=$((port + 4)) -master="$master" -defaultStoreDir=filer \
     -defaultReplicaPlacement=002 -localSocket=filer.sock
-  start_server weed s3 -ip.bind=$host -port=$((port + 5)) -port.iceberg=0 -filer="$filer" \
+  start_server weed s3 -ip.bind="$host" -port=$((port + 5)) -port.iceberg=0 -filer="$filer" \
     -config=s3.json -localSocket=s3.sock
   endpoints=("http://$host:$((port + 5))")
 }

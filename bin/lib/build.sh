@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Builds the checkout at $root into $lib_directory.
 
-lib_directory=$root/cli/target/lib
+lib_directory=${root:?}/cli/target/lib
 
 run_maven() {
   # The protobuf plugin leaves the classes of removed messages behind, which then fail to compile.

@@ -9,7 +9,7 @@ is_jdk_25() {
 find_jdk() {
   local candidate java_on_path
   java_on_path=$(readlink -f "$(command -v java)" 2>/dev/null || true)
-  for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" "$root/.jdk/lib/jvm" \
+  for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" "${root:?}/.jdk/lib/jvm" \
     /usr/lib/jvm/* /usr/java/* /opt/java/* /Library/Java/JavaVirtualMachines/*/Contents/Home \
     "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
     if is_jdk_25 "$candidate"; then
