@@ -138,6 +138,11 @@
             <artifactId>hessian</artifactId>
           </exclusion>
           <exclusion>
+            <!-- JRaft's own transport. The consensus module supplies ours. -->
+            <groupId>com.alipay.sofa</groupId>
+            <artifactId>bolt</artifactId>
+          </exclusion>
+          <exclusion>
             <groupId>io.netty</groupId>
             <artifactId>netty-all</artifactId>
           </exclusion>
