@@ -1,0 +1,217 @@
+package io.homeward.integration.operations;
+
+import static io.homeward.integration.harness.TestCluster.BUCKET;
+import static io.homeward.integration.harness.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.homeward.cli.ClusterFile;
+import io.homeward.integration.harness.CommandResult;
+import io.homeward.integration.harness.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Base64;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Status, access keys and the admin port of a running cluster. */
+class AdminIT {
+  private static final byte[] CONTENT = new byte[100_000];
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster("--regions", "sin,usw");
+
+  @Test
+  void locatesAKeyWithSpecialCharacters() {
+    String key = "a b+c;d&e=%20/🎬";
+    CLUSTER.putObject("usw", key, CONTENT);
+    CLUSTER.putObject("usw", "empty", new byte[0]);
+
+    assertThat(CLUSTER.locate("empty").required("state").asText()).isEqualTo("HOME");
+    CLUSTER.waitForDrain();
+    JsonNode location = CLUSTER.locate(key);
+    assertThat(location.required("state").asText()).isEqualTo("HOME");
+    assertThat(location.at("/extents/0/region").asText()).isEqualTo("sin");
+    assertThat(location.at("/extents/0/nodes/0").asText()).startsWith("sin-");
+    assertFailure(CLUSTER.run("locate", BUCKET, "absent"), "key=absent does not exist");
+  }
+
+  @Test
+  void reportsNullAndUnreadinessInAPartition() {
+    CLUSTER.partition("sin", "usw");
+
+    JsonNode regions = CLUSTER.getStatus().required("regions");
+    assertThat(regions.at("/usw/stored_bytes").isNull()).isTrue();
+    assertThat(regions.at("/usw/is_reachable").asBoolean(true)).isFalse();
+    waitUntil(
+        "usw to be unready",
+        () -> assertThat(send(createRequest("usw", "/ready/uploads")).statusCode()).isEqualTo(503));
+    CLUSTER.heal();
+    waitUntil(
+        "usw to be ready",
+        () -> assertThat(send(createRequest("usw", "/ready/uploads")).statusCode()).isEqualTo(200));
+  }
+
+  @Test
+  void limitsAKeyToItsPrefixAndActions() {
+    JsonNode key = createKey("--bucket", BUCKET, "--prefix", "alice/", "--actions", "write");
+
+    try (S3Client client = createClient("usw", key)) {
+      putObject(client, "alice/clip");
+      assertForbidden(() -> putObject(client, "bob/clip"));
+      assertForbidden(() -> client.getObject(request -> request.bucket(BUCKET).key("alice/clip")));
+    }
+  }
+
+  @Test
+  void refusesARevokedKeyAtAGatewayThatMissedTheRevocation() {
+    JsonNode key = createKey("--bucket", BUCKET);
+    try (S3Client client = createClient("usw-5", key)) {
+      putObject(client, "before-revocation");
+      CLUSTER.partition("sin", "usw");
+      CLUSTER.run("key", "revoke", getId(key)).assertSuccess();
+
+      CLUSTER.heal();
+
+      assertThatThrownBy(() -> putObject(client, "after-revocation"))
+          .isInstanceOf(S3Exception.class);
+      waitUntil(
+          "a definite refusal", () -> assertForbidden(() -> putObject(client, "after-revocation")));
+    }
+    assertFailure(CLUSTER.run("locate", BUCKET, "after-revocation"), "does not exist");
+  }
+
+  @Test
+  void rotatesAKeyWithoutLoggingSecrets() throws IOException {
+    JsonNode oldKey = createKey("--bucket", BUCKET);
+
+    JsonNode newKey =
+        CLUSTER.run("key", "rotate", getId(oldKey), "--grace-period", "1s", "--json").parseJson();
+
+    try (S3Client oldClient = createClient("usw", oldKey);
+        S3Client newClient = createClient("usw", newKey)) {
+      waitUntil("the old key to end", () -> assertForbidden(() -> putObject(oldClient, "rotated")));
+      putObject(newClient, "rotated");
+    }
+    String[] secrets = {
+      getSecret(oldKey), getSecret(newKey), CLUSTER.readClusterFile().secretKey()
+    };
+    assertThat(CLUSTER.run("key", "list", "--json").output())
+        .contains(getId(newKey))
+        .doesNotContain(secrets);
+    for (ClusterFile.Node node : CLUSTER.readClusterFile().nodes()) {
+      assertThat(CLUSTER.readLog(node.name())).doesNotContain(secrets);
+    }
+  }
+
+  @Test
+  void servesTheApiAndMetricsOnlyToAdminKeys() throws Exception {
+    JsonNode scopedKey = createKey("--bucket", "*");
+    ClusterFile cluster = CLUSTER.readClusterFile();
+    for (String path : new String[] {"/api/status", "/api/keys", "/metrics", "/metrics/cluster"}) {
+      assertThat(send(createRequest("sin", path)).statusCode()).isEqualTo(401);
+      assertThat(send(createRequest(path, cluster.accessKey(), "wrong")).statusCode())
+          .isEqualTo(401);
+      assertThat(send(createRequest(path, getId(scopedKey), getSecret(scopedKey))).statusCode())
+          .isEqualTo(401);
+    }
+    assertThat(send(createAdminRequest("/metrics")).body()).contains("homeward_storage_free_bytes");
+    assertThat(send(createAdminRequest("/metrics/cluster")).body())
+        .contains("homeward_cluster_node_alive{node=\"sin-1\",region=\"sin\"} 1");
+  }
+
+  @Test
+  void refusesMalformedAndCrossOriginChanges() throws Exception {
+    String newAdminKey = "{\"is_admin\": true, \"scopes\": [], \"description\": \"\"}";
+
+    assertThat(postNewKey("text/plain", newAdminKey).statusCode()).isEqualTo(400);
+    assertThat(send(createAdminRequest("/api/keys/create")).statusCode()).isEqualTo(405);
+    for (String body : new String[] {"", "null", "[1]", "{", "{}", "{\"scopes\": 3}"}) {
+      assertThat(postNewKey("application/json", body).statusCode()).as(body).isEqualTo(400);
+    }
+    assertFailure(
+        CLUSTER.run("key", "create", "--bucket", BUCKET, "--actions", "fly"), "action=fly");
+    assertFailure(CLUSTER.run("node", "decommission", "sin-1"), "add a node first");
+    assertFailure(CLUSTER.run("region", "remove", "sin"), "home region");
+    assertFailure(CLUSTER.run("region", "remove-lost", "usw"), "--accept-data-loss");
+  }
+
+  private static JsonNode createKey(String... options) {
+    return CLUSTER
+        .run(
+            Stream.concat(Stream.of("key", "create", "--json"), Stream.of(options))
+                .toArray(String[]::new))
+        .parseJson();
+  }
+
+  private static String getId(JsonNode key) {
+    return key.required("access_key").asText();
+  }
+
+  private static String getSecret(JsonNode key) {
+    return key.required("secret_key").asText();
+  }
+
+  private static S3Client createClient(String location, JsonNode key) {
+    return CLUSTER
+        .createClientBuilder(location)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(getId(key), getSecret(key))))
+        .build();
+  }
+
+  private static void putObject(S3Client client, String key) {
+    client.putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromBytes(CONTENT));
+  }
+
+  private static void assertForbidden(ThrowingCallable request) {
+    assertThatThrownBy(request)
+        .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
+  }
+
+  private static void assertFailure(CommandResult result, String expectedMessage) {
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errors()).contains(expectedMessage);
+  }
+
+  private static HttpResponse<String> postNewKey(String contentType, String body) throws Exception {
+    return send(
+        createAdminRequest("/api/keys/create")
+            .header("Content-Type", contentType)
+            .POST(BodyPublishers.ofString(body)));
+  }
+
+  private static HttpRequest.Builder createAdminRequest(String path) {
+    ClusterFile cluster = CLUSTER.readClusterFile();
+    return createRequest(path, cluster.accessKey(), cluster.secretKey());
+  }
+
+  private static HttpRequest.Builder createRequest(String path, String accessKey, String secret) {
+    byte[] credentials = (accessKey + ":" + secret).getBytes(UTF_8);
+    return createRequest("sin", path)
+        .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+  }
+
+  private static HttpRequest.Builder createRequest(String location, String path) {
+    return HttpRequest.newBuilder(CLUSTER.getNode(location).adminEndpoint().resolve(path));
+  }
+
+  private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request.timeout(TestCluster.TIMEOUT).build(), BodyHandlers.ofString());
+    }
+  }
+}

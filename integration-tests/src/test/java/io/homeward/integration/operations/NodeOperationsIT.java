@@ -1,0 +1,94 @@
+package io.homeward.integration.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.integration.harness.TestCluster;
+import io.homeward.integration.harness.TestFiles;
+import io.homeward.operations.api.ClusterStatus.NodeStatus;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Changes to the home region's nodes under load. Each test leaves five healthy index nodes. */
+@TestMethodOrder(OrderAnnotation.class)
+class NodeOperationsIT {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--regions", "sin,usw", "--set", "membership.voter_replacement_delay=5s");
+
+  private final Operator operator = new Operator(CLUSTER);
+
+  /** It goes first, because a rolling restart waits for nodes that other tests stop. */
+  @Test
+  @Order(1)
+  void resumesARollingRestart() {
+    List<String> names = CLUSTER.listNodeNames("sin");
+    List<Long> oldPids = names.stream().map(name -> CLUSTER.getNode(name).pid()).toList();
+    String restart =
+        "HOMEWARD_SKIP_BUILD=1 '%s' dev restart \"$HOMEWARD_NODE\" --dir '%s'"
+            .formatted(TestFiles.PROJECT_DIRECTORY.resolve("bin/homeward"), CLUSTER.getDirectory());
+
+    operator.runUnderLoad(
+        "usw",
+        () -> {
+          String failingOnThirdNode = "[ \"$HOMEWARD_NODE\" != sin-3 ] && " + restart;
+          assertThat(
+                  CLUSTER
+                      .run(
+                          "rolling-restart",
+                          "--region",
+                          "sin",
+                          "--command",
+                          failingOnThirdNode,
+                          "--timeout",
+                          "8min")
+                      .errors())
+              .contains("--command failed for node=sin-3");
+          Long firstNodePid = CLUSTER.getNode("sin-1").pid();
+
+          operator.runOperation("rolling-restart", "--region", "sin", "--command", restart);
+
+          assertThat(CLUSTER.getNode("sin-1").pid()).isEqualTo(firstNodePid);
+        });
+
+    assertThat(names).map(name -> CLUSTER.getNode(name).pid()).doesNotContainAnyElementsOf(oldPids);
+  }
+
+  @Test
+  void addsANodeAndDecommissionsAnother() {
+    operator.runUnderLoad(
+        "usw",
+        () -> {
+          String newName = CLUSTER.addNodes("sin", 1).getFirst();
+          operator.runOperation("node", "add", newName);
+          assertThat(operator.getStatus().groups())
+              .anyMatch(group -> group.voters().contains(newName));
+
+          operator.runOperation("node", "decommission", "sin-1");
+          CLUSTER.destroyNodes("sin-1");
+        });
+
+    assertThat(operator.getStatus().nodes()).map(NodeStatus::name).doesNotContain("sin-1");
+    operator.waitForHealthyGroupsWithout("sin-1");
+    CLUSTER.waitForCleanFsck();
+  }
+
+  @Test
+  void replacesALostVoterByASpare() {
+    CLUSTER.addNodes("sin", 1);
+
+    operator.runUnderLoad(
+        "usw",
+        () -> {
+          CLUSTER.destroyNodes("sin-2");
+          operator.waitForHealthyGroupsWithout("sin-2");
+          assertThat(operator.runOperation("node", "remove-lost", "sin-2"))
+              .contains("0 extents are lost");
+        });
+
+    CLUSTER.waitForCleanFsck();
+  }
+}
