@@ -23,7 +23,7 @@ final class AccessEnforcer {
   CompletableFuture<Boolean> enforceRequiredVersion() {
     ClusterSnapshot snapshot = view.getSnapshot();
     long version = snapshot.getMap().getRequiredVersion();
-    if (snapshot.getMap().getEnforcedVersion() >= version) {
+    if (snapshot.isAccessEnforced()) {
       return CompletableFuture.completedFuture(true);
     }
     return Futures.collectAll(

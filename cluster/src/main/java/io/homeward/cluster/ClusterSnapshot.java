@@ -72,6 +72,11 @@ public final class ClusterSnapshot implements PeerDirectory {
     return map.getVersion();
   }
 
+  /** Returns whether every shard refuses maps from before the last withdrawal of access. */
+  public boolean isAccessEnforced() {
+    return map.getEnforcedVersion() >= map.getRequiredVersion();
+  }
+
   public Optional<Region> findRegion(String name) {
     return map.getRegionsList().stream().filter(region -> region.getName().equals(name)).findAny();
   }

@@ -96,7 +96,7 @@ final class RegionStatus {
       NodeHealth health = context.health().getHealth(node.getId());
       // Just after the start no report has arrived, which must not send uploads to another region.
       boolean isLive = isLocal() ? health.liveness() != Liveness.DOWN : health.isAlive();
-      if (isLive && node.getState() == NodeState.NODE_STATE_ACTIVE) {
+      if (isActive && isLive && node.getState() == NodeState.NODE_STATE_ACTIVE) {
         NodeStatus status = getNode(node.getId());
         status.markLive(node, health.disk(), nowNanos);
         if (node.getRolesList().contains(Role.ROLE_STORAGE)) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 
 /** Repeats the step of an online operation until it is done, and prints each change in progress. */
 abstract class OperationCommand extends AdminCommand {
-  private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(400);
 
   /** The command gives up when every step for this long has failed with a retryable error. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);

@@ -81,7 +81,12 @@ class AdminIT {
     try (S3Client client = createClient("usw-5", key)) {
       putObject(client, "before-revocation");
       CLUSTER.partition("sin", "usw");
-      CLUSTER.run("key", "revoke", getId(key)).assertSuccess();
+      CommandResult revocation = CLUSTER.run("key", "revoke", getId(key), "--json").assertSuccess();
+      if (!revocation.parseJson().required("is_enforced").asBoolean()) {
+        waitUntil(
+            "every shard to know of the revocation",
+            () -> assertThat(CLUSTER.getStatus().toString()).doesNotContain("A revocation"));
+      }
 
       CLUSTER.heal();
 

@@ -22,7 +22,7 @@ record Operator(TestCluster cluster) {
   String runOperation(String... arguments) {
     return cluster
         .run(
-            Stream.concat(Stream.of(arguments), Stream.of("--timeout", "8min"))
+            Stream.concat(Stream.of(arguments), Stream.of("--timeout", "5min"))
                 .toArray(String[]::new))
         .assertSuccess()
         .output();

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,6 +36,7 @@ public final class AdminRouter {
 
   private final AdminAuthenticator authenticator;
   private final Map<String, Function<AdminRequest, HttpReply>> routes = new ConcurrentHashMap<>();
+  private final AtomicReference<String> lastChange = new AtomicReference<>("");
 
   public AdminRouter(ClusterView view) {
     authenticator = new AdminAuthenticator(view);
@@ -68,7 +70,8 @@ public final class AdminRouter {
           AccessKey caller = authenticator.authenticate(request, method.kind() == Kind.CHANGE);
           Q parameters = parseParameters(method, request);
           if (method.kind() != Kind.QUERY) {
-            LOG.info("Admin key={} calls {} with {}", caller.getId(), method.path(), parameters);
+            logChange(
+                "key=%s calls %s with %s".formatted(caller.getId(), method.path(), parameters));
           }
           return HttpReply.createJson(HttpReply.OK, handler.apply(caller, parameters));
         });
@@ -90,6 +93,13 @@ public final class AdminRouter {
         LOG.error("Admin request {} failed", request, failure);
       }
       return HttpReply.createJson(statusCode, new Failure(String.valueOf(failure.getMessage())));
+    }
+  }
+
+  /** An online operation repeats its step until it is done, which is logged once. */
+  private void logChange(String description) {
+    if (!description.equals(lastChange.getAndSet(description))) {
+      LOG.info("Admin {}", description);
     }
   }
 

@@ -82,7 +82,7 @@ public final class RegionOperations {
     if (!snapshot.getNodes(name).isEmpty()) {
       long version = step.checkpoint() == 0 ? snapshot.getVersion() : step.checkpoint();
       Evacuation evacuation = Evacuation.measure(context, snapshot.getNodes(name), version);
-      if (!isEnforced(snapshot) || !evacuation.isComplete()) {
+      if (!snapshot.isAccessEnforced() || !evacuation.isComplete()) {
         return Progress.createRunning(
             "Draining %s: %d extent replicas are left to move."
                 .formatted(name, evacuation.extentReplicaCount()),
@@ -107,7 +107,7 @@ public final class RegionOperations {
           name);
       topology.setRegionState(name, RegionState.REGION_STATE_LOST).join();
     }
-    if (!isEnforced(context.getSnapshot())) {
+    if (!context.getSnapshot().isAccessEnforced()) {
       return Progress.createRunning("Fencing the gateways of %s in every shard.".formatted(name));
     }
     ReplicationStatus status = context.callReplication(ReplicationAdmin::getStatus).join();
@@ -129,9 +129,5 @@ public final class RegionOperations {
                 new AdminException(
                     AdminException.NOT_FOUND, "region=%s does not exist".formatted(name)))
         .getState();
-  }
-
-  private static boolean isEnforced(ClusterSnapshot snapshot) {
-    return snapshot.getMap().getEnforcedVersion() >= snapshot.getMap().getRequiredVersion();
   }
 }

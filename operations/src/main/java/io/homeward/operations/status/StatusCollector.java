@@ -68,7 +68,8 @@ public final class StatusCollector {
         nodes,
         groups,
         links,
-        Warnings.listWarnings(regions, nodes, groups, lostCount.orElse(0L)));
+        Warnings.listWarnings(
+            regions, nodes, groups, lostCount.orElse(0L), snapshot.isAccessEnforced()));
   }
 
   private RegionStatus describeRegion(String name) {

@@ -17,7 +17,8 @@ final class Warnings {
       Map<String, RegionStatus> regions,
       List<NodeStatus> nodes,
       List<GroupStatus> groups,
-      long lostExtentCount) {
+      long lostExtentCount,
+      boolean isAccessEnforced) {
     List<String> warnings = new ArrayList<>();
     regions.forEach(
         (name, region) -> {
@@ -44,6 +45,9 @@ final class Warnings {
       warnings.add(
           "%d extents are lost. `homeward lost-keys` lists the objects to upload again."
               .formatted(lostExtentCount));
+    }
+    if (!isAccessEnforced) {
+      warnings.add("A revocation or policy change has not reached every shard yet.");
     }
     return warnings;
   }
