@@ -59,7 +59,11 @@ class RegionOperationsIT {
 
     assertThat(output.lines().filter(line -> line.startsWith("{")))
         .containsExactly("{\"bucket\":\"clips\",\"key\":\"lost\"}");
-    assertThatThrownBy(() -> CLUSTER.getObject("sin", "lost"))
+    assertThatThrownBy(
+            () ->
+                CLUSTER
+                    .getClientWithoutRetries("sin")
+                    .getObjectAsBytes(request -> request.bucket(BUCKET).key("lost")))
         .isInstanceOf(SdkException.class)
         .isNotInstanceOf(NoSuchKeyException.class);
     CLUSTER.putObject("sin", "lost", reuploaded);
