@@ -1,0 +1,133 @@
+package io.homeward.index.benchmark;
+
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.testing.InMemoryClusterHealth;
+import io.homeward.common.EventLoops;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.raft.RaftHost;
+import io.homeward.extents.ExtentSettings;
+import io.homeward.extents.leader.LeaderEnvironment;
+import io.homeward.index.IndexClient;
+import io.homeward.index.client.IndexRouter;
+import io.homeward.index.client.ShardedIndexClient;
+import io.homeward.index.host.IndexNode;
+import io.homeward.index.host.IndexSettings;
+import io.homeward.index.host.ShardLoop;
+import io.homeward.rpc.Peer;
+import io.homeward.rpc.RpcNode;
+import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.NodeTls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** An index node on real disks and sockets, with one event loop per shard and one for a client. */
+final class BenchmarkNode implements AutoCloseable {
+  static final int SHARD_COUNT = 4;
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
+  private static final Map<Integer, Peer> PEERS = new ConcurrentHashMap<>();
+
+  private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
+
+  private final EventLoops loops = new EventLoops("index", SHARD_COUNT + 1);
+  private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
+  private final RpcNode rpc;
+  private final RaftHost host;
+  private final IndexNode indexNode;
+  private final IndexClient client;
+
+  BenchmarkNode(int nodeId, Path directory, ClusterView view) {
+    var meters = new SimpleMeterRegistry();
+    var health = new InMemoryClusterHealth();
+    var tls =
+        new NodeTls(
+            AUTHORITY.getCredentials().certificate(),
+            AUTHORITY.issueNodeCertificate(nodeId, List.of("localhost")));
+    var listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var options = new RpcNodeOptions(nodeId, "sin", listenAddress, Optional.empty(), tls);
+    rpc = new RpcNode(options, id -> Optional.ofNullable(PEERS.get(id)), loops, meters);
+    InetSocketAddress address = rpc.start();
+    PEERS.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
+    host =
+        new RaftHost(
+            nodeId,
+            directory.resolve("node" + nodeId),
+            ConsensusSettings.DEFAULTS,
+            rpc.getClient(loops.getScheduler(0)),
+            rpc,
+            meters,
+            _ -> System.exit(1));
+    List<ShardLoop> shardLoops = new ArrayList<>();
+    for (int index = 0; index < SHARD_COUNT; index++) {
+      var router = new IndexRouter(rpc.getClient(loops.getScheduler(index)), view, health);
+      var environment =
+          new LeaderEnvironment(
+              router.getRpcClient(),
+              router,
+              view,
+              health,
+              new Random(),
+              ExtentSettings.DEFAULTS,
+              meters);
+      shardLoops.add(
+          new ShardLoop(
+              router,
+              environment,
+              (_, _) -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)));
+    }
+    indexNode =
+        new IndexNode(
+            nodeId,
+            host,
+            (shardId, scheduler, group) -> {
+              replicasByShardId.put(shardId, new Replica(scheduler, group));
+              return () -> {};
+            },
+            shardLoops,
+            IndexSettings.DEFAULTS);
+    indexNode.start(rpc);
+    var router = new IndexRouter(rpc.getClient(loops.getScheduler(SHARD_COUNT)), view, health);
+    client = new ShardedIndexClient(router, meters);
+  }
+
+  <T> CompletableFuture<T> callClient(Function<IndexClient, CompletableFuture<T>> request) {
+    return Futures.startOn(loops.getScheduler(SHARD_COUNT), () -> request.apply(client));
+  }
+
+  boolean hasState(int shardId, GroupStatus.State state) {
+    Replica replica = replicasByShardId.get(shardId);
+    return replica != null
+        && CompletableFuture.supplyAsync(replica.group()::getStatus, replica.scheduler())
+                .join()
+                .state()
+            == state;
+  }
+
+  void setVoters(int shardId, List<Integer> nodeIds) {
+    Replica replica = replicasByShardId.get(shardId);
+    Futures.startOn(replica.scheduler(), () -> replica.group().setVoters(nodeIds)).join();
+  }
+
+  @Override
+  public void close() {
+    indexNode.shutDown().join();
+    host.close();
+    rpc.close();
+    loops.close();
+  }
+}
