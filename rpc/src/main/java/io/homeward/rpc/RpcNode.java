@@ -110,7 +110,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
       Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
     boolean isDistant = !peerRegion.equals(options.region());
     boolean isPaced = isDistant && trafficClass.isPaced();
-    SocketTuning.configure(channel, isDistant, isPaced);
+    SocketTuning.configure(channel, isDistant, trafficClass);
     return new FrameWriter(
         channel,
         isPaced

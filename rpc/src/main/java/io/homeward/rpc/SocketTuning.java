@@ -18,27 +18,33 @@ final class SocketTuning {
   private static final Logger LOG = LoggerFactory.getLogger(SocketTuning.class);
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
-  private static final byte[] BBR = "bbr".getBytes(US_ASCII);
-  private static final ChannelOption<ByteBuffer> CONGESTION_CONTROL =
-      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, BBR.length);
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
   private SocketTuning() {}
 
-  static void configure(Channel channel, boolean isDistant, boolean isPaced) {
+  static void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
+ boolean isDistantBulk = isDistant && trafficClass != TrafficClass.CONTROL;
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    if (isPaced) {
+    if (isDistant && trafficClass.isPaced()) {
       // Bytes must wait ahead of the pacer, not behind it.
       channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1, MAX_UNSENT_BYTES));
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) MAX_UNSENT_BYTES);
     }
-    if (isDistant && channel instanceof EpollSocketChannel) {
-      try {
-        // Loss-based congestion control carries a twentieth as much at 0.1% loss on a long link.
-        channel.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(BBR));
-      } catch (ChannelException e) {
-        LOG.debug("The kernel offers no BBR; using its default congestion control", e);
-      }
+    // Bulk transfers need BBR: loss-based control carries a twentieth as much at 0.1% loss on a long
+    // link. Everything else avoids it, because it spreads bursts over time and regularly shrinks
+    // its window to four packets. Reno is available to every user.
+    if (channel instanceof EpollSocketChannel) {
+      selectCongestionControl(channel, isDistantBulk ? "bbr" : "reno");
+    }
+  }
+
+  private static void selectCongestionControl(Channel channel, String name) {
+    try {
+      channel.config().setOption(
+          new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length()),
+          ByteBuffer.wrap(name.getBytes(US_ASCII)));
+    } catch (ChannelException e) {
+      LOG.debug("The kernel refuses congestion control {}; using its default", name, e);
     }
   }
 }

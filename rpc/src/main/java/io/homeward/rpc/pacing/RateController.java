@@ -38,7 +38,9 @@ final class RateController {
   private static final double STARTUP_GROWTH = 3;
   private static final double MIN_GROWTH = 0.025;
   private static final double MAX_GROWTH = 1.5;
-  private static final double SLOW_GROWTH_SECONDS = 1;
+  private static final double MIN_SLOW_GROWTH_SECONDS = 1;
+  private static final double MAX_SLOW_GROWTH_SECONDS = 30;
+  private static final double WORTHWHILE_GAIN = 1.5;
   private static final double GROWTH_DOUBLING_SECONDS = 0.18;
 
   /** The controller's state when a probe left. */
@@ -57,6 +59,8 @@ final class RateController {
   private long resumeNanos;
   private long queueNanos;
   private double growthSeconds;
+  private double slowGrowthSeconds = MIN_SLOW_GROWTH_SECONDS;
+  private double resumedBytesPerSecond;
   private int backoffCount;
   private boolean isStartingUp = true;
   private boolean isTestingPath;
@@ -153,7 +157,7 @@ final class RateController {
     }
     double seconds = (WINDOW_NANOS + 5 * MILLISECOND) / 1e9;
     growthSeconds += seconds;
-    double doublings = Math.max(0, growthSeconds - SLOW_GROWTH_SECONDS) / GROWTH_DOUBLING_SECONDS;
+    double doublings = Math.max(0, growthSeconds - slowGrowthSeconds) / GROWTH_DOUBLING_SECONDS;
     double growth =
         isStartingUp ? STARTUP_GROWTH : Math.min(MAX_GROWTH, MIN_GROWTH * Math.pow(2, doublings));
     bytesPerSecond *= Math.exp(growth * seconds);
@@ -182,7 +186,9 @@ final class RateController {
     double excessNanos =
         (grantedBytes - last.probe().grantedBytes()) * 1e9 / capacity
             - (nowNanos - last.probe().sentNanos());
+    adaptSlowGrowth(capacity);
     bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, capacity * RESUME_FRACTION);
+    resumedBytesPerSecond = bytesPerSecond;
     isTestingPath = ++backoffCount >= BACKOFFS_BEFORE_PATH_TEST;
     long pauseNanos = Math.clamp((long) (queueNanos + excessNanos), queueNanos / 2, Long.MAX_VALUE);
     long backlogNanos = (long) (MAX_SOCKET_BACKLOG_BYTES * 1e9 / bytesPerSecond);
@@ -194,6 +200,21 @@ final class RateController {
     history.clear();
     growthSeconds = 0;
     isStartingUp = false;
+  }
+
+  /**
+   * A token bucket lets an excess pass for a while and then queues it all at once. Where fast
+   * growth ends in a long queue and finds little capacity, it is put off for longer.
+   */
+  private void adaptSlowGrowth(double capacity) {
+    boolean wasFruitless =
+        !isStartingUp
+            && growthSeconds > slowGrowthSeconds
+            && queueNanos > FULL_QUEUE_NANOS / 4
+            && capacity < WORTHWHILE_GAIN * resumedBytesPerSecond;
+    slowGrowthSeconds =
+        Math.clamp(
+            slowGrowthSeconds * (wasFruitless ? 10 : 0.95), MIN_SLOW_GROWTH_SECONDS, MAX_SLOW_GROWTH_SECONDS);
   }
 
   /** A delay that outlasts a long pause is not this link's queue: the path has become longer. */
