@@ -9,7 +9,7 @@ The drain must still get 95% of a link whose capacity nobody configures.
 
 ## Options
 
-**Each sender runs its own controller.** Rejected on paper. Senders come and go with every extent.
+**Each sender runs its own controller.** Kept as `network.pace_per_node`; see below. Senders come and go with every extent.
 One that starts must ramp up, and one that stops leaves a gap, while feedback takes a round trip.
 Only their sum matters to the queue.
 
@@ -41,6 +41,34 @@ The excess is that of small calls over the round trip.
 A right fixed rate has the shortest queue, and a wrong one is as bad as none. The delay-based
 controller is the default, and the fixed rate remains as a setting. A tenfold fall takes longer than
 3 s to settle, because several seconds of granted bytes already wait in socket buffers.
+
+## Per link against per node
+
+On the local cluster (one queue per link, 300 Mbps, uploads at 480 Mbps, 20 s, one run each, load
+average about 40) the coordinator carried 96% of the link and per-node controllers 89%.
+
+On virtual machines whose emulated link gives each machine its own queue and an equal share (5 + 8
+nodes of 4 cores, 3,200 uploads/s, 530 Mbps, one run each), the coordinator's probes see only its own
+machine's queue. The other machines overflowed theirs, and the dropped commits waited for
+retransmission:
+
+| Pacing | Commits slower than 300 ms, per gateway |
+|---|---|
+| per link | 1.1 to 15.4% |
+| per node | up to 13.8% |
+| per node, with fast growth put off after a fruitless attempt | 0 to 2.0% |
+
+Those shares are token buckets. An excess passes for a while, so the controller saw no queue, sped
+up, and then met a full one, every two seconds. The last row's rule is on in both modes.
+
+A hybrid, in which a node throttles itself only when its queue exceeds the others', was not built.
+The requirements describe one link per pair of regions, so that case has the default.
+
+## Congestion control
+
+BBR is used only for bulk transfers. With the machines' default of BBR on all connections, 11% of
+one gateway's nearby writes took over 150 ms, warm-up included; with CUBIC nearby it was under 1.5%
+after warm-up. The runs differ in more than that, so this is a hint, not a measured gain.
 
 ## What failed
 

@@ -23,14 +23,15 @@ final class SocketTuning {
   private SocketTuning() {}
 
   static void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
- boolean isDistantBulk = isDistant && trafficClass != TrafficClass.CONTROL;
+    boolean isDistantBulk = isDistant && trafficClass != TrafficClass.CONTROL;
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     if (isDistant && trafficClass.isPaced()) {
       // Bytes must wait ahead of the pacer, not behind it.
       channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1, MAX_UNSENT_BYTES));
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) MAX_UNSENT_BYTES);
     }
-    // Bulk transfers need BBR: loss-based control carries a twentieth as much at 0.1% loss on a long
+    // Bulk transfers need BBR: loss-based control carries a twentieth as much at 0.1% loss on a
+    // long
     // link. Everything else avoids it, because it spreads bursts over time and regularly shrinks
     // its window to four packets. Reno is available to every user.
     if (channel instanceof EpollSocketChannel) {
@@ -40,9 +41,12 @@ final class SocketTuning {
 
   private static void selectCongestionControl(Channel channel, String name) {
     try {
-      channel.config().setOption(
-          new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length()),
-          ByteBuffer.wrap(name.getBytes(US_ASCII)));
+      channel
+          .config()
+          .setOption(
+              new RawUnixChannelOption(
+                  "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length()),
+              ByteBuffer.wrap(name.getBytes(US_ASCII)));
     } catch (ChannelException e) {
       LOG.debug("The kernel refuses congestion control {}; using its default", name, e);
     }

@@ -17,6 +17,7 @@ import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.RpcNodeOptions;
@@ -149,7 +150,9 @@ public final class NodeRuntime implements AutoCloseable {
             "event loops",
             new EventLoops(
                 "loop", config.network().getEventLoopCount(), config.simulation().clockOffset()));
-    var peers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
+    PeerDirectory allPeers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
+    // A node that can list no neighbors coordinates its own links.
+    PeerDirectory peers = config.network().pacePerNode() ? allPeers::findPeer : allPeers;
     RpcNode rpc = shutdown.add("RPC", new RpcNode(createRpcOptions(), peers, eventLoops, meters));
     rpc.start();
 

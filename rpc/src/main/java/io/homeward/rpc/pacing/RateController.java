@@ -214,7 +214,9 @@ final class RateController {
             && capacity < WORTHWHILE_GAIN * resumedBytesPerSecond;
     slowGrowthSeconds =
         Math.clamp(
-            slowGrowthSeconds * (wasFruitless ? 10 : 0.95), MIN_SLOW_GROWTH_SECONDS, MAX_SLOW_GROWTH_SECONDS);
+            slowGrowthSeconds * (wasFruitless ? 10 : 0.95),
+            MIN_SLOW_GROWTH_SECONDS,
+            MAX_SLOW_GROWTH_SECONDS);
   }
 
   /** A delay that outlasts a long pause is not this link's queue: the path has become longer. */

@@ -14,6 +14,10 @@ import java.util.stream.IntStream;
  * @param shutdownTimeout how long S3 requests in progress may take after SIGTERM
  * @param fixedLinkBitsPerSecond replaces the measured capacity of every link, as {@link
  *     io.homeward.rpc.RpcNodeOptions} explains
+ * @param pacePerNode each node paces its own traffic to other regions. Turn it on where every
+ *     machine has its own share of a link, with its own queue, as under a cloud's bandwidth caps:
+ *     there it keeps commits from being dropped. It is off because on a link with one queue it
+ *     carries less. See journal/link-pacer.md.
  */
 public record NetworkSettings(
     Optional<String> listenHost,
@@ -22,7 +26,8 @@ public record NetworkSettings(
     int rpcPort,
     Optional<Integer> eventLoopCount,
     Duration shutdownTimeout,
-    Optional<Long> fixedLinkBitsPerSecond) {
+    Optional<Long> fixedLinkBitsPerSecond,
+    boolean pacePerNode) {
   public static final NetworkSettings DEFAULTS =
       new NetworkSettings(
           Optional.empty(),
@@ -31,7 +36,8 @@ public record NetworkSettings(
           9002,
           Optional.empty(),
           Duration.ofSeconds(20),
-          Optional.empty());
+          Optional.empty(),
+          /* pacePerNode= */ false);
 
   public NetworkSettings {
     checkArgument(
