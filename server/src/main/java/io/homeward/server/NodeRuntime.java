@@ -152,6 +152,7 @@ public final class NodeRuntime implements AutoCloseable {
                 "loop", config.network().getEventLoopCount(), config.simulation().clockOffset()));
     PeerDirectory allPeers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
     // A node that can list no neighbors coordinates its own links.
+    @SuppressWarnings("UnnecessaryMethodReference") // The reference drops listPeers.
     PeerDirectory peers = config.network().pacePerNode() ? allPeers::findPeer : allPeers;
     RpcNode rpc = shutdown.add("RPC", new RpcNode(createRpcOptions(), peers, eventLoops, meters));
     rpc.start();
