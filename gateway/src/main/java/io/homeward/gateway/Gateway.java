@@ -46,7 +46,7 @@ import java.util.stream.Stream;
  */
 public final class Gateway implements ObjectStore {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofMillis(1500);
 
   private final GatewayContext context;
   private final BucketClient buckets;
@@ -94,7 +94,7 @@ public final class Gateway implements ObjectStore {
 
   /**
    * Fails the uploads that still run, seals every extent and closes the sessions. Completes within
-   * a few seconds; recovery does what is left. Any thread may call it.
+   * two seconds; recovery does what is left. Any thread may call it.
    */
   public CompletableFuture<Void> shutDown() {
     return Futures.startOn(

@@ -41,6 +41,7 @@ class GatewayFailureIT {
 
   /** Seals no extent by time, so its bytes get home only after a recovery or a shutdown. */
   private static final String GATEWAY = "usw-2";
+
   private static final int SIZE = 3_000_000;
   private static final int PART_SIZE = 5 << 20;
   private static final WorkloadOptions LOAD = WorkloadOptions.DEFAULTS.withRate(15);
@@ -144,8 +145,9 @@ class GatewayFailureIT {
     CLUSTER.restart(GATEWAY);
     deleteAllExcept("video");
     CLUSTER.waitForDrain();
-    // Five nodes store 5/3 of the live bytes under their code, and the cut part would add a fifth.
-    waitUntil("compaction", () -> assertThat(sumStoredBytes()).isLessThan(content.length * 19L / 10));
+    // A home region of five nodes keeps three copies.
+    waitUntil(
+        "compaction", () -> assertThat(sumStoredBytes()).isEqualTo(3L * content.length));
     assertThat(CLUSTER.getObject("usw", "video")).isEqualTo(content);
     assertNoSpaceIsLeaked();
   }
@@ -165,7 +167,8 @@ class GatewayFailureIT {
       CLUSTER.putObject("usw-1", step.name(), step.createVersion("old"));
     }
     for (Step step : Step.values()) {
-      var upload = SteppedRequest.startPut(CLUSTER, GATEWAY, step.name(), step.createVersion("new"));
+      var upload =
+          SteppedRequest.startPut(CLUSTER, GATEWAY, step.name(), step.createVersion("new"));
       upload.sendUpTo(step == Step.ADMITTED ? 0 : step.hasWholeBody() ? SIZE - 1 : SIZE / 2);
       uploads.put(step, upload);
     }
@@ -194,7 +197,9 @@ class GatewayFailureIT {
     for (Step step : Step.values()) {
       byte[] content = CLUSTER.getObject("usw-1", step.name());
       boolean isNew = step.hasWholeBody() && Arrays.equals(content, step.createVersion("new"));
-      assertThat(isNew || Arrays.equals(content, step.createVersion("old"))).as(step.name()).isTrue();
+      assertThat(isNew || Arrays.equals(content, step.createVersion("old")))
+          .as(step.name())
+          .isTrue();
     }
   }
 
@@ -243,7 +248,8 @@ class GatewayFailureIT {
               .formatted(part.partNumber(), part.eTag()));
     }
     byte[] body = xml.append("</CompleteMultipartUpload>").toString().getBytes(UTF_8);
-    var withoutBody = completion.toBuilder().multipartUpload((CompletedMultipartUpload) null).build();
+    var withoutBody =
+        completion.toBuilder().multipartUpload((CompletedMultipartUpload) null).build();
     S3Client home = CLUSTER.getClient("sin");
     // The completion fails while the first part is short of its copy on the dead gateway.
     waitUntil(

@@ -76,7 +76,8 @@ class OverloadIT {
           .as(key)
           .isTrue();
     }
-    assertThat(CLUSTER.getClient("sin").listObjectsV2Paginator(list -> list.bucket(BUCKET)).contents())
+    assertThat(
+            CLUSTER.getClient("sin").listObjectsV2Paginator(list -> list.bucket(BUCKET)).contents())
         .extracting(S3Object::key)
         .doesNotContainAnyElementsOf(refusedKeys);
     CLUSTER.waitUntilReady();

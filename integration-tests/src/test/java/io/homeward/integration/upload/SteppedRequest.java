@@ -58,7 +58,9 @@ final class SteppedRequest implements AutoCloseable {
     response = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
     var head = new StringBuilder(request.httpRequest().method() + " " + url.getFile());
     head.append(" HTTP/1.1\r\nExpect: 100-continue\r\n");
-    request.signedHeaders().forEach((name, values) -> head.append(name + ": " + values.getFirst() + "\r\n"));
+    request
+        .signedHeaders()
+        .forEach((name, values) -> head.append(name + ": " + values.getFirst() + "\r\n"));
     if (!request.signedHeaders().containsKey("content-length")) {
       head.append("Content-Length: " + body.length + "\r\n");
     }
