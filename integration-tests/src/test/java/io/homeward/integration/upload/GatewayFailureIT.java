@@ -146,8 +146,7 @@ class GatewayFailureIT {
     deleteAllExcept("video");
     CLUSTER.waitForDrain();
     // A home region of five nodes keeps three copies.
-    waitUntil(
-        "compaction", () -> assertThat(sumStoredBytes()).isEqualTo(3L * content.length));
+    waitUntil("compaction", () -> assertThat(sumStoredBytes()).isEqualTo(3L * content.length));
     assertThat(CLUSTER.getObject("usw", "video")).isEqualTo(content);
     assertNoSpaceIsLeaked();
   }
