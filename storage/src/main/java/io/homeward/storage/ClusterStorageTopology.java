@@ -37,6 +37,11 @@ public final class ClusterStorageTopology implements StorageTopology {
   }
 
   @Override
+  public boolean isRegionReachable(String region) {
+    return health.isRegionReachable(region);
+  }
+
+  @Override
   public List<Integer> listCacheNodes() {
     ClusterSnapshot snapshot = view.getSnapshot();
     return snapshot.getActiveNodes(findRegion(snapshot, localNodeId), Role.ROLE_STORAGE).stream()

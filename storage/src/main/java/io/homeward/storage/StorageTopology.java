@@ -12,6 +12,9 @@ public interface StorageTopology {
   /** Returns false for a node that is believed to be down. Readers try it last. */
   boolean isLive(int nodeId);
 
+  /** Returns false for a region that is believed to be cut off from this one. */
+  boolean isRegionReachable(String region);
+
   /** Returns the storage nodes of this node's region, which share its read cache. */
   List<Integer> listCacheNodes();
 }

@@ -57,6 +57,7 @@ public final class SimulatedStorageCluster {
   private final List<Integer> readNodeIds = new ArrayList<>();
   private long crossRegionBytes;
   private long nextId = 1;
+  private boolean isPartitioned;
 
   public SimulatedStorageCluster(long seed) {
     this(seed, StorageSettings.DEFAULTS.withCapacityBytes(1L << 30));
@@ -85,14 +86,14 @@ public final class SimulatedStorageCluster {
         crossRegionBytes += Placements.sumLengths(request.getRangesList());
       }
     }
-    return false;
+    return isPartitioned && isHome(message.sourceNodeId()) != isHome(message.targetNodeId());
   }
 
   private static boolean isHome(int nodeId) {
     return nodeId <= LAST_HOME_NODE || nodeId == HOME_CLIENT;
   }
 
-  private static StorageTopology createTopology(int localNodeId) {
+  private StorageTopology createTopology(int localNodeId) {
     return new StorageTopology() {
       @Override
       public int getLocalNodeId() {
@@ -110,10 +111,19 @@ public final class SimulatedStorageCluster {
       }
 
       @Override
+      public boolean isRegionReachable(String region) {
+        return !isPartitioned;
+      }
+
+      @Override
       public List<Integer> listCacheNodes() {
         return IntStream.rangeClosed(1, LAST_NODE).filter(this::isInLocalRegion).boxed().toList();
       }
     };
+  }
+
+  public void partitionRegions() {
+    isPartitioned = true;
   }
 
   public void stopNode(int nodeId) {

@@ -49,6 +49,11 @@ public final class ClusterExtentReader implements ExtentReader {
     return new FragmentStream(fragments, reads, health.getScheduler(), readAheadBudget);
   }
 
+  /** Returns whether no replica of {@code extent} is on this side of a partition. */
+  boolean isCutOff(ExtentLocation extent) {
+    return !topology.isRegionReachable(extent.getRegion()) && !placementReader.isLocal(extent);
+  }
+
   /** Returns the reader that bypasses the cache. */
   public PlacementReader getPlacementReader() {
     return placementReader;

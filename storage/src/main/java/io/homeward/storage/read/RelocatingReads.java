@@ -2,6 +2,7 @@ package io.homeward.storage.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 final class RelocatingReads {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration CUT_OFF_CHECK_PERIOD = Duration.ofSeconds(4);
 
   /** An unchanged placement is not asked again after a read that took this long to fail. */
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(3);
@@ -59,13 +61,41 @@ final class RelocatingReads {
       CompletableFuture<ExtentLocation> lookup, ByteRange range, int attempt, long startNanos) {
     return lookup.thenCompose(
         extent ->
-            reader
-                .readRanges(extent, List.of(range), ReadPriority.FOREGROUND)
+            readUnlessCutOff(extent, range)
                 .exceptionallyCompose(
                     failure ->
                         isStopped || attempt == MAX_ATTEMPT_COUNT
                             ? CompletableFuture.failedFuture(failure)
                             : retryRead(lookup, range, attempt, startNanos, failure)));
+  }
+
+  /** Without this, a read from a cut-off region would wait for each replica's timeout in turn. */
+  private CompletableFuture<ByteBuf> readUnlessCutOff(ExtentLocation extent, ByteRange range) {
+    var result = new CompletableFuture<ByteBuf>();
+    Cancellable check =
+        scheduler.scheduleRepeatedly(
+            CUT_OFF_CHECK_PERIOD,
+            () -> {
+              if (reader.isCutOff(extent)) {
+                result.completeExceptionally(
+                    new StorageException(
+                        Reason.SOURCE_UNREACHABLE,
+                        0,
+                        "The only copies are in region=" + extent.getRegion()));
+              }
+            });
+    reader
+        .readRanges(extent, List.of(range), ReadPriority.FOREGROUND)
+        .whenComplete(
+            (data, failure) -> {
+              check.cancel();
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              } else if (!result.complete(data)) {
+                data.release();
+              }
+            });
+    return result;
   }
 
   @SuppressWarnings("UndefinedEquals") // Lookups are compared by identity.

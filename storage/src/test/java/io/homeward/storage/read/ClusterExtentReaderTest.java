@@ -78,6 +78,22 @@ class ClusterExtentReaderTest {
   }
 
   @Test
+  void servesCachedBytesOfCutOffRegionAndFailsSoonOnOthers() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+    cluster.read(HOME_CLIENT, extent, 0, 1000);
+    cluster.partitionRegions();
+
+    assertThat(cluster.read(HOME_CLIENT, extent, 0, 1000)).isEqualTo(Arrays.copyOf(data, 1000));
+    Duration duration =
+        measureVirtualTime(
+            () ->
+                assertThatThrownBy(() -> cluster.read(HOME_CLIENT, extent, 1000, 1000))
+                    .hasMessageContaining("SOURCE_UNREACHABLE"));
+
+    assertThat(duration).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
   void reconstructsCodedExtentAfterAnyTwoLosses() {
     for (int first = 11; first <= 16; first++) {
       for (int second = first + 1; second <= 16; second++) {
