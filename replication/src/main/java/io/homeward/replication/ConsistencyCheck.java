@@ -125,7 +125,7 @@ final class ConsistencyCheck {
     leakedReplicaCount++;
     leakedBytes += replica.getLength();
     addProblem(
-        "leaked: replica %x of extent %x on %s"
+        "leaked: replica %x of extent %016x on %s"
             .formatted(
                 replica.getKey().getReplicaId(), replica.getKey().getExtentId(), node.getName()));
   }
@@ -158,7 +158,7 @@ final class ConsistencyCheck {
             .map(Node::getName)
             .toList();
     addProblem(
-        "%s: extent %x has no intact replica on %s"
+        "%s: extent %016x has no intact replica on %s"
             .formatted(
                 isMissing ? "missing" : "under-replicated", ExtentRows.getId(row), nodeNames));
   }

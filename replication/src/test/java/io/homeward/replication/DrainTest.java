@@ -201,6 +201,20 @@ class DrainTest {
   }
 
   @Test
+  void keepsNearbyReplicasIfTargetsFailBeforeTheSwap() {
+    cluster.health.setRegionReachable(NEARBY, false);
+    long extentId = writer.writeExtent(1000, 11, 12, 13);
+    int workerNodeId = runUntilWorkerReaches(Step.SWAP);
+
+    cluster.getRow(extentId).getLease().getTargetsList().stream()
+        .filter(target -> target.getNodeId() != workerNodeId)
+        .forEach(target -> cluster.kill(target.getNodeId()));
+
+    cluster.runUntil(() -> cluster.isAtHome(extentId), 20);
+    assertThat(cluster.getNodeIds(extentId)).allMatch(nodeId -> cluster.getStorage(nodeId) != null);
+  }
+
+  @Test
   void inventoryDeletesReplicasThatADeposedLeaderLeft() {
     long extentId = writer.writeExtent(1000, 11, 12, 13);
     cluster.runUntil(() -> cluster.isAtHome(extentId), 5);

@@ -10,6 +10,7 @@ import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
+import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.protocol.storage.Fragment;
@@ -80,8 +81,7 @@ public final class CatalogLeader implements AutoCloseable {
       case CHECK_REDUNDANCY -> checkRedundancy(request.getCheckRedundancy().getFragmentsList());
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
       case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
-      case COMPLETE_TASK ->
-          log.proposeForCaller(command.setCompleteTask(request.getCompleteTask()));
+      case COMPLETE_TASK -> completeTask(request.getCompleteTask());
       case ABANDON_TASK -> abandonTask(request.getAbandonTask());
       case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
       case LIST_REFERENCES ->
@@ -139,6 +139,18 @@ public final class CatalogLeader implements AutoCloseable {
                     worker.getId(),
                     acquire.getOnlyUrgent()))
         .orElseGet(() -> completedFuture(createResponse(false)));
+  }
+
+  /** Keeps the old placement if a target has failed since it synced, as after a worker's pause. */
+  private CompletableFuture<CatalogResponse> completeTask(CompleteTask completion) {
+    boolean hasLostTarget =
+        log.getLocalState().findExtent(completion.getLease().getExtentId()).stream()
+            .flatMap(row -> row.getLease().getTargetsList().stream())
+            .anyMatch(target -> nodes.isGone(target.getNodeId()));
+    return hasLostTarget
+        ? log.propose(CatalogCommand.newBuilder().setRevokeLease(completion.getLease()))
+            .thenApply(_ -> createResponse(false))
+        : log.proposeForCaller(CatalogCommand.newBuilder().setCompleteTask(completion));
   }
 
   private CompletableFuture<CatalogResponse> abandonTask(AbandonTask abandon) {

@@ -237,6 +237,17 @@ public class TestCluster extends ClusterLifecycle {
     waitUntil("repair to end", () -> assertZero(getStatus(), "under_replicated_extent_count"));
   }
 
+  /** Waits until every consensus group has a leader and all of its voters. */
+  public void waitForHealthyGroups() {
+    waitUntil(
+        "healthy groups",
+        () ->
+            assertThat(getStatus().required("groups"))
+                .isNotEmpty()
+                .allSatisfy(
+                    group -> assertThat(group.path("state").asText()).isEqualTo("HEALTHY")));
+  }
+
   /** Waits until {@code homeward fsck} finds nothing missing, under-replicated or leaked. */
   public void waitForCleanFsck() {
     waitUntil("fsck to pass", () -> run("fsck").assertSuccess());

@@ -80,6 +80,11 @@ final class TaskRunner {
             .setExtentId(task.getSource().getExtentId())
             .setLeaseId(task.getLease().getLeaseId())
             .build();
+    LOG.debug(
+        "Copying extentId={} as {}, bytes={}",
+        "%016x".formatted(lease.getExtentId()),
+        task.getLease().getKind(),
+        getSize(task));
     return copy(task, lease)
         .thenCompose(completion -> complete(completion, MAX_COMPLETION_ATTEMPTS))
         .exceptionally(failure -> abandon(lease, Futures.unwrap(failure)))
@@ -180,7 +185,7 @@ final class TaskRunner {
   private Outcome abandon(LeaseRef lease, Throwable failure) {
     AbandonTask.Builder abandon = AbandonTask.newBuilder().setLease(lease);
     Outcome outcome = Outcome.FAILED;
-    String extentId = Long.toHexString(lease.getExtentId());
+    String extentId = "%016x".formatted(lease.getExtentId());
     switch (failure) {
       case CancellationException _ -> outcome = Outcome.LEASE_ENDED;
       case StorageException storage -> {

@@ -1,0 +1,76 @@
+#!/usr/bin/env bash
+# Usage: benchmarks/drain.sh [OBJECT_SIZE [BACKLOG_SIZE [ROUND_TRIP [BANDWIDTH]]]]
+#
+# Builds a backlog in usw behind a slow link, opens the link, and prints the payload rate of the
+# drain. Defaults: 20KB objects, a 2GB backlog, 180ms and 500Mbps. Sizes are decimal (KB, MB, GB),
+# and BANDWIDTH is in Mbps. Variables: those of lib.sh, and
+#   UPLOAD_MBPS  the offered load while the backlog builds (default: 800)
+#   OUTAGE       seconds for which the link is cut before it opens (default: 0)
+set -euo pipefail
+# shellcheck source=benchmarks/lib.sh
+source "$(dirname "$0")/lib.sh"
+print_help_if_requested "$@"
+
+object_bytes=$(numfmt --from=si "$(tr -d B <<<"${1:-20KB}")")
+backlog_bytes=$(numfmt --from=si "$(tr -d B <<<"${2:-2GB}")")
+round_trip=${3:-180ms}
+link_mbps=$(tr -dc 0-9 <<<"${4:-500Mbps}")
+upload_rate=$(jq -n "${UPLOAD_MBPS:-800} * 125000 / $object_bytes")
+upload_millis=$(jq -n "$backlog_bytes / ${UPLOAD_MBPS:-800} / 125 | ceil")
+
+start_cluster --regions sin,usw
+admin_endpoint=$(jq -r '.nodes[0].admin_endpoint' "$cluster_directory/cluster.json")
+credentials=$(jq -r '"user = " + .access_key + ":" + .secret_key' "$cluster_directory/cluster.json")
+
+# Prints the time, the pending bytes and the bytes received from usw. It starts no JVM.
+sample_backlog() {
+  curl --silent --fail --config - "$admin_endpoint/api/status" <<<"$credentials" |
+    jq -c '{time: now, pending: .regions.usw.pending_bytes,
+      received: ([.links[] | select(.from == "usw").transferred_bytes] | add)}'
+}
+
+run_homeward dev link sin usw --rtt "$round_trip" --bandwidth 20Mbps >/dev/null
+run_homeward bench --region usw --size "$object_bytes" --rate "$upload_rate" --read-fraction 0 \
+  --list-rate 0 --warm-up 0 --duration "${upload_millis}ms" --timeout 10min \
+  --output "$cluster_directory/upload.json" >/dev/null
+sleep 3 # The last extents are sealed after 2 s without a write.
+
+if ((${OUTAGE:-0} > 0)); then
+  run_homeward dev partition sin usw >/dev/null
+  run_homeward dev link sin usw --bandwidth "${link_mbps}Mbps" >/dev/null
+  sleep "$OUTAGE"
+  run_homeward dev heal >/dev/null
+else
+  run_homeward dev link sin usw --bandwidth "${link_mbps}Mbps" >/dev/null
+fi
+
+samples=$cluster_directory/samples.json
+deadline=$((SECONDS + 600))
+until sample_backlog | tee -a "$samples" | jq -e '.pending == 0' >/dev/null; do
+  ((SECONDS < deadline)) || {
+    echo "The backlog did not drain within 600 s" >&2
+    exit 1
+  }
+  sleep 0.2
+done
+
+# The steady rate leaves out the first and the last tenth. Bytes that cross twice are not payload.
+jq -r --slurp --slurpfile upload "$cluster_directory/upload.json" --argjson link "$link_mbps" '
+  def percent(bytes; seconds): bytes / seconds / 125000 / $link * 1000 | round / 10;
+  def tenths: . * 10 | round / 10;
+  .[0].time as $start | (.[-1].time - $start) as $seconds
+  | map(select(.received != null)) as $all
+  | $upload[0].uploaded_bytes as $uploaded
+  | ($uploaded - $all[0].received) as $payload
+  | ($all[-1].received / $uploaded) as $crossings
+  | ($all | map(select((.received - $all[0].received) / $payload | . > 0.1 and . < 0.9))) as $middle
+  | ([range(5; $all | length) as $i | $all[$i - 5] as $from | $all[$i]
+      | select(percent(.received - $from.received; .time - $from.time) >= 90) | $from.time]
+     | first) as $full
+  | "\($payload / 1e6 | round) MB in \($seconds | tenths) s: "
+  + "\(percent($payload; $seconds))% of the link overall, "
+  + (if ($middle | length) < 2 then "" else
+      "\(percent(($middle[-1].received - $middle[0].received) / $crossings;
+                 $middle[-1].time - $middle[0].time))% steady, " end)
+  + "90% reached after \(if $full then $full - $start | tenths else "-" end) s, "
+  + "each byte crossed \($crossings * 1000 | round / 1000) times"' "$samples"

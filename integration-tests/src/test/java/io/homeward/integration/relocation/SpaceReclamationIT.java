@@ -1,0 +1,125 @@
+package io.homeward.integration.relocation;
+
+import static io.homeward.integration.harness.TestCluster.BUCKET;
+import static io.homeward.integration.harness.TestCluster.waitUntil;
+import static io.homeward.integration.relocation.ClusterProbes.getStoredBytes;
+import static io.homeward.integration.relocation.ClusterProbes.waitUntilSettled;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.homeward.integration.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Released bytes leave the disks. */
+class SpaceReclamationIT {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(
+          "--regions=sin,usw",
+          "--set=extents.grace_period=2s",
+          "--set=extents.erase_deadline=10s",
+          "--set=storage.cache_retention=5s");
+
+  private final ObjectSet objects = new ObjectSet(CLUSTER);
+
+  @Test
+  void reclaimsOverwrittenDeletedAbortedAndUncommittedBytes() {
+    waitUntilSettled(CLUSTER);
+    long initialBytes = getStoredBytes(CLUSTER, "sin");
+    for (String region : List.of("usw", "sin")) {
+      objects.put(region, region + "-overwritten", 3_000_000);
+      objects.put(region, region + "-deleted", 3_000_000);
+      objects.put(region, region + "-kept", 500_000);
+      abortMultipartUpload(CLUSTER.getClient(region));
+      putWithFailingCondition(CLUSTER.getClient(region), objects.getKey(region + "-kept"));
+    }
+    CLUSTER.waitForDrain();
+
+    for (String region : List.of("usw", "sin")) {
+      objects.put(region, region + "-overwritten", 1000);
+      objects.delete(region, region + "-deleted");
+    }
+    CLUSTER.kill("usw-1");
+
+    // Five home nodes keep three copies.
+    long expectedBytes = initialBytes + 3 * 2 * (500_000 + 1000);
+    waitUntil(
+        "compaction",
+        () ->
+            assertThat(getStoredBytes(CLUSTER, "sin"))
+                .isBetween(expectedBytes, expectedBytes + 100_000));
+    waitUntilSettled(CLUSTER);
+    objects.assertReadableFrom("usw-2");
+  }
+
+  @Test
+  void erasesOneDeletedThumbnailFromEveryFile() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      objects.put("usw", "thumbnail-" + i, 20_000);
+    }
+    String sample = new String(objects.getExpectedContent("thumbnail-7"), 0, 32, ISO_8859_1);
+    objects.assertReadableFrom("sin");
+    CLUSTER.waitForDrain();
+    objects.assertReadableFrom("usw");
+    assertThat(listFilesContaining(sample)).isNotEmpty();
+
+    objects.delete("usw", "thumbnail-7");
+
+    waitUntil("the erasure", () -> assertThat(listFilesContaining(sample)).isEmpty());
+    objects.assertReadableFrom("usw");
+    CLUSTER.waitForCleanFsck();
+  }
+
+  private void abortMultipartUpload(S3Client client) {
+    String key = objects.getKey("aborted");
+    String uploadId = client.createMultipartUpload(each -> each.bucket(BUCKET).key(key)).uploadId();
+    client.uploadPart(
+        each -> each.bucket(BUCKET).key(key).uploadId(uploadId).partNumber(1),
+        RequestBody.fromBytes(new byte[2_000_000]));
+    client.abortMultipartUpload(each -> each.bucket(BUCKET).key(key).uploadId(uploadId));
+  }
+
+  private static void putWithFailingCondition(S3Client client, String existingKey) {
+    assertThatExceptionOfType(S3Exception.class)
+        .isThrownBy(
+            () ->
+                client.putObject(
+                    each -> each.bucket(BUCKET).key(existingKey).ifNoneMatch("*"),
+                    RequestBody.fromBytes(new byte[1_000_000])))
+        .satisfies(error -> assertThat(error.statusCode()).isEqualTo(412));
+  }
+
+  private static List<Path> listFilesContaining(String sample) throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (var node : CLUSTER.readClusterFile().nodes()) {
+      try (Stream<Path> files = Files.list(Path.of(node.dataDirectory(), "extents"))) {
+        for (Path file : files.toList()) {
+          if (containsText(file, sample)) {
+            found.add(file);
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private static boolean containsText(Path file, String text) throws IOException {
+    try {
+      return Files.readString(file, ISO_8859_1).contains(text);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+# Who decides what to copy next
+
+## Problem
+
+The backlog lives in several shards, and any of hundreds of storage nodes can do the copying. The
+drain must go oldest first and fill the link, a node's repair must spread over many nodes, and an
+idle cluster must cost nothing. An outage must not cause retries in proportion to the backlog.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Workers poll every shard | Nodes times shards calls per interval when idle, and each new extent waits for the interval. |
+| Workers hold a long poll on every shard | The same number of parked calls, all lost at each change of leader. |
+| The leader pushes leased tasks | It must log the lease before it knows that the worker has room, so a busy cluster logs and revokes in a loop. No shard sees the other shards' older tasks. |
+| **Hint, then pull** | Chosen. |
+
+These were compared on paper; only the last was built. A leader sends an unlogged hint with the rank
+of its first task. A worker keeps one rank per shard and source region, and pulls from the lowest
+when it has room. That orders the drain across shards without coordination, and a lost hint costs
+one 250 ms tick.
+
+The leader's queue in memory is only a cache of extent ids. The task is derived again from the row
+and node health when a worker asks, so a node that returned, or an extent that was deleted, cancels
+its task without any bookkeeping.
+
+## Leases without log entries
+
+Sessions and task leases are renewed in the leader's memory. Only grants and revocations are logged,
+and a swap is checked against the lease id, so a new leader can start every timeout anew. Logging
+renewals would add one entry per gateway thread every 2 s to an idle cluster.
+
+## Deleting retired replicas
+
+A durable queue of deletions would cost a second log entry per swap, and still miss the replica that
+a paused worker creates after its lease has ended. Inventory is needed for that anyway. So the leader
+deletes once, from memory, and inventory is the only guarantee.
+
+## What went wrong
+
+- **Opening a session.** Each attempt had a new token. On a loaded machine an attempt that had timed
+  out arrived after its successor and expired it: one gateway went through five incarnations at
+  start-up. All attempts until the first answer now share a token.
+- **Rebalancing.** The first version asked each shard to move a number of bytes off each full node.
+  The requests chose the same extents and did not see each other's targets. In the simulation (40
+  extents, 10 nodes growing to 14) four nodes traded the same 8 replicas forever, while one stayed at
+  31 and another at 16. Choosing the emptiest target at lease time did not end that. The leader now
+  plans a whole round against one model of the load, and every move must improve it.
+- **An urgent copy home** for ship-home-first buckets was built and removed: the gateway writes such
+  uploads straight to the home region, which saves the seal, the lease and the nearby copies.
