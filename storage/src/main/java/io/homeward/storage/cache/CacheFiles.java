@@ -19,7 +19,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Holds cached bytes in a few append-only files, and deletes the oldest file first. They are never
- * synced, so the page cache is the cache's memory and the disk its overflow.
+ * synced. Writes bypass the page cache, whose write-back would stall other files' syncs; reads use
+ * it, so popular bytes are served from memory.
  */
 public final class CacheFiles {
   public static final String NAME_PREFIX = "cache-";

@@ -11,12 +11,12 @@ import java.util.concurrent.CompletableFuture;
  * missing file and {@link DiskFullException} for a full device.
  */
 public interface Disk {
-  /** The alignment of positions, lengths and buffers of synced writes and uncached reads. */
+  /** The alignment of positions, lengths and buffers of writes and uncached reads. */
   int ALIGNMENT = 4096;
 
   /** When a write completes. */
   enum WriteMode {
-    /** Once it is in the page cache. */
+    /** Once it can be read. */
     UNSYNCED,
     /** Once it and the file's name are durable. */
     SYNCED,

@@ -58,8 +58,7 @@ public final class FileSystemDisk implements Disk {
 
   /**
    * Without {@code prefersDirectIo}, every write goes through the page cache. That costs more CPU
-   * and slows other files' syncs (journal/extent-writes.md); it suits only a file system whose
-   * {@code O_DIRECT} is slow.
+   * (journal/extent-writes.md); it suits only a file system whose {@code O_DIRECT} is slow.
    */
   public FileSystemDisk(Path directory, Scheduler scheduler, boolean prefersDirectIo) {
     this.directory = directory.toAbsolutePath();
@@ -253,9 +252,9 @@ public final class FileSystemDisk implements Disk {
         Set<OpenOption> options = new HashSet<>(List.of(CREATE, WRITE));
         if (mode != WriteMode.UNSYNCED) {
           options.add(DSYNC);
-          if (usesDirectIo) {
-            options.add(DIRECT);
-          }
+        }
+        if (usesDirectIo) {
+          options.add(DIRECT);
         }
         openChannel = FileChannel.open(path, options);
       }

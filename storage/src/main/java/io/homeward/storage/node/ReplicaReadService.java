@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,12 +124,19 @@ final class ReplicaReadService {
             });
   }
 
+  /** A failure to open a file that exists, as for lack of descriptors, says nothing about it. */
+  private static boolean indicatesDamage(Throwable cause) {
+    return cause instanceof FileSystemException
+        ? cause instanceof NoSuchFileException
+        : cause instanceof IOException || cause instanceof UncheckedIOException;
+  }
+
   private ReadStatus reportFailure(StoredReplica replica, Throwable failure) {
     Throwable cause = Futures.unwrap(failure);
     if (!replica.equals(store.findReplica(replica.id))) {
       return ReadStatus.READ_STATUS_MISSING;
     }
-    if (!(cause instanceof IOException || cause instanceof UncheckedIOException)) {
+    if (!indicatesDamage(cause)) {
       LOG.warn("Cannot read replica={}", replica.id, cause);
       return ReadStatus.READ_STATUS_UNAVAILABLE;
     }
