@@ -1,6 +1,7 @@
 package io.homeward.consensus.jraft;
 
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.consensus.RaftRequest;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -78,15 +80,35 @@ public final class JraftRuntime {
           Thread.ofPlatform().daemon().name("raft-blocking-", 1).factory());
     }
 
-    /**
-     * The log manager submits one task per follower for every new entry. They only build a request,
-     * so they run on the thread that sends it, which saves four wake-ups per entry.
-     */
     @Override
     public Future<?> submit(Runnable task) {
-      return task.getClass().getNestHost() == LogManagerImpl.class
-          ? CompletableFuture.runAsync(task, getNetworkScheduler())
-          : super.submit(task);
+      Class<?> submitter = task.getClass().getNestHost();
+      if (submitter == LogManagerImpl.class) {
+        // One task per follower and entry, which only builds a request. Running it on the thread
+        // that sends the request saves four thread switches per entry.
+        return CompletableFuture.runAsync(task, getNetworkScheduler());
+      }
+      if (submitter == LocalSnapshotCopier.class) {
+        var download = new UncancellableTask(task);
+        execute(download);
+        return download;
+      }
+      return super.submit(task);
+    }
+  }
+
+  /**
+   * JRaft does not wait for a snapshot download whose future it has cancelled, so the download
+   * could delete the files of its successor. It ends promptly by its own flag as well.
+   */
+  private static final class UncancellableTask extends FutureTask<Boolean> {
+    UncancellableTask(Runnable task) {
+      super(task, true);
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      return false;
     }
   }
 }

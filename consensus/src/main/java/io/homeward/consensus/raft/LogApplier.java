@@ -50,6 +50,7 @@ final class LogApplier<C extends MessageLite, R> {
 
   private @Nullable RocksKeyValueStore store;
   private AppliedState appliedState = AppliedState.getDefaultInstance();
+  private CompletableFuture<Void> pendingDeletions = CompletableFuture.completedFuture(null);
   private long appliedBytes;
   private boolean hasFailed;
 
@@ -91,8 +92,8 @@ final class LogApplier<C extends MessageLite, R> {
     store = null;
     appliedState = AppliedState.getDefaultInstance();
     return closed == null
-        ? CompletableFuture.completedFuture(null)
-        : host.runBlocking(closed::close);
+        ? pendingDeletions
+        : pendingDeletions.thenCompose(_ -> host.runBlocking(closed::close));
   }
 
   void openRows(GroupDisk disk) throws IOException {
@@ -189,7 +190,11 @@ final class LogApplier<C extends MessageLite, R> {
           store = rows;
           appliedState = state;
           if (previous != null) {
-            host.runBlocking(() -> disk.deleteRows(previous));
+            // Whatever a failed deletion leaves behind is deleted at the next start.
+            pendingDeletions =
+                pendingDeletions
+                    .thenCompose(_ -> host.runBlocking(() -> disk.deleteRows(previous)))
+                    .exceptionally(_ -> null);
           }
           stateMachine.reloadState(rows);
         });

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
@@ -47,6 +47,7 @@ final class RaftTestCluster implements AutoCloseable {
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
   private final List<String> acknowledgedValues = new ArrayList<>();
+  private final Set<String> concurrentValues = ConcurrentHashMap.newKeySet();
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -163,26 +164,36 @@ final class RaftTestCluster implements AutoCloseable {
         .leaderNodeId();
   }
 
+  /** Proposes {@code count} new values to each supposed leader, and does not wait. */
+  void startWrites(int count) {
+    for (int leader : listLeaders()) {
+      proposeValues(leader, count).thenAccept(concurrentValues::addAll);
+    }
+  }
+
   /** Proposes new values concurrently, and further ones until {@code count} are acknowledged. */
   void writeValues(int count) {
     int expectedCount = acknowledgedValues.size() + count;
     awaitWithTimeout()
         .until(
             () -> {
-              int leader = awaitLeader();
-              IntStream.range(acknowledgedValues.size(), expectedCount)
-                  .mapToObj(_ -> "%0100d".formatted(writeCount++))
-                  .map(
-                      value ->
-                          callAsync(leader, group -> group.propose(StringValue.of(value)))
-                              .handle((_, failure) -> failure == null ? value : ""))
-                  .toList()
-                  .stream()
-                  .map(CompletableFuture::join)
-                  .filter(value -> !value.isEmpty())
-                  .forEach(acknowledgedValues::add);
+              int missingCount = expectedCount - acknowledgedValues.size();
+              acknowledgedValues.addAll(proposeValues(awaitLeader(), missingCount).join());
               return acknowledgedValues.size() == expectedCount;
             });
+  }
+
+  /** Returns the acknowledged values, in the order in which they were proposed. */
+  private CompletableFuture<List<String>> proposeValues(int nodeId, int count) {
+    List<CompletableFuture<Optional<String>>> writes = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      String value = "%0100d".formatted(writeCount++);
+      writes.add(
+          callAsync(nodeId, group -> group.propose(StringValue.of(value)))
+              .handle((_, failure) -> Optional.of(value).filter(_ -> failure == null)));
+    }
+    return Futures.collectAll(writes)
+        .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
   }
 
   void forgetWrites(int count) {
@@ -194,7 +205,10 @@ final class RaftTestCluster implements AutoCloseable {
   /** Checks that the leader has every acknowledged value once, and that {@code nodeIds} agree. */
   void assertConsistent(List<Integer> nodeIds) {
     writeValues(1);
+    Set<String> missingValues = new HashSet<>(concurrentValues);
     List<String> expected = callLeader(group -> group.read(ListStateMachine::listValues));
+    expected.forEach(missingValues::remove);
+    assertThat(missingValues).isEmpty();
     assertThat(expected).doesNotHaveDuplicates().containsSubsequence(acknowledgedValues);
     for (int nodeId : nodeIds) {
       awaitWithTimeout().until(() -> listLocalValues(nodeId).equals(expected));
