@@ -83,14 +83,19 @@ public final class ExtentCatalogClient {
     return callSessionShard(homeRegion, sessionId, request).thenApply(_ -> null);
   }
 
-  /** Records open extents before anything is written to them; returns them in the same order. */
+  /**
+   * Records open extents before anything is written to them, and returns them.
+   *
+   * @param sequence positive, and greater than that of the session's previous registration. Repeat
+   *     a call until it is answered, or its extents stay open until the session ends.
+   */
   public CompletableFuture<List<ExtentLocation>> registerExtents(
-      String homeRegion, long sessionId, List<ExtentSpec> extents) {
+      String homeRegion, long sessionId, long sequence, List<ExtentSpec> extents) {
     var register =
         RegisterExtents.newBuilder()
             .setSessionId(sessionId)
             .addAllExtents(extents)
-            .setToken(random.nextLong());
+            .setSequence(sequence);
     return callSessionShard(
             homeRegion, sessionId, CatalogRequest.newBuilder().setRegisterExtents(register))
         .thenApply(CatalogResponse::getLocationsList);

@@ -3,6 +3,7 @@ package io.homeward.gateway;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.SessionExpiredException;
+import io.homeward.index.IndexException;
 import io.homeward.protocol.extents.ExtentSeal;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.UpdateExtents;
@@ -34,6 +35,8 @@ final class Session {
   /** Bounded by the ranges of the registered extents, since none is added while home is away. */
   private final Queue<Consumer<UpdateExtents.Builder>> changes = new ArrayDeque<>();
 
+  private CompletableFuture<?> lastRegistration = CompletableFuture.completedFuture(null);
+  private long registrationCount;
   private boolean isUpdating;
   private boolean isClosing;
 
@@ -74,8 +77,17 @@ final class Session {
         });
   }
 
+  /**
+   * The catalog remembers one registration per session. Each is therefore repeated until it is
+   * answered, before the next starts; an extent unknown to its writer would never be sealed.
+   */
   CompletableFuture<List<ExtentLocation>> registerExtents(List<ExtentSpec> specs) {
-    return watchForExpiry(catalog.registerExtents(homeRegion, id, specs));
+    var result = new CompletableFuture<List<ExtentLocation>>();
+    long sequence = ++registrationCount;
+    CompletableFuture<?> previous = lastRegistration;
+    lastRegistration = result;
+    previous.whenComplete((_, _) -> sendRegistration(sequence, specs, result));
+    return result;
   }
 
   void sealExtent(long extentId, long length) {
@@ -95,6 +107,23 @@ final class Session {
   void close() {
     isClosing = true;
     startUpdating();
+  }
+
+  private void sendRegistration(
+      long sequence, List<ExtentSpec> specs, CompletableFuture<List<ExtentLocation>> result) {
+    watchForExpiry(catalog.registerExtents(homeRegion, id, sequence, specs))
+        .whenComplete(
+            (locations, failure) -> {
+              if (failure == null) {
+                result.complete(locations);
+              } else if (Futures.unwrap(failure) instanceof IndexException && acceptsUploads()) {
+                context
+                    .getScheduler()
+                    .schedule(RETRY_DELAY, () -> sendRegistration(sequence, specs, result));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
   }
 
   private void addChange(Consumer<UpdateExtents.Builder> change) {

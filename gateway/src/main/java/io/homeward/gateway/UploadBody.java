@@ -99,23 +99,21 @@ final class UploadBody implements Chunk.Listener {
 
   /** Returns the stored ranges in order, with adjacent ones merged. */
   List<Fragment> listFragments() {
-    List<Fragment.Builder> fragments = new ArrayList<>();
+    List<Fragment> fragments = new ArrayList<>(rangesByChunkIndex.size());
     for (StoredRange range : rangesByChunkIndex.values()) {
       long extentId = range.extent().getLocation().getExtentId();
-      Fragment.Builder last = fragments.isEmpty() ? null : fragments.getLast();
-      if (last != null
-          && last.getExtentId() == extentId
-          && last.getOffset() + last.getLength() == range.offset()) {
-        last.setLength(last.getLength() + range.length());
-      } else {
-        fragments.add(
-            Fragment.newBuilder()
-                .setExtentId(extentId)
-                .setOffset(range.offset())
-                .setLength(range.length()));
-      }
+      Fragment last = fragments.isEmpty() ? Fragment.getDefaultInstance() : fragments.getLast();
+      boolean isAdjacent =
+          last.getExtentId() == extentId && last.getOffset() + last.getLength() == range.offset();
+      long mergedLength = isAdjacent ? fragments.removeLast().getLength() : 0;
+      fragments.add(
+          Fragment.newBuilder()
+              .setExtentId(extentId)
+              .setOffset(range.offset() - mergedLength)
+              .setLength(mergedLength + range.length())
+              .build());
     }
-    return fragments.stream().map(Fragment.Builder::build).toList();
+    return fragments;
   }
 
   boolean hasBytesSentBefore(long limitNanos) {

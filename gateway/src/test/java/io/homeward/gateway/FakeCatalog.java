@@ -12,6 +12,7 @@ import io.homeward.index.IndexException;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentSpec;
+import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.storage.ByteRange;
@@ -46,9 +47,12 @@ final class FakeCatalog implements ShardRouter {
 
   final Map<Long, Row> rows = new TreeMap<>();
   boolean isReachable = true;
+  boolean isLosingRegistrationReplies;
   long currentSessionId;
   private final Scheduler scheduler;
   private long nextId = 1;
+  private RegisterExtents lastRegistration;
+  private List<ExtentLocation> lastRegistered;
 
   FakeCatalog(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -111,10 +115,7 @@ final class FakeCatalog implements ShardRouter {
       }
       case CLOSE_SESSION_ID -> expireSession();
       case REGISTER_EXTENTS ->
-          request
-              .getRegisterExtents()
-              .getExtentsList()
-              .forEach(spec -> response.addLocations(registerExtent(spec)));
+          response.addAllLocations(registerExtents(request.getRegisterExtents()));
       case UPDATE_EXTENTS -> applyUpdate(request.getUpdateExtents());
       case LOCATE_EXTENTS ->
           request
@@ -124,6 +125,17 @@ final class FakeCatalog implements ShardRouter {
       default -> {}
     }
     return response.build();
+  }
+
+  private List<ExtentLocation> registerExtents(RegisterExtents request) {
+    if (!request.equals(lastRegistration)) {
+      lastRegistration = request;
+      lastRegistered = request.getExtentsList().stream().map(this::registerExtent).toList();
+    }
+    if (isLosingRegistrationReplies) {
+      throw new IndexException(IndexStatus.INDEX_STATUS_UNAVAILABLE, "");
+    }
+    return lastRegistered;
   }
 
   private ExtentLocation registerExtent(ExtentSpec spec) {

@@ -96,6 +96,8 @@ final class GatewayFixture {
     gateway = created;
     gateway.start();
     scheduler.runUntil(gateway::isReadyForUploads, Duration.ofSeconds(5));
+    // Coded extents are registered one round trip after the first replicated ones.
+    scheduler.runFor(FakeCatalog.ROUND_TRIP_TIME);
   }
 
   static boolean isHome(int nodeId) {

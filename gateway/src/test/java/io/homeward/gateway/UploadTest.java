@@ -192,6 +192,19 @@ class UploadTest {
   }
 
   @Test
+  void learnsOfExtentsWhoseRegistrationReplyWasLost() {
+    fixture.catalog.isLosingRegistrationReplies = true;
+    fixture.putObject("key", thumbnail);
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+    fixture.catalog.isLosingRegistrationReplies = false;
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    fixture.scheduler.await(fixture.gateway.shutDown());
+
+    assertThat(fixture.catalog.rows.values()).allMatch(row -> row.sealedLength >= 0);
+  }
+
+  @Test
   void sealsAndSettlesEverythingAtShutdown() {
     fixture.putObject("key", thumbnail);
 

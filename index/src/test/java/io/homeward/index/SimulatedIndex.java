@@ -56,6 +56,7 @@ final class SimulatedIndex {
   final InMemoryClusterView view =
       new InMemoryClusterView(TestMaps.createMap(5, SHARD_COUNT, "sin", "usw"));
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
+  private long registrationCount;
 
   SimulatedIndex() {
     network.setDelay(
@@ -144,7 +145,9 @@ final class SimulatedIndex {
       var spec = ExtentSpec.newBuilder().setRegion(extentRegion).addAllNodeIds(storageNodeIds);
       extentId =
           scheduler
-              .await(catalog.registerExtents("sin", sessionId, List.of(spec.build())))
+              .await(
+                  catalog.registerExtents(
+                      "sin", sessionId, ++registrationCount, List.of(spec.build())))
               .getFirst()
               .getExtentId();
       process.scheduleRepeatedly(

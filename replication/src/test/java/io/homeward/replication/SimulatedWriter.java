@@ -39,6 +39,7 @@ final class SimulatedWriter {
   private final int nodeId;
   private final StorageClient storage;
   private final Map<Long, byte[]> bytesByExtentId = new HashMap<>();
+  private long registrationCount;
 
   SimulatedWriter(SimulatedCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -58,7 +59,10 @@ final class SimulatedWriter {
     String region = cluster.view.getSnapshot().getNode(nodeIds[0]).getRegion();
     var spec = ExtentSpec.newBuilder().setRegion(region).addAllNodeIds(List.of(nodeIds)).build();
     ExtentLocation extent =
-        await(catalog.registerExtents(SimulatedCluster.HOME, sessionId, List.of(spec))).getFirst();
+        await(
+                catalog.registerExtents(
+                    SimulatedCluster.HOME, sessionId, ++registrationCount, List.of(spec)))
+            .getFirst();
     byte[] bytes = new byte[length];
     cluster.random.nextBytes(bytes);
     bytesByExtentId.put(extent.getExtentId(), bytes);

@@ -46,9 +46,12 @@ final class WriterCommands {
       return;
     }
     SessionRow session = reader.findSession(sessionId).orElseThrow();
+    if (register.getSequence() < session.getRegisterSequence()) {
+      transaction.reject();
+      return;
+    }
     List<ExtentRow> rows = reader.findExtents(session.getRegisteredExtentIdsList());
-    if (session.getRegisterToken() != register.getToken()
-        || rows.size() != register.getExtentsCount()) {
+    if (register.getSequence() > session.getRegisterSequence()) {
       rows =
           register.getExtentsList().stream()
               .map(spec -> createExtent(shardId, sessionId, spec))
@@ -57,7 +60,7 @@ final class WriterCommands {
           .putSession(
               sessionId,
               SessionRow.newBuilder()
-                  .setRegisterToken(register.getToken())
+                  .setRegisterSequence(register.getSequence())
                   .addAllRegisteredExtentIds(rows.stream().map(ExtentRows::getId).toList())
                   .build());
     }

@@ -40,7 +40,7 @@ final class CatalogFixture {
   final CatalogReader reader = new CatalogReader(store);
   long nowMillis = 1_000_000;
   long term = 1;
-  private long nextToken = 1;
+  private long nextSequence = 1;
 
   CatalogResponse apply(CatalogCommand.Builder command) {
     command.setGracePeriodMillis(GRACE_MILLIS).setEraseDelayMillis(ERASE_DELAY_MILLIS);
@@ -52,7 +52,7 @@ final class CatalogFixture {
   }
 
   long openSession() {
-    return openSession(nextToken++);
+    return openSession(nextSequence++);
   }
 
   long openSession(long token) {
@@ -60,14 +60,14 @@ final class CatalogFixture {
     return apply(CatalogCommand.newBuilder().setOpenSession(open)).getSessionId();
   }
 
-  CatalogResponse register(long sessionId, long token, Integer... nodeIds) {
+  CatalogResponse register(long sessionId, long sequence, Integer... nodeIds) {
     var spec = ExtentSpec.newBuilder().setRegion("nearby").addAllNodeIds(List.of(nodeIds));
-    var register = RegisterExtents.newBuilder().setSessionId(sessionId).setToken(token);
+    var register = RegisterExtents.newBuilder().setSessionId(sessionId).setSequence(sequence);
     return apply(CatalogCommand.newBuilder().setRegisterExtents(register.addExtents(spec)));
   }
 
   long registerExtent(long sessionId) {
-    return register(sessionId, nextToken++, 6, 7, 8).getLocations(0).getExtentId();
+    return register(sessionId, nextSequence++, 6, 7, 8).getLocations(0).getExtentId();
   }
 
   CatalogResponse seal(long sessionId, long extentId, long length) {

@@ -172,8 +172,12 @@ public final class ShardedIndexClient implements IndexClient {
 
   @Override
   public boolean isReachable(String homeRegion) {
-    return getSnapshot().getShards(homeRegion).stream()
-        .allMatch(shard -> router.isReachable(shard.getId()));
+    for (Shard shard : getSnapshot().getShards(homeRegion)) {
+      if (!router.isReachable(shard.getId())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The shards' leaders take turns at merging. */
