@@ -11,6 +11,7 @@ import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
@@ -157,7 +158,7 @@ record CheckedClient(
     long startedNanos = cluster.timeline.getNanoTime();
     var key = new ObjectKey(access.bucket().getId(), name);
     return getStore()
-        .openObject(access, name, selection, /* prefetch= */ true)
+        .openObject(access, name, selection, ReadIntent.PREFETCH)
         .whenComplete(
             (reader, failure) -> {
               if (failure == null) {
