@@ -1,8 +1,9 @@
-"""The client of slow-connections.sh. Takes an HTTP endpoint and a number of connections."""
+"""The client of slow-connections.sh. Takes an HTTP endpoint, a connection count and a mode."""
 
 import asyncio
 import json
 import random
+import socket
 import sys
 import time
 from collections import Counter
@@ -17,6 +18,8 @@ PIECE_INTERVAL_SECONDS = 5
 RAMP_UP_SECONDS = 10
 PROBE_INTERVAL_SECONDS = 0.05
 READ_CONCURRENCY = 200
+VIDEO_SIZE = 50_000_000
+VIEWER_READ_SIZE = 16_384
 
 
 class Client:
@@ -66,6 +69,30 @@ async def upload_slowly(client: Client, connection_count: int) -> list[str]:
     return await asyncio.gather(*map(upload, range(connection_count)))
 
 
+async def download_slowly(client: Client, connection_count: int) -> list[str]:
+    """Each viewer reads the start of one video, and then disconnects."""
+    video = random.randbytes(VIDEO_SIZE)
+    await client.send(client.create_head("PUT", "video", VIDEO_SIZE), [video])
+    head = client.create_head("GET", "video", 0)
+    loop = asyncio.get_running_loop()
+
+    async def download(index: int) -> str:
+        await asyncio.sleep(RAMP_UP_SECONDS * index / connection_count)
+        response = b""
+        with socket.socket() as connection:
+            connection.setblocking(False)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, VIEWER_READ_SIZE)
+            await loop.sock_connect(connection, (client.address.hostname, client.address.port))
+            await loop.sock_sendall(connection, head)
+            for _ in range(PIECE_COUNT):
+                response += await loop.sock_recv(connection, VIEWER_READ_SIZE)
+                await asyncio.sleep(PIECE_INTERVAL_SECONDS)
+        status, body = response[9:12].decode(), response.partition(b"\r\n\r\n")[2]
+        return status if status != "200" or video.startswith(body) else "wrong"
+
+    return await asyncio.gather(*map(download, range(connection_count)))
+
+
 async def read_back(client: Client, indexes: list[int]) -> list[str]:
     permits = asyncio.Semaphore(READ_CONCURRENCY)
 
@@ -99,22 +126,24 @@ def run_probes(endpoint: str) -> list[float]:
 
 def main() -> None:
     endpoint, connection_count = sys.argv[1], int(sys.argv[2])
+    is_upload = sys.argv[3] == "upload"
     client = Client(endpoint)
-    # A process of its own, so that the slow uploads do not delay the probes in the client.
+    # A process of its own, so that the slow transfers do not delay the probes in the client.
     with ProcessPoolExecutor(max_workers=1) as executor:
         probes = executor.submit(run_probes, endpoint)
-        uploads = asyncio.run(upload_slowly(client, connection_count))
+        transfer = upload_slowly if is_upload else download_slowly
+        statuses = asyncio.run(transfer(client, connection_count))
         latencies = probes.result()
-    saved = [index for index, status in enumerate(uploads) if status == "200"]
+    saved = [index for index, status in enumerate(statuses) if is_upload and status == "200"]
     reads = asyncio.run(read_back(client, saved))
     report = {
-        "uploads": Counter(uploads),
-        "reads": Counter(reads),
+        "slow_transfers": Counter(statuses),
+        "read_back": Counter(reads),
         "probe_p50_ms": round(latencies[len(latencies) // 2], 1),
         "probe_p99_ms": round(latencies[len(latencies) * 99 // 100], 1),
     }
     print(json.dumps(report))
-    sys.exit(reads != ["200"] * connection_count)
+    sys.exit("wrong" in statuses or reads != ["200"] * len(saved))
 
 
 if __name__ == "__main__":

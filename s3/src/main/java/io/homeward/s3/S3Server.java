@@ -23,6 +23,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,6 +61,9 @@ public final class S3Server implements AutoCloseable {
   private static final int MIN_READ_BYTES = 2 * 1024;
   private static final int INITIAL_READ_BYTES = 32 * 1024;
   private static final int MAX_READ_BYTES = 128 * 1024;
+
+  /** Otherwise the kernel takes up to 4 MB for each slow viewer, and hides its progress. */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 256 * 1024;
 
   private final EventLoops eventLoops;
   private final Map<EventLoop, ConnectionGroup> groupsByLoop = new HashMap<>();
@@ -145,8 +150,12 @@ public final class S3Server implements AutoCloseable {
   }
 
   private InetSocketAddress listen(InetSocketAddress address, @Nullable ReloadingTlsContext tls) {
+    var bootstrap = new ServerBootstrap();
+    if (Epoll.isAvailable()) {
+      bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+    }
     ChannelFuture binding =
-        new ServerBootstrap()
+        bootstrap
             .group(eventLoops.getGroup())
             .channel(EventLoops.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -32,7 +32,7 @@ final class UnsupportedHeaders {
           new Restriction("rename-source"),
           new Restriction("server-side-encryption"),
           new Restriction("storage-class", "standard"),
-          new Restriction("tagging", "copy", "replace"),
+          new Restriction("tagging"),
           new Restriction("website-redirect-location"),
           new Restriction("write-offset-bytes"));
 
@@ -49,6 +49,9 @@ final class UnsupportedHeaders {
   }
 
   private static void checkHeader(String name, CharSequence value) {
+    if (name.equals("x-amz-tagging-directive")) {
+      return; // Copying no tags and replacing them by none are the same.
+    }
     for (Restriction restriction : RESTRICTIONS) {
       if (name.startsWith(restriction.namePrefix())
           && !restriction.acceptedValues().contains(Ascii.toLowerCase(value))) {
