@@ -87,7 +87,7 @@ public record ClusterStatus(
   /**
    * One direction of the link between two regions.
    *
-   * @param transferredBytes background copies and remote reads, since the receivers' start
+   * @param transferredBytes background copies and remote reads, since the senders' start
    */
   public record LinkStatus(
       String from,

@@ -22,7 +22,7 @@ public final class LocalState {
   private static final String LINK_COUNTER_NAME = "homeward.link.paced.bytes";
   private static final String LINK_QUEUE_GAUGE_NAME = "homeward.link.queue.seconds";
 
-  /** The pacer's tag for the region that it calls, which sends the bytes. */
+  /** The pacer's tag for the region that receives the bytes. */
   private static final String LINK_REGION_TAG = "target_region";
 
   private final ClusterNode cluster;
@@ -98,8 +98,8 @@ public final class LocalState {
       Gauge queue = meters.find(LINK_QUEUE_GAUGE_NAME).tag(LINK_REGION_TAG, region).gauge();
       state.addLinks(
           LinkActivity.newBuilder()
-              .setSourceRegion(region)
-              .setReceivedBytes((long) counter.count())
+              .setTargetRegion(region)
+              .setSentBytes((long) counter.count())
               .setQueueSeconds(queue == null || Double.isNaN(queue.value()) ? 0 : queue.value()));
     }
   }

@@ -120,24 +120,24 @@ public final class StatusCollector {
   }
 
   private LinkStatus describeLink(String source, String target) {
-    List<NodeStateResponse> receivers = survey.getStates(target);
-    if (receivers.isEmpty() || survey.getStates(source).isEmpty()) {
+    List<NodeStateResponse> senders = survey.getStates(source);
+    if (senders.isEmpty() || survey.getStates(target).isEmpty()) {
       return new LinkStatus(source, target, null, null, null);
     }
     List<LinkActivity> activities =
-        receivers.stream()
+        senders.stream()
             .flatMap(state -> state.getLinksList().stream())
-            .filter(link -> link.getSourceRegion().equals(source))
+            .filter(link -> link.getTargetRegion().equals(target))
             .toList();
     return new LinkStatus(
         source,
         target,
-        receivers.stream()
-            .filter(state -> state.containsRoundTripMicrosByRegion(source))
-            .map(state -> state.getRoundTripMicrosByRegionOrThrow(source) / 1000.0)
+        senders.stream()
+            .filter(state -> state.containsRoundTripMicrosByRegion(target))
+            .map(state -> state.getRoundTripMicrosByRegionOrThrow(target) / 1000.0)
             .min(Double::compare)
             .orElse(null),
-        activities.stream().mapToLong(LinkActivity::getReceivedBytes).sum(),
+        activities.stream().mapToLong(LinkActivity::getSentBytes).sum(),
         activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000);
   }
 
