@@ -18,12 +18,15 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads and the network that the JRaft nodes of one host share. */
 public final class JraftRuntime {
   public static final RpcMethod<RaftRequest, RaftResponse> RAFT_METHOD =
       new RpcMethod<>(100, "consensus.raft", RaftRequest.parser(), RaftResponse.parser());
 
+  private static final Logger LOG = LoggerFactory.getLogger(JraftRuntime.class);
   private static final AtomicInteger HOST_COUNT = new AtomicInteger();
   private static final int MAX_BLOCKING_THREAD_COUNT = 2048;
 
@@ -104,6 +107,13 @@ public final class JraftRuntime {
   private static final class UncancellableTask extends FutureTask<Boolean> {
     UncancellableTask(Runnable task) {
       super(task, true);
+    }
+
+    /** An exception from the future would leave JRaft waiting for the download forever. */
+    @Override
+    protected void setException(Throwable failure) {
+      LOG.warn("A snapshot download failed", failure);
+      set(false);
     }
 
     @Override

@@ -32,7 +32,8 @@ import java.util.function.Consumer;
  * futures complete on arbitrary threads.
  */
 public final class RaftNode {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofHours(6);
 
   private final JraftRuntime runtime;

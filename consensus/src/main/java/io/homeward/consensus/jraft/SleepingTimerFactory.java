@@ -116,7 +116,15 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
   private static final class HeartbeatScheduler implements Scheduler {
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-      return HEARTBEATS.schedule(task, delay, unit);
+      long delayNanos = unit.toNanos(delay);
+      long gridNanos = RaftNode.HEARTBEAT_INTERVAL.toNanos();
+      if (delayNanos > gridNanos / 2) {
+        // Rounded to a grid, the heartbeats of all groups share their wake-ups and packets.
+        delayNanos +=
+            gridNanos / 2
+                - Math.floorMod(System.nanoTime() + delayNanos + gridNanos / 2, gridNanos);
+      }
+      return HEARTBEATS.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
