@@ -6,7 +6,7 @@
 # bytes. It prints the bytes per object, the start-up time, and three alternating rounds of commit,
 # lookup and listing latencies; each round starts with none of the index in the page cache. Then it
 # times the rebuild of one large shard on a second node, and listings after a mass delete.
-# Variables: JAVA_HOME (a JDK 25), JAVA_OPTIONS, and WORK_DIRECTORY of lib.sh.
+# Variables: JAVA_HOME (a JDK 25), JAVA_OPTIONS, and WORK_DIRECTORY and BASE_PORT of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -14,19 +14,12 @@ print_help_if_requested "${1:-}"
 
 small_count=${1:-1000000}
 large_count=${2:-100000000}
-cd "$root"
-./mvnw -B -q -pl index -am test-compile dependency:build-classpath \
-  -Dmdep.outputFile=target/test-classpath >&2
-data_directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/homeward-benchmark.XXXXXX")
-trap 'rm -rf "$data_directory"' EXIT
-read -r -a java_options <<<"${JAVA_OPTIONS:-}"
+prepare_module_benchmark index
 
 # Usage: run_step STEP OBJECT_COUNT
 run_step() {
-  "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Xms2g -Xmx2g -XX:+AlwaysPreTouch "${java_options[@]}" \
-    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-    -cp "index/target/classes:index/target/test-classes:$(<index/target/test-classpath)" \
-    io.homeward.index.benchmark.IndexBenchmark "$1" "$data_directory/$2" "$2" | grep -v warm-up
+  "${java_command[@]}" io.homeward.index.benchmark.IndexBenchmark "$1" "$data_directory/$2" "$2" |
+    grep -v warm-up
 }
 
 for count in "$small_count" "$large_count"; do

@@ -83,3 +83,18 @@ measure_uploads() {
     | "p99 excess over RTT: \($put.p99_excess_ms // "infinite") ms, "
     + "server CPU per upload: \($cpu / .total_upload_count * 1000 | round / 1000) ms"' "$result_file"
 }
+
+# Builds the module $1 for a benchmark among its test classes. Sets the array java_command, and
+# creates $data_directory, which is deleted when the script ends.
+prepare_module_benchmark() {
+  local options target=$root/$1/target
+  (cd "$root" && ./mvnw -B -q -pl "$1" -am test-compile dependency:build-classpath \
+    -Dmdep.outputFile=target/test-classpath >&2)
+  data_directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/homeward-benchmark.XXXXXX")
+  trap 'rm -rf "$data_directory"' EXIT
+  read -r -a options <<<"${JAVA_OPTIONS:-}"
+  # shellcheck disable=SC2034 # The calling script uses it.
+  java_command=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -Xms2g -Xmx2g -XX:+AlwaysPreTouch "${options[@]}"
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+    "-DbasePort=${BASE_PORT:-9100}" -cp "$target/classes:$target/test-classes:$(<"$target/test-classpath")")
+}

@@ -13,8 +13,8 @@ enum RequestClass {
   COMPOUND(TrafficClass.CONTROL, 300),
   /** The response is large, and shares the link with other reads. */
   LARGE(TrafficClass.READ, 500),
-  /** The leader holds the request until something happens. */
-  WAITING(TrafficClass.CONTROL, 1200);
+  /** The leader scans thousands of rows. */
+  SCANNING(TrafficClass.CONTROL, 1200);
 
   private final TrafficClass trafficClass;
   private final long extraDelayNanos;
@@ -38,7 +38,7 @@ enum RequestClass {
     return switch (query.getKindCase()) {
       case LOOKUP -> query.getLookup().getMaxInlineBytes() > 0 ? LARGE : SMALL;
       case LIST, LIST_PARTS -> LARGE;
-      case FIND_KEYS -> WAITING;
+      case FIND_KEYS -> SCANNING;
       default -> COMPOUND;
     };
   }

@@ -35,6 +35,7 @@ final class RouteTable implements Cancellable {
   private final ClusterView clusterView;
   private final ClusterHealth health;
   private final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
+  private final Map<String, DuplicationPolicy> duplicationByRegion = new TreeMap<>();
   private final Set<Integer> polledNodeIds = new HashSet<>();
   private final Cancellable timer;
   private long mapVersion = -1;
@@ -80,7 +81,7 @@ final class RouteTable implements Cancellable {
       ShardLeader leader = leaders.get(route.getShardId());
       if (leader != null && leader.hasTime()) {
         route.observeLeader(leader, sentNanos, nowNanos);
-        route.observeLatency(nowNanos - sentNanos);
+        route.observeLatency(sentNanos, nowNanos);
       } else if (!route.getClock().hasSampleSince(sentNanos)) {
         // A follower's hint must not override what a leader has said in the meantime.
         if (leader == null) {
@@ -110,8 +111,9 @@ final class RouteTable implements Cancellable {
     mapVersion = snapshot.getVersion();
     routesByShardId.keySet().removeIf(shardId -> snapshot.findShard(shardId).isEmpty());
     for (Shard shard : snapshot.getShards()) {
+      DuplicationPolicy duplication = duplicationByRegion.computeIfAbsent(shard.getHomeRegion(), _ -> new DuplicationPolicy(scheduler.getNanoTime()));
       ShardRoute route =
-          routesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardRoute(shard, health));
+          routesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardRoute(shard, health, duplication));
       route.updatePlacement(shard);
       route.getHostNodeIds().forEach(id -> rpcClient.keepConnected(id, TrafficClass.CONTROL));
     }

@@ -30,6 +30,7 @@ final class ShardCall {
   private final long deadlineNanos;
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
+  private long finishedNanos;
   private int lastNodeId;
   private int attemptCount;
   private int timedAttemptCount;
@@ -56,6 +57,7 @@ final class ShardCall {
   private void sendAttempt() {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
+      finishedNanos = sentNanos;
       result.completeExceptionally(
           new IndexException(
               IndexStatus.INDEX_STATUS_UNAVAILABLE,
@@ -63,8 +65,6 @@ final class ShardCall {
                   .formatted(route.getShardId())));
       return;
     }
-    lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
-    int attempt = ++attemptCount;
     ShardRequest request = createRequest.get();
     RequestClass requestClass = RequestClass.classify(request);
     var options =
@@ -74,9 +74,15 @@ final class ShardCall {
         route.getHedgeDelayNanos()
             + requestClass.getExtraDelayNanos()
             + timedAttemptCount * RETRY_DELAY_NANOS);
-    rpcClient
-        .callWithPayload(lastNodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
-        .whenComplete((response, _) -> finishAttempt(attempt, requestClass, sentNanos, response));
+    boolean isDuplicated =
+        attemptCount == 0 && requestClass == RequestClass.SMALL && route.shouldDuplicate(sentNanos);
+    for (int copyIndex = 0; copyIndex < (isDuplicated ? 2 : 1); copyIndex++) {
+      lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
+      int attempt = ++attemptCount;
+      rpcClient
+          .callWithPayload(lastNodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
+          .whenComplete((response, _) -> finishAttempt(attempt, requestClass, sentNanos, response));
+    }
   }
 
   private void finishAttempt(
@@ -89,11 +95,17 @@ final class ShardCall {
       route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
         if (requestClass == RequestClass.SMALL && attempt == 1) {
-          route.observeLatency(nowNanos - sentNanos);
+          route.observeLatency(sentNanos, nowNanos);
+          if (result.isDone() && nowNanos - finishedNanos > DuplicationPolicy.STALL_NANOS) {
+            route.getDuplication().observeOvertaking(nowNanos);
+          }
         }
-        timer.cancel();
-        if (!result.complete(response)) {
+        if (result.isDone()) {
           response.payload().release();
+        } else {
+          timer.cancel();
+          finishedNanos = nowNanos;
+          result.complete(response);
         }
         return;
       }

@@ -15,13 +15,16 @@ final class ShardRoute {
 
   private final int shardId;
   private final ClusterHealth health;
+  private final DuplicationPolicy duplication;
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
+  private long minLatencyNanos;
   private long meanLatencyNanos;
   private long latencyDeviationNanos;
 
-  ShardRoute(Shard shard, ClusterHealth health) {
+  ShardRoute(Shard shard, ClusterHealth health, DuplicationPolicy duplication) {
+    this.duplication = duplication;
     this.health = health;
     shardId = shard.getId();
     hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
@@ -77,10 +80,25 @@ final class ShardRoute {
     }
   }
 
-  /** Smooths the latency as TCP does its round trip time. */
-  void observeLatency(long nanos) {
+  /** Within a region a lost packet is resent quickly, so nothing is duplicated there. */
+  boolean shouldDuplicate(long nowNanos) {
+    return minLatencyNanos > DuplicationPolicy.STALL_NANOS && duplication.shouldDuplicate(nowNanos);
+  }
+
+  DuplicationPolicy getDuplication() {
+    return duplication;
+  }
+
+  /** Smooths the latency as TCP does its round trip time. One long stall counts only in part. */
+  void observeLatency(long sentNanos, long receivedNanos) {
+    long nanos = Math.min(receivedNanos - sentNanos, 2 * getHedgeDelayNanos());
     if (meanLatencyNanos == 0) {
       meanLatencyNanos = nanos;
+      minLatencyNanos = nanos;
+    }
+    minLatencyNanos = Math.min(minLatencyNanos, nanos);
+    if (nanos - meanLatencyNanos > DuplicationPolicy.STALL_NANOS) {
+      duplication.observeLateResponse(receivedNanos);
     }
     latencyDeviationNanos += (Math.abs(nanos - meanLatencyNanos) - latencyDeviationNanos) / 8;
     meanLatencyNanos += (nanos - meanLatencyNanos) / 16;

@@ -10,7 +10,9 @@ import io.homeward.protocol.index.ShardTime;
 import io.homeward.protocol.index.Write;
 import io.homeward.protocol.storage.Fragment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,6 +25,11 @@ final class WriteProposer {
 
   /** How long before its deadline a write stops waiting for repair, so that the refusal arrives. */
   private static final long REFUSAL_MARGIN_MILLIS = 700;
+
+  private record WriteId(long sessionId, long sequence) {}
+
+  /** A duplicate of a write in progress shares its log entry. */
+  private final Map<WriteId, CompletableFuture<CommandResult>> proposalsById = new HashMap<>();
 
   private final int shardId;
   private final ShardLoop loop;
@@ -49,6 +56,21 @@ final class WriteProposer {
 
   /** Returns nothing if the deadline is on a clock that this leader knows nothing about. */
   Optional<CompletableFuture<CommandResult>> proposeWrite(Write write) {
+    var id = new WriteId(write.getSessionId(), write.getSequence());
+    CompletableFuture<CommandResult> original = proposalsById.get(id);
+    if (original != null) {
+      return Optional.of(original);
+    }
+    Optional<CompletableFuture<CommandResult>> proposal = startProposal(write);
+    proposal.ifPresent(
+        result -> {
+          proposalsById.put(id, result);
+          result.whenComplete((_, _) -> proposalsById.remove(id));
+        });
+    return proposal;
+  }
+
+  private Optional<CompletableFuture<CommandResult>> startProposal(Write write) {
     if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET) {
       return Optional.of(logWrite(write));
     }

@@ -39,8 +39,6 @@ import java.util.function.Function;
 /** An index node on real disks and sockets, with one event loop per shard and one for a client. */
 final class BenchmarkNode implements AutoCloseable {
   static final int SHARD_COUNT = 4;
-  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
-  private static final Map<Integer, Peer> PEERS = new ConcurrentHashMap<>();
 
   private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
 
@@ -51,18 +49,10 @@ final class BenchmarkNode implements AutoCloseable {
   private final IndexNode indexNode;
   private final IndexClient client;
 
-  BenchmarkNode(int nodeId, Path directory, ClusterView view) {
+  BenchmarkNode(int nodeId, Path directory, BenchmarkNetwork network, ClusterView view) {
     var meters = new SimpleMeterRegistry();
     var health = new InMemoryClusterHealth();
-    var tls =
-        new NodeTls(
-            AUTHORITY.getCredentials().certificate(),
-            AUTHORITY.issueNodeCertificate(nodeId, List.of("localhost")));
-    var listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    var options = new RpcNodeOptions(nodeId, "sin", listenAddress, Optional.empty(), tls);
-    rpc = new RpcNode(options, id -> Optional.ofNullable(PEERS.get(id)), loops, meters);
-    InetSocketAddress address = rpc.start();
-    PEERS.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
+    rpc = network.startNode(nodeId, "sin", network.host(), loops);
     host =
         new RaftHost(
             nodeId,

@@ -19,6 +19,7 @@ import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ import java.util.stream.LongStream;
 
 /** Measures one index node. {@code benchmarks/index.sh} explains the arguments. */
 final class IndexBenchmark {
-  private static final BucketRef BUCKET = new BucketRef(TestMaps.BUCKET_ID, "sin", 1);
+  static final BucketRef BUCKET = new BucketRef(TestMaps.BUCKET_ID, "sin", 1);
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
   private static final int PAGE_SIZE = 1000;
   private static final int OBJECTS_PER_EXTENT = 2500;
@@ -50,11 +51,12 @@ final class IndexBenchmark {
     this.objectCount = objectCount;
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[1]);
     var view = new InMemoryClusterView(TestMaps.createMap(1, BenchmarkNode.SHARD_COUNT, "sin"));
+    var network = BenchmarkNetwork.open(directory, "127.0.0.1");
     long startNanos = System.nanoTime();
-    try (var node = new BenchmarkNode(1, directory, view)) {
+    try (var node = new BenchmarkNode(1, directory, network, view)) {
       IntStream.rangeClosed(1, BenchmarkNode.SHARD_COUNT)
           .forEach(shardId -> awaitState(node, shardId, State.LEADER));
       printDuration("start", startNanos);
@@ -63,7 +65,7 @@ final class IndexBenchmark {
         case "load" -> benchmark.loadObjects();
         case "measure" -> benchmark.measureOperations();
         case "mass-delete" -> benchmark.measureMassDelete();
-        case "rebuild" -> benchmark.measureRebuild(directory, view);
+        case "rebuild" -> benchmark.measureRebuild(directory, network, view);
         default -> throw new IllegalArgumentException("Unknown step=" + arguments[0]);
       }
     }
@@ -115,7 +117,7 @@ final class IndexBenchmark {
     }
   }
 
-  private void measureRebuild(Path directory, InMemoryClusterView view) {
+  private void measureRebuild(Path directory, BenchmarkNetwork network, InMemoryClusterView view) {
     view.update(
         map -> {
           map.addNodes(TestMaps.createNode(2, "sin", 2, /* hasIndexRole= */ true));
@@ -123,7 +125,7 @@ final class IndexBenchmark {
         });
     long startNanos = System.nanoTime();
     node.setVoters(1, List.of(1, 2));
-    try (var newNode = new BenchmarkNode(2, directory, view)) {
+    try (var newNode = new BenchmarkNode(2, directory, network, view)) {
       awaitState(newNode, 1, State.FOLLOWER);
       printDuration("rebuild-one-shard", startNanos);
     }
@@ -165,30 +167,8 @@ final class IndexBenchmark {
 
   private void runOpenLoop(
       String name, int rate, Function<IndexClient, CompletableFuture<?>> request) {
-    long[] latencies = new long[rate * 10];
-    CompletableFuture<?>[] requests = new CompletableFuture<?>[latencies.length];
-    long startNanos = System.nanoTime();
-    for (int i = 0; i < latencies.length; i++) {
-      int index = i;
-      long dueNanos = startNanos + i * 1_000_000_000L / rate;
-      LockSupport.parkNanos(dueNanos - System.nanoTime());
-      requests[i] =
-          node.callClient(client -> request.apply(client).thenAccept(_ -> {}))
-              .handle(
-                  (_, failure) ->
-                      latencies[index] =
-                          failure == null ? System.nanoTime() - dueNanos : Long.MAX_VALUE);
-    }
-    CompletableFuture.allOf(requests).join();
-    Arrays.sort(latencies);
-    System.out.printf(
-        "objects=%d %s rate=%d p50=%.1fms p99=%.1fms failures=%d%n",
-        objectCount,
-        name,
-        rate,
-        latencies[latencies.length / 2] / 1e6,
-        latencies[(int) (latencies.length * 0.99)] / 1e6,
-        Arrays.stream(latencies).filter(latency -> latency == Long.MAX_VALUE).count());
+    String report = OpenLoop.measureLatency(rate, Duration.ofSeconds(10), () -> node.callClient(client -> request.apply(client).thenAccept(_ -> {})));
+    System.out.printf("objects=%d %s %s%n", objectCount, name, report);
   }
 
   private long chooseNumber() {
@@ -196,7 +176,7 @@ final class IndexBenchmark {
   }
 
   /** Returns 60 bytes that sort in the order of {@code number}, of which 32 are random digits. */
-  private static String createKey(long number) {
+  static String createKey(long number) {
     return "clips/"
         + (10_000_000 + number / OBJECTS_PER_DIRECTORY)
         + "/"
@@ -207,7 +187,7 @@ final class IndexBenchmark {
   }
 
   /** The extents do not exist, which no measured request notices. */
-  private static PutObject createPut(String key, long number) {
+  static PutObject createPut(String key, long number) {
     byte[] digest = hash(number).asBytes();
     long size = 20_000L + (hash(number).asInt() & 0x7FFF);
     var put = PutObject.newBuilder().setKey(key);
