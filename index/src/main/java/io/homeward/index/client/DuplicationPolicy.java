@@ -6,9 +6,9 @@ import java.time.Duration;
  * Decides whether small requests to one home region are sent twice, on different connections.
  *
  * <p>A lost packet stalls everything behind it on its connection for a round trip, which is too
- * late for a hedge. A duplicate avoids that wait, but only adds load when the leader itself is slow.
- * So a late response starts a sample of duplicates, and all requests are duplicated only while
- * duplicates overtake their originals. See journal/commits-under-packet-loss.md.
+ * late for a hedge. A duplicate avoids that wait, but only adds load when the leader itself is
+ * slow. So a late response starts a sample of duplicates, and all requests are duplicated only
+ * while duplicates overtake their originals. See journal/commits-under-packet-loss.md.
  */
 final class DuplicationPolicy {
   /** A difference in latency that scheduling and batching do not explain. */

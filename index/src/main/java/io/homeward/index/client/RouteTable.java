@@ -111,9 +111,12 @@ final class RouteTable implements Cancellable {
     mapVersion = snapshot.getVersion();
     routesByShardId.keySet().removeIf(shardId -> snapshot.findShard(shardId).isEmpty());
     for (Shard shard : snapshot.getShards()) {
-      DuplicationPolicy duplication = duplicationByRegion.computeIfAbsent(shard.getHomeRegion(), _ -> new DuplicationPolicy(scheduler.getNanoTime()));
+      DuplicationPolicy duplication =
+          duplicationByRegion.computeIfAbsent(
+              shard.getHomeRegion(), _ -> new DuplicationPolicy(scheduler.getNanoTime()));
       ShardRoute route =
-          routesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardRoute(shard, health, duplication));
+          routesByShardId.computeIfAbsent(
+              shard.getId(), _ -> new ShardRoute(shard, health, duplication));
       route.updatePlacement(shard);
       route.getHostNodeIds().forEach(id -> rpcClient.keepConnected(id, TrafficClass.CONTROL));
     }

@@ -77,7 +77,8 @@ final class ShardCall {
     boolean isDuplicated =
         attemptCount == 0 && requestClass == RequestClass.SMALL && route.shouldDuplicate(sentNanos);
     for (int copyIndex = 0; copyIndex < (isDuplicated ? 2 : 1); copyIndex++) {
-      lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
+      lastNodeId =
+          attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
       int attempt = ++attemptCount;
       rpcClient
           .callWithPayload(lastNodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)

@@ -26,7 +26,8 @@ record BenchmarkNetwork(CertificateAuthority authority, String host, int basePor
       Files.writeString(certificate, created.certificate());
       Files.writeString(privateKey, created.privateKey());
     }
-    var credentials = new PemCredentials(Files.readString(certificate), Files.readString(privateKey));
+    var credentials =
+        new PemCredentials(Files.readString(certificate), Files.readString(privateKey));
     return new BenchmarkNetwork(
         new CertificateAuthority(credentials), host, Integer.getInteger("basePort", 9100));
   }

@@ -22,13 +22,11 @@ import io.homeward.protocol.object.ListQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -167,7 +165,11 @@ final class IndexBenchmark {
 
   private void runOpenLoop(
       String name, int rate, Function<IndexClient, CompletableFuture<?>> request) {
-    String report = OpenLoop.measureLatency(rate, Duration.ofSeconds(10), () -> node.callClient(client -> request.apply(client).thenAccept(_ -> {})));
+    String report =
+        OpenLoop.measureLatency(
+            rate,
+            Duration.ofSeconds(10),
+            () -> node.callClient(client -> request.apply(client).thenAccept(_ -> {})));
     System.out.printf("objects=%d %s %s%n", objectCount, name, report);
   }
 

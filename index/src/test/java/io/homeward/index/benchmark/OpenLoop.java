@@ -11,7 +11,8 @@ final class OpenLoop {
   private OpenLoop() {}
 
   /** Returns one line for a report. A failure counts as infinitely slow. */
-  static String measureLatency(int rate, Duration duration, Supplier<CompletableFuture<?>> request) {
+  static String measureLatency(
+      int rate, Duration duration, Supplier<CompletableFuture<?>> request) {
     long[] latencies = new long[rate * (int) duration.toSeconds()];
     CompletableFuture<?>[] requests = new CompletableFuture<?>[latencies.length];
     long startNanos = System.nanoTime();
