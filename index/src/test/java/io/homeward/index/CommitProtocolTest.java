@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.index.PendingWrite.Resolution;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.testkit.SimulatedScheduler;
@@ -84,6 +85,35 @@ class CommitProtocolTest {
     // A second application would fail its own condition.
     scheduler.await(Futures.collectAll(writes.stream().map(PendingWrite::answer).toList()));
     assertThat(client.awaitReleasedBytes()).isZero();
+  }
+
+  @Test
+  void duplicatesCommitsOnlyWhileConnectionStalls() {
+    int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
+    cluster.network.setExtraDelay(
+        message ->
+            message.sourceNodeId() == client.nodeId
+                    && message.targetNodeId() == leaderNodeId
+                    && cluster.random.nextInt(10) == 0
+                ? ROUND_TRIP
+                : Duration.ZERO);
+    IntStream.range(0, 500).forEach(_ -> timePut());
+
+    assertThat(IntStream.range(0, 100).mapToObj(_ -> timePut()))
+        .allSatisfy(latency -> assertThat(latency).isLessThan(ONE_ROUND_TRIP));
+
+    cluster.network.setExtraDelay(_ -> Duration.ZERO);
+    scheduler.runFor(Duration.ofMinutes(1));
+    var writeCount = new AtomicInteger();
+    cluster.network.setDropFilter(
+        message -> {
+          if (message.body() instanceof ShardRequest request && request.getCommand().hasWrite()) {
+            writeCount.incrementAndGet();
+          }
+          return false;
+        });
+    IntStream.range(0, 100).forEach(_ -> timePut());
+    assertThat(writeCount).hasValue(100);
   }
 
   @Test
