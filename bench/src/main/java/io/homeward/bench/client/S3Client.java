@@ -89,8 +89,12 @@ public final class S3Client {
     attempt.addListener(
         _ -> {
           if (!attempt.isSuccess()) {
-            connections.remove(connection);
-            exchange.finish(S3Response.NOT_SENT, "cannot connect");
+            // A socket that could not be created reports that on another thread.
+            scheduler.dispatch(
+                () -> {
+                  connections.remove(connection);
+                  exchange.finish(S3Response.NOT_SENT, "cannot connect");
+                });
             return;
           }
           Channel channel = attempt.channel();
@@ -132,7 +136,9 @@ public final class S3Client {
 
     void closeIfStalled() {
       long limitNanos = exchange == null ? MAX_IDLE_NANOS : timeout.toNanos();
-      if (channel.isActive() && System.nanoTime() - progressNanos > limitNanos) {
+      if (channel.isRegistered()
+          && channel.isActive()
+          && System.nanoTime() - progressNanos > limitNanos) {
         close("timeout");
       }
     }
