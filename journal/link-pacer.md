@@ -59,7 +59,9 @@ retransmission:
 | per node, with fast growth put off after a fruitless attempt | 0 to 2.0% |
 
 Those shares are token buckets. An excess passes for a while, so the controller saw no queue, sped
-up, and then met a full one, every two seconds. The last row's rule is on in both modes.
+up, and then met a full one, every two seconds. The last row's rule is on in both modes. As first
+written it fired after one fruitless attempt, which noise alone can cause: a link that had grown from
+20 to 500 Mbps then stayed below 28 Mbps for 12 s. It now takes three in a row, and an outage resets it.
 
 A hybrid, in which a node throttles itself only when its queue exceeds the others', was not built.
 The requirements describe one link per pair of regions, so that case has the default.

@@ -163,6 +163,7 @@ final class LinkCoordinator {
 
   private void replaceProbeTarget() {
     probeGeneration++;
+    controller.recordOutage();
     isBulkAllowed = false;
     List<Integer> candidates =
         Stream.concat(readWaiters.stream(), bulkWaiters.stream())

@@ -40,6 +40,7 @@ final class RateController {
   private static final double MAX_GROWTH = 1.5;
   private static final double MIN_SLOW_GROWTH_SECONDS = 1;
   private static final double MAX_SLOW_GROWTH_SECONDS = 30;
+  private static final int FRUITLESS_COUNT_LIMIT = 3;
   private static final double WORTHWHILE_GAIN = 1.5;
   private static final double GROWTH_DOUBLING_SECONDS = 0.18;
 
@@ -61,6 +62,7 @@ final class RateController {
   private double growthSeconds;
   private double slowGrowthSeconds = MIN_SLOW_GROWTH_SECONDS;
   private double resumedBytesPerSecond;
+  private int fruitlessCount;
   private int backoffCount;
   private boolean isStartingUp = true;
   private boolean isTestingPath;
@@ -89,6 +91,14 @@ final class RateController {
 
   Probe startProbe(long nowNanos) {
     return new Probe(nowNanos, grantedBytes, bytesPerSecond);
+  }
+
+  /** Notes that probes have failed. The link that comes back may have another capacity. */
+  void recordOutage() {
+    slowGrowthSeconds = MIN_SLOW_GROWTH_SECONDS;
+    growthSeconds = MIN_SLOW_GROWTH_SECONDS;
+    fruitlessCount = 0;
+    history.clear();
   }
 
   /** Discards all delays, because the next ones are measured against another clock. */
@@ -204,7 +214,7 @@ final class RateController {
 
   /**
    * A token bucket lets an excess pass for a while and then queues it all at once. Where fast
-   * growth ends in a long queue and finds little capacity, it is put off for longer.
+   * growth repeatedly ends in a long queue and finds little capacity, it is put off.
    */
   private void adaptSlowGrowth(double capacity) {
     boolean wasFruitless =
@@ -212,11 +222,13 @@ final class RateController {
             && growthSeconds > slowGrowthSeconds
             && queueNanos > FULL_QUEUE_NANOS / 4
             && capacity < WORTHWHILE_GAIN * resumedBytesPerSecond;
-    slowGrowthSeconds =
-        Math.clamp(
-            slowGrowthSeconds * (wasFruitless ? 10 : 0.95),
-            MIN_SLOW_GROWTH_SECONDS,
-            MAX_SLOW_GROWTH_SECONDS);
+    if (wasFruitless && ++fruitlessCount >= FRUITLESS_COUNT_LIMIT) {
+      slowGrowthSeconds = MAX_SLOW_GROWTH_SECONDS;
+    } else if (!wasFruitless && slowGrowthSeconds > MIN_SLOW_GROWTH_SECONDS) {
+      slowGrowthSeconds = Math.max(MIN_SLOW_GROWTH_SECONDS, slowGrowthSeconds * 0.95);
+    } else if (!wasFruitless) {
+      fruitlessCount = 0;
+    }
   }
 
   /** A delay that outlasts a long pause is not this link's queue: the path has become longer. */
