@@ -52,3 +52,8 @@ A hedge after a fixed delay doubles the traffic exactly when the link is slow. L
 regions are hedged only on evidence against the node: it is down, or a call that started later has
 been answered. The first version kept that evidence per reader, so answers over a fast link would
 have made every call over a slow one look late. It is now kept per region.
+
+That version also hedged any call after 5 s, and failed over after 20 s. On an overloaded machine,
+where the pacer had lowered the link's rate and home read every upload, 418 MB of uploads moved
+1,338 MB over the link, and 43 of 738 reads failed. Now an unpaced probe tells a stopped node from a
+congested link, other hedges have a budget of 5% of calls, and timeouts are long.

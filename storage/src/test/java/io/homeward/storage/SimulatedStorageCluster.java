@@ -10,6 +10,7 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
@@ -58,6 +59,9 @@ public final class SimulatedStorageCluster {
   private long crossRegionBytes;
   private long nextId = 1;
   private boolean isPartitioned;
+  private boolean isSendingReadResponse;
+  private Duration readTransmissionTime = Duration.ZERO;
+  private long linkIdleNanos;
 
   public SimulatedStorageCluster(long seed) {
     this(seed, StorageSettings.DEFAULTS.withCapacityBytes(1L << 30));
@@ -67,7 +71,7 @@ public final class SimulatedStorageCluster {
     this.settings = settings;
     random = new Random(seed);
     network = new SimulatedNetwork(scheduler, random);
-    network.setDelay((from, to) -> Duration.ofMillis(isHome(from) == isHome(to) ? 1 : 90));
+    network.setDelay(this::getDelay);
     network.setDropFilter(this::recordMessage);
     IntStream.rangeClosed(1, LAST_NODE).forEach(this::restartWithEmptyDisk);
     RpcClient nearbyRpc = network.addNode(NEARBY_CLIENT, scheduler);
@@ -79,7 +83,27 @@ public final class SimulatedStorageCluster {
             network.addNode(HOME_CLIENT, scheduler), createTopology(HOME_CLIENT)));
   }
 
+  /** The network asks for the delay of the message that it has just shown to the drop filter. */
+  private Duration getDelay(int from, int to) {
+    if (isHome(from) == isHome(to)) {
+      return Duration.ofMillis(1);
+    }
+    long queueNanos = 0;
+    if (isSendingReadResponse) {
+      linkIdleNanos =
+          Math.max(linkIdleNanos, scheduler.getNanoTime()) + readTransmissionTime.toNanos();
+      queueNanos = linkIdleNanos - scheduler.getNanoTime();
+    }
+    return Duration.ofMillis(90).plusNanos(queueNanos);
+  }
+
+  /** Makes the responses to reads cross the link one at a time. */
+  public void setReadTransmissionTime(Duration time) {
+    readTransmissionTime = time;
+  }
+
   private boolean recordMessage(SimulatedNetwork.Message message) {
+    isSendingReadResponse = !message.isRequest() && message.body() instanceof ReadResponse;
     if (message.isRequest() && message.body() instanceof ReadRequest request) {
       readNodeIds.add(message.targetNodeId());
       if (isHome(message.sourceNodeId()) != isHome(message.targetNodeId())) {

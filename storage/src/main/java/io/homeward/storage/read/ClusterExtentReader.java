@@ -128,9 +128,7 @@ public final class ClusterExtentReader implements ExtentReader {
                   Reason.SOURCE_DAMAGED, 0, "Cache: " + failure.getMessage());
             });
     return HedgedRead.readFirst(
-        health.getHedgePolicy(
-            extent.getRegion(),
-            priority == ReadPriority.FOREGROUND ? CallKind.CACHE : CallKind.CACHE_BACKGROUND),
+        health.getHedgePolicy(extent.getRegion(), CallKind.CACHE),
         List.of(new Source(cacheNodeId, () -> cachedOrMissing), direct));
   }
 

@@ -3,40 +3,44 @@ package io.homeward.storage.read;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
 
-/** Decides when to repeat a call elsewhere, from the latency of similar calls. */
+/**
+ * Decides when to repeat a call elsewhere. A call to a node that has stopped is always repeated. A
+ * call that is merely late may be waiting for a congested link or disk, which a repetition would
+ * load further, so those hedges have a budget of a twentieth of all calls.
+ */
 final class HedgePolicy {
   /** Calls of one kind, for one region's bytes, take about equally long. */
   enum CallKind {
     LOCAL(Duration.ofMillis(50), Duration.ZERO),
     LOCAL_BACKGROUND(Duration.ofMillis(500), Duration.ofSeconds(5)),
     REMOTE_SMALL(Duration.ofMillis(600), Duration.ZERO),
-    REMOTE(Duration.ofSeconds(1), Duration.ofSeconds(5)),
-    REMOTE_BACKGROUND(Duration.ofSeconds(1), Duration.ofSeconds(20)),
-    CACHE(Duration.ofMillis(300), Duration.ofSeconds(15)),
-    CACHE_BACKGROUND(Duration.ofSeconds(1), Duration.ofSeconds(40));
+    REMOTE(Duration.ofSeconds(1), Duration.ofSeconds(25)),
+    REMOTE_BACKGROUND(Duration.ofSeconds(1), Duration.ofSeconds(45)),
+    CACHE(Duration.ofMillis(300), Duration.ZERO);
 
     private final Duration minHedgeDelay;
 
-    /**
-     * Until then, a call is hedged only on evidence against its node. If all calls are late, the
-     * link or disk is the cause, and a hedge would only add to its load.
-     */
-    private final Duration unconditionalHedgeDelay;
+    /** Until then, a call is late only if one that started after it has been answered. */
+    private final Duration overdueDelay;
 
-    CallKind(Duration minHedgeDelay, Duration unconditionalHedgeDelay) {
+    CallKind(Duration minHedgeDelay, Duration overdueDelay) {
       this.minHedgeDelay = minHedgeDelay;
-      this.unconditionalHedgeDelay = unconditionalHedgeDelay;
+      this.overdueDelay = overdueDelay;
     }
   }
 
   private static final int LATENCY_FACTOR = 3;
-  private static final int MAX_HEDGE_COUNT = 64;
+
+  /** Each answered call earns one unit of budget. */
+  private static final int HEDGE_COST = 20;
+
+  private static final int MAX_BUDGET = 8 * HEDGE_COST;
 
   private final CallKind kind;
   private final SourceHealth health;
   private long smoothedLatencyNanos;
   private long latestAnsweredStartNanos;
-  private int hedgeCount;
+  private int budget = MAX_BUDGET;
 
   HedgePolicy(CallKind kind, SourceHealth health) {
     this.kind = kind;
@@ -59,38 +63,33 @@ final class HedgePolicy {
     if (startNanos - latestAnsweredStartNanos > 0) {
       latestAnsweredStartNanos = startNanos;
     }
+    budget = Math.min(MAX_BUDGET, budget + 1);
   }
 
+  /** A hedge has overtaken the call to {@code nodeId}, so it was worth its cost. */
   void recordLostHedge(int nodeId) {
     health.penalizeNode(nodeId);
+    budget = Math.min(MAX_BUDGET, budget + HEDGE_COST);
   }
 
-  /** Returns whether a call that is still unanswered should be repeated elsewhere. */
-  boolean isLate(int nodeId, long startNanos) {
+  /** Returns whether to repeat an unanswered call now. {@code nodeId} is 0 for several nodes. */
+  boolean tryStartHedge(int nodeId, long startNanos) {
     long elapsedNanos = getScheduler().getNanoTime() - startNanos;
     if (elapsedNanos < kind.minHedgeDelay.toNanos()) {
       return false;
     }
-    boolean isOverdue = elapsedNanos >= kind.unconditionalHedgeDelay.toNanos();
-    if (kind == CallKind.CACHE || kind == CallKind.CACHE_BACKGROUND) {
-      // A cache node hedges its own reads, so what matters is only whether it runs.
-      health.probeNode(nodeId);
-      return isOverdue || health.isSuspect(nodeId);
+    if (nodeId != 0 && health.probeIsStopped(nodeId)) {
+      return true;
     }
     boolean isOvertaken = latestAnsweredStartNanos - startNanos >= 0;
-    return health.isDown(nodeId)
-        || (elapsedNanos >= LATENCY_FACTOR * smoothedLatencyNanos && (isOvertaken || isOverdue));
-  }
-
-  boolean tryStartHedge() {
-    if (hedgeCount == MAX_HEDGE_COUNT) {
+    // A cache node hedges its own reads, so what matters is only whether it runs.
+    if (kind == CallKind.CACHE
+        || budget < HEDGE_COST
+        || elapsedNanos < LATENCY_FACTOR * smoothedLatencyNanos
+        || (!isOvertaken && elapsedNanos < kind.overdueDelay.toNanos())) {
       return false;
     }
-    hedgeCount++;
+    budget -= HEDGE_COST;
     return true;
-  }
-
-  void finishHedge() {
-    hedgeCount--;
   }
 }

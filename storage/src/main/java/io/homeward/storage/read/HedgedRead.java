@@ -60,26 +60,27 @@ final class HedgedRead {
   }
 
   private void startMissingAttempts() {
-    while (!outcome.isDone() && results.size() + runningAttempts.size() < requiredCount) {
-      int possibleCount =
-          results.size() + runningAttempts.size() + sources.size() - nextSourceIndex;
-      if (possibleCount < requiredCount) {
-        results.forEach(result -> result.data().release());
-        outcome.completeExceptionally(
-            failure != null
-                ? failure
-                : new StorageException(
-                    Reason.SOURCE_DAMAGED, 0, "Too few replicas hold the bytes"));
-      } else {
-        startAttempt();
-      }
+    int possibleCount = results.size() + runningAttempts.size() + sources.size() - nextSourceIndex;
+    if (!outcome.isDone() && possibleCount < requiredCount) {
+      results.forEach(result -> result.data().release());
+      outcome.completeExceptionally(
+          failure != null
+              ? failure
+              : new StorageException(Reason.SOURCE_DAMAGED, 0, "Too few replicas hold the bytes"));
+    }
+    // A hedged attempt does not count, so that a failed hedge is replaced.
+    while (!outcome.isDone()
+        && nextSourceIndex < sources.size()
+        && results.size() + runningAttempts.stream().filter(attempt -> !attempt.isHedged).count()
+            < requiredCount) {
+      startAttempt();
     }
   }
 
-  private CompletableFuture<ByteBuf> startAttempt() {
+  private void startAttempt() {
     var attempt = new Attempt(nextSourceIndex++, policy.getScheduler().getNanoTime());
     runningAttempts.add(attempt);
-    return sources
+    sources
         .get(attempt.sourceIndex)
         .read()
         .get()
@@ -127,11 +128,9 @@ final class HedgedRead {
       if (!attempt.isHedged
           && !outcome.isDone()
           && nextSourceIndex < sources.size()
-          && policy.isLate(sources.get(attempt.sourceIndex).nodeId(), attempt.startNanos)
-          && policy.tryStartHedge()) {
+          && policy.tryStartHedge(sources.get(attempt.sourceIndex).nodeId(), attempt.startNanos)) {
         attempt.isHedged = true;
-        CompletableFuture.anyOf(startAttempt(), outcome)
-            .whenComplete((_, _) -> policy.finishHedge());
+        startAttempt();
       }
     }
     scheduleHedge();

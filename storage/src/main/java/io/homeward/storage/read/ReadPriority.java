@@ -4,10 +4,13 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 
-/** Whether a client waits for a read. */
+/**
+ * Whether a client waits for a read. Timeouts are long: probes detect stopped nodes, and a read
+ * that is repeated after waiting for a congested link crosses it twice.
+ */
 public enum ReadPriority {
-  FOREGROUND(TrafficClass.READ, Duration.ofSeconds(20)),
-  BACKGROUND(TrafficClass.BULK, Duration.ofSeconds(60));
+  FOREGROUND(TrafficClass.READ, Duration.ofMinutes(1)),
+  BACKGROUND(TrafficClass.BULK, Duration.ofMinutes(2));
 
   private final TrafficClass trafficClass;
   private final Duration timeout;

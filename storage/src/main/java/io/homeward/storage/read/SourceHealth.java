@@ -15,8 +15,11 @@ import java.util.Map;
 /** What one reader has learned about the nodes that it reads from. */
 final class SourceHealth {
   private static final Duration PENALTY_DURATION = Duration.ofSeconds(5);
-  private static final CallOptions PROBE_OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(400));
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
+  private static final CallOptions LOCAL_PROBE_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(700));
+  private static final CallOptions REMOTE_PROBE_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
 
   private record PolicyKey(String region, CallKind kind) {}
 
@@ -24,6 +27,7 @@ final class SourceHealth {
   private final StorageTopology topology;
   private final Map<Integer, Long> penaltyEndNanosByNode = new HashMap<>();
   private final Map<Integer, Long> probeEndNanosByNode = new HashMap<>();
+  private final Map<Integer, Long> stoppedEndNanosByNode = new HashMap<>();
   private final Map<PolicyKey, HedgePolicy> policies = new HashMap<>();
 
   SourceHealth(RpcClient rpc, StorageTopology topology) {
@@ -40,36 +44,36 @@ final class SourceHealth {
     return policies.computeIfAbsent(new PolicyKey(region, kind), _ -> new HedgePolicy(kind, this));
   }
 
-  boolean isDown(int nodeId) {
-    return !topology.isLive(nodeId);
-  }
-
   /** Returns whether {@code nodeId} is down, or has recently failed or lost against a hedge. */
   boolean isSuspect(int nodeId) {
-    return isInFuture(penaltyEndNanosByNode, nodeId) || isDown(nodeId);
+    return isInFuture(penaltyEndNanosByNode, nodeId) || !topology.isLive(nodeId);
   }
 
   void penalizeNode(int nodeId) {
     penaltyEndNanosByNode.put(nodeId, getScheduler().getNanoTime() + PENALTY_DURATION.toNanos());
   }
 
-  /** Penalizes a node of this region unless it answers an empty request promptly. */
-  void probeNode(int nodeId) {
+  /**
+   * Returns whether {@code nodeId} is down or has just failed to answer an empty request, and sends
+   * it another. Probes are never paced, so they tell a stopped node from a congested link.
+   */
+  boolean probeIsStopped(int nodeId) {
     if (!isInFuture(probeEndNanosByNode, nodeId)) {
-      probeEndNanosByNode.put(
-          nodeId, getScheduler().getNanoTime() + PROBE_OPTIONS.timeout().toNanos());
-      rpc.call(
-              nodeId,
-              StorageMethods.INSPECT,
-              InspectReplicasRequest.getDefaultInstance(),
-              PROBE_OPTIONS)
+      probeEndNanosByNode.put(nodeId, getScheduler().getNanoTime() + PROBE_PERIOD.toNanos());
+      CallOptions options =
+          topology.isInLocalRegion(nodeId) ? LOCAL_PROBE_OPTIONS : REMOTE_PROBE_OPTIONS;
+      rpc.call(nodeId, StorageMethods.INSPECT, InspectReplicasRequest.getDefaultInstance(), options)
           .whenComplete(
               (_, failure) -> {
-                if (failure != null) {
-                  penalizeNode(nodeId);
+                if (failure == null) {
+                  stoppedEndNanosByNode.remove(nodeId);
+                } else {
+                  stoppedEndNanosByNode.put(
+                      nodeId, getScheduler().getNanoTime() + PENALTY_DURATION.toNanos());
                 }
               });
     }
+    return isInFuture(stoppedEndNanosByNode, nodeId) || !topology.isLive(nodeId);
   }
 
   private boolean isInFuture(Map<Integer, Long> nanosByNode, int nodeId) {

@@ -9,16 +9,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import io.homeward.common.Futures;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
 import io.homeward.storage.StorageException;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterExtentReaderTest {
   private final SimulatedStorageCluster cluster = new SimulatedStorageCluster(1);
@@ -91,6 +98,49 @@ class ClusterExtentReaderTest {
                     .hasMessageContaining("SOURCE_UNREACHABLE"));
 
     assertThat(duration).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11,12", "12,11", "11,13", "13,11", "12,13", "13,12"})
+  void replacesFailedHedge(int pausedNodeId, int stoppedNodeId) {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+    cluster.pauseNode(pausedNodeId, Duration.ofMinutes(1));
+    cluster.stopNode(stoppedNodeId);
+
+    Duration duration =
+        measureVirtualTime(
+            () -> assertThat(cluster.read(NEARBY_CLIENT, extent, 0, data.length)).isEqualTo(data));
+
+    assertThat(duration).isLessThan(Duration.ofMillis(300));
+  }
+
+  @Test
+  void repeatsFewReadsOnCongestedLink() {
+    int length = 200_000;
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(150 * length));
+    cluster.setReadTransmissionTime(Duration.ofMillis(150));
+    List<CompletableFuture<ByteBuf>> reads = new ArrayList<>();
+
+    for (long i = 0; i < 150; i++) {
+      reads.add(cluster.openStream(HOME_CLIENT, extent, i * length, length).readNext());
+      cluster.scheduler.runFor(Duration.ofMillis(50));
+    }
+    cluster.scheduler.await(Futures.collectAll(reads)).forEach(ByteBuf::release);
+
+    assertThat(cluster.getCrossRegionBytes()).isLessThan(150L * length * 5 / 4);
+  }
+
+  @Test
+  void readsAroundPausedCacheNodes() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+    IntStream.rangeClosed(1, 10)
+        .forEach(nodeId -> cluster.pauseNode(nodeId, Duration.ofMinutes(5)));
+
+    Duration duration =
+        measureVirtualTime(
+            () -> assertThat(cluster.read(HOME_CLIENT, extent, 0, data.length)).isEqualTo(data));
+
+    assertThat(duration).isLessThan(Duration.ofSeconds(2));
   }
 
   @Test
