@@ -22,11 +22,11 @@ start_cluster --regions sin,usw
 admin_endpoint=$(jq -r '.nodes[0].admin_endpoint' "$cluster_directory/cluster.json")
 credentials=$(jq -r '"user = " + .access_key + ":" + .secret_key' "$cluster_directory/cluster.json")
 
-# Prints the time, the pending bytes and the bytes received from usw. It starts no JVM.
+# Prints the time, the pending bytes and the bytes that the link has carried. It starts no JVM.
 sample_backlog() {
   curl --silent --fail --config - "$admin_endpoint/api/status" <<<"$credentials" |
     jq -c '{time: now, pending: .regions.usw.pending_bytes,
-      received: ([.links[] | select(.from == "usw").transferred_bytes] | add)}'
+      received: ([.links[].transferred_bytes] | add)}'
 }
 
 run_homeward dev link sin usw --rtt "$round_trip" --bandwidth 20Mbps >/dev/null

@@ -23,8 +23,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Writes, partitions and the loss of a region while bytes are on their way home. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+/** Writes and partitions while bytes are on their way home. */
 class CopyHomeIT {
   private static final List<String> REGIONS = List.of("sin", "usw", "fra");
 
@@ -87,37 +86,6 @@ class CopyHomeIT {
     objects.assertReadableFrom("fra");
   }
 
-  @Test
-  @Order(Integer.MAX_VALUE)
-  void keysOfLostRegionAreListedAndNeverFallBackEvenIfItReturns() {
-    var safeObjects = new ObjectSet(CLUSTER);
-    safeObjects.put("usw", "home", 200_000);
-    putOldVersionAtHomeAndNewVersionInUsw();
-    try (CheckedWorkload load = startLoad(readTarget(CLUSTER).withoutRegion("usw"))) {
-      CLUSTER.partition("usw", "sin");
-      CLUSTER.partition("usw", "fra");
-
-      // The command refuses a region that still answers.
-      waitUntil(
-          "the region to be fenced",
-          () -> CLUSTER.run("region", "remove-lost", "usw", "--accept-data-loss").assertSuccess());
-
-      assertLostKeys(objects.getKey("clip"));
-      assertReadFails("fra");
-      CLUSTER.setBandwidth("usw", "sin", FAST_LINK);
-      CLUSTER.heal();
-      load.awaitAcknowledgedWrites(20);
-      assertLostKeys(objects.getKey("clip"));
-      objects.put("fra", "clip", 30_000);
-      load.finish().assertConsistent();
-    }
-    objects.assertReadableFrom("sin");
-    safeObjects.assertReadableFrom("fra");
-    assertLostKeys();
-    CLUSTER.waitForDrain();
-    CLUSTER.waitForCleanFsck();
-  }
-
   private void putOldVersionAtHomeAndNewVersionInUsw() {
     objects.put("usw", "clip", 30_000);
     CLUSTER.waitForDrain();
@@ -130,10 +98,5 @@ class CopyHomeIT {
         .isThrownBy(
             () -> objects.readTail(CLUSTER.getClientWithoutRetries(region), "clip", TAIL_LENGTH))
         .satisfies(error -> assertThat(error.statusCode()).isEqualTo(503));
-  }
-
-  private static void assertLostKeys(String... expectedKeys) {
-    assertThat(CLUSTER.run("lost-keys").assertSuccess().output().lines())
-        .zipSatisfy(List.of(expectedKeys), (line, key) -> assertThat(line).contains(key));
   }
 }

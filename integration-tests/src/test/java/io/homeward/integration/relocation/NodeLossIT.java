@@ -31,6 +31,7 @@ class NodeLossIT {
       new TestCluster(
           "--regions=sin,usw",
           "--home-nodes=7",
+          "--set=extents.grace_period=3s",
           "--set=" + ClusterProbes.LOG_COPIES,
           "--set=extents.repair_delay=3s");
 
