@@ -46,5 +46,11 @@ deletes once, from memory, and inventory is the only guarantee.
   extents, 10 nodes growing to 14) four nodes traded the same 8 replicas forever, while one stayed at
   31 and another at 16. Choosing the emptiest target at lease time did not end that. The leader now
   plans a whole round against one model of the load, and every move must improve it.
+- **A lease blocked repair.** An extent has one lease, so one that was crossing a slow link stayed on
+  its last copy until it arrived. Found by reading the code; the first fault tests passed because
+  they opened the link before they waited for redundancy. Repair now revokes such a lease, at the
+  price of sending those bytes again.
+- **Repair ignored the headroom.** Disk reports leave it out, so a full region looked as if it had no
+  node to repair onto. Repair now tries full disks, and the write decides.
 - **An urgent copy home** for ship-home-first buckets was built and removed: the gateway writes such
   uploads straight to the home region, which saves the seal, the lease and the nearby copies.

@@ -19,6 +19,10 @@ public enum TaskPriority {
     return (long) ordinal() << TIME_BITS | sinceMillis;
   }
 
+  public static boolean isRepair(long rank) {
+    return rank < NORMAL.createRank(0);
+  }
+
   /** Returns whether a busy worker accepts a task of this rank. */
   public static boolean isUrgent(long rank) {
     return rank < REPAIR.createRank(0);

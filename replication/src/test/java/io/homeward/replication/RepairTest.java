@@ -5,6 +5,7 @@ import static io.homeward.replication.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedNetwork.Message;
@@ -119,6 +120,37 @@ class RepairTest {
     assertThat(cluster.getNodeIds(extentId)).hasSize(3).allMatch(nodeId -> nodeId >= 13);
     cluster.kill(13);
     writer.assertAllReadable();
+  }
+
+  @Test
+  void repairOfLastCopyInterruptsSlowCopyHome() {
+    cluster.setDropFilter(
+        message -> message.body() instanceof ReadRequest && message.sourceNodeId() <= 10);
+    long extentId = writer.writeExtent(EXTENT_BYTES, 11, 12, 13);
+    cluster.runUntil(() -> cluster.getRow(extentId).hasLease(), 5);
+
+    cluster.kill(11);
+    cluster.kill(12);
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getNodeIds(extentId)).hasSize(3).allMatch(nodeId -> nodeId >= 13);
+  }
+
+  @Test
+  void repairUsesTheHeadroomOfFullDisks() {
+    IntStream.rangeClosed(1, 10).forEach(nodeId -> cluster.startEmpty(nodeId, 1 << 10));
+    IntStream.rangeClosed(14, 19).forEach(cluster::kill);
+    cluster.startEmpty(20, 4 << 20);
+    var filler = new SimulatedWriter(cluster, 13);
+    cluster.runForSeconds(1);
+    filler.writeExtent(
+        (int) cluster.getStorage(20).getDiskUsage().freeBytes() - 50_000, 12, 13, 20);
+    long extentId = filler.writeExtent(EXTENT_BYTES, 11, 12, 13);
+
+    cluster.kill(11);
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getNodeIds(extentId)).containsExactly(12, 13, 20);
   }
 
   @Test

@@ -37,6 +37,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final TaskScheduler tasks;
   private final ReplicaDeleter deleter;
   private final Cancellable ticker;
+  private final ExtentBackoff backoff = new ExtentBackoff();
 
   /** Starts the background work. The replica must have applied every entry of earlier terms. */
   public CatalogLeader(int shardId, ShardHandle shard, LeaderEnvironment environment) {
@@ -52,9 +53,9 @@ public final class CatalogLeader implements AutoCloseable {
     var leasePlanner = new LeasePlanner(policy, nodes, log);
     queries = new CatalogQueries(environment);
     rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
-    var planner = new TaskPlanner(environment, leasePlanner, homeRegion);
+    var planner = new TaskPlanner(environment, leasePlanner, backoff, homeRegion);
     var hints = new WorkerHints(environment, shardId);
-    tasks = new TaskScheduler(environment, log, planner, leasePlanner, hints);
+    tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
     deleter = new ReplicaDeleter(environment, log);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
     environment.getScheduler().execute(scanner::run);
@@ -157,7 +158,12 @@ public final class CatalogLeader implements AutoCloseable {
     if (abandon.getFailedTargetNodeId() != 0) {
       policy.recordFailedTarget(abandon.getFailedTargetNodeId());
     }
-    tasks.recordFailure(abandon.getLease().getExtentId(), abandon.getIsExtentAtFault());
+    if (leases.isHeld(abandon.getLease())) {
+      backoff.recordFailure(
+          abandon.getLease().getExtentId(),
+          abandon.getIsExtentAtFault(),
+          environment.getNanoTime());
+    }
     return log.proposeForCaller(CatalogCommand.newBuilder().setRevokeLease(abandon.getLease()));
   }
 

@@ -14,6 +14,7 @@ final class ExtentBackoff {
 
   private final SequencedMap<Long, Delay> delaysByExtentId = new LinkedHashMap<>();
 
+  /** Delays the extent's next attempt: ever longer if it is at fault, and otherwise briefly. */
   void recordFailure(long extentId, boolean isExtentAtFault, long nowNanos) {
     Delay previous = delaysByExtentId.remove(extentId);
     long durationNanos =
@@ -24,6 +25,10 @@ final class ExtentBackoff {
     if (delaysByExtentId.size() > CAPACITY) {
       delaysByExtentId.pollFirstEntry();
     }
+  }
+
+  boolean hasFailed(long extentId) {
+    return delaysByExtentId.containsKey(extentId);
   }
 
   /** Returns the time until the next attempt, which is not positive if there is no need to wait. */

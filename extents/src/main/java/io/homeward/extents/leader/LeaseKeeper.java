@@ -37,20 +37,25 @@ final class LeaseKeeper {
   CatalogResponse renew(List<LeaseRef> references) {
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
     for (LeaseRef reference : references) {
-      Lease lease = leasesByExtentId.get(reference.getExtentId());
-      if (lease == null || lease.leaseId() != reference.getLeaseId()) {
-        response.addEndedLeases(reference);
-      } else {
-        leasesByExtentId.put(
+      if (isHeld(reference)) {
+        leasesByExtentId.computeIfPresent(
             reference.getExtentId(),
-            new Lease(
-                lease.leaseId(),
-                lease.workerNodeId(),
-                environment.getNanoTime(),
-                lease.isNeeded()));
+            (_, lease) ->
+                new Lease(
+                    lease.leaseId(),
+                    lease.workerNodeId(),
+                    environment.getNanoTime(),
+                    lease.isNeeded()));
+      } else {
+        response.addEndedLeases(reference);
       }
     }
     return response.build();
+  }
+
+  boolean isHeld(LeaseRef reference) {
+    Lease lease = leasesByExtentId.get(reference.getExtentId());
+    return lease != null && lease.leaseId() == reference.getLeaseId();
   }
 
   void tick() {

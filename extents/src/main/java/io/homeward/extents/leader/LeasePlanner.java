@@ -27,17 +27,13 @@ final class LeasePlanner {
   }
 
   /** Returns whether the extent's region has a node for each of {@code replaced}. */
-  boolean canReplace(ExtentRow row, List<Replica> replaced) {
-    return listSubstitutes(row, replaced, ExtentRows.getReplicaLength(row)).size()
-        >= replaced.size();
+  boolean canReplace(ExtentRow row, List<Replica> replaced, boolean mayUseHeadroom) {
+    return listSubstitutes(row, replaced, mayUseHeadroom).size() >= replaced.size();
   }
 
   /** Returns no lease if too few nodes have room. */
   Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
-    // The copier runs maintenance first, which an urgent copy needs too.
-    boolean isMaintenance =
-        TaskPriority.isUrgent(task.rank())
-            || (task.action() != Action.RELOCATE && task.action() != Action.MOVE);
+    boolean isMaintenance = TaskPriority.isRepair(task.rank()) || task.action() == Action.COMPACT;
     TaskLease.Builder lease =
         TaskLease.newBuilder()
             .setWorkerNodeId(workerNodeId)
@@ -78,7 +74,7 @@ final class LeasePlanner {
 
   private Optional<TaskLease> planRebuild(ExtentRow row, Task task, TaskLease.Builder lease) {
     List<Replica> replaced = task.replaced();
-    List<Node> candidates = listSubstitutes(row, replaced, ExtentRows.getReplicaLength(row));
+    List<Node> candidates = listSubstitutes(row, replaced, task.action() != Action.MOVE);
     if (candidates.size() < replaced.size()) {
       return Optional.empty();
     }
@@ -109,7 +105,7 @@ final class LeasePlanner {
   /** Returns the node to which {@code replica} would move, if the nodes were as {@code load}. */
   Optional<Integer> findMoveTarget(ExtentRow row, Replica replica, NodeLoad load) {
     List<Replica> replaced = List.of(replica);
-    List<Node> candidates = listSubstitutes(row, replaced, ExtentRows.getReplicaLength(row));
+    List<Node> candidates = listSubstitutes(row, replaced, /* mayUseHeadroom= */ false);
     return candidates.isEmpty()
         ? Optional.empty()
         : Optional.of(chooseMoveTargets(row, replaced, candidates, load).getFirst());
@@ -133,7 +129,9 @@ final class LeasePlanner {
   }
 
   /** A node may hold one replica of an extent, or the substitute for its own damaged one. */
-  private List<Node> listSubstitutes(ExtentRow row, List<Replica> replaced, long requiredBytes) {
+  private List<Node> listSubstitutes(
+      ExtentRow row, List<Replica> replaced, boolean mayUseHeadroom) {
+    long requiredBytes = mayUseHeadroom ? 0 : ExtentRows.getReplicaLength(row);
     List<Integer> occupiedNodeIds =
         ExtentRows.getPlacement(row).getReplicasList().stream()
             .filter(

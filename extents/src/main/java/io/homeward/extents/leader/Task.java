@@ -18,6 +18,8 @@ record Task(
     DROP,
     /** Done by the leader: ends the tasks of an extent whose nodes are removed. */
     MARK_LOST,
+    /** Done by the leader: revokes the lease of a copy home, so that a repair goes first. */
+    PREEMPT,
     /** Copies the live ranges to the home region. */
     RELOCATE,
     /** Rewrites a home extent to free space or to repair it. It may use the disks' headroom. */
@@ -37,6 +39,6 @@ record Task(
   }
 
   boolean needsWorker() {
-    return action != Action.DROP && action != Action.MARK_LOST;
+    return action != Action.DROP && action != Action.MARK_LOST && action != Action.PREEMPT;
   }
 }

@@ -7,6 +7,7 @@ import io.homeward.extents.leader.Task.Action;
 import io.homeward.extents.leader.Task.Lane;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.WritePurpose;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +21,15 @@ final class TaskPlanner {
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
   private final LeasePlanner leasePlanner;
+  private final ExtentBackoff backoff;
   private final String homeRegion;
 
-  TaskPlanner(LeaderEnvironment environment, LeasePlanner leasePlanner, String homeRegion) {
+  TaskPlanner(
+      LeaderEnvironment environment,
+      LeasePlanner leasePlanner,
+      ExtentBackoff backoff,
+      String homeRegion) {
+    this.backoff = backoff;
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
     this.leasePlanner = leasePlanner;
@@ -42,8 +49,11 @@ final class TaskPlanner {
     if (ExtentRows.isFullyReleased(row)) {
       return createTimedTask(row, Action.DROP, row.getLastDropAfterMillis());
     }
-    if (row.getLost() || row.hasLease()) {
+    if (row.getLost()) {
       return Optional.empty();
+    }
+    if (row.hasLease()) {
+      return planPreemption(row, isAwaited);
     }
     if (ExtentRows.countSpareReplicas(
             ExtentRows.getPlacement(row), replica -> !nodes.isRemoved(replica.getNodeId()))
@@ -65,6 +75,29 @@ final class TaskPlanner {
     return planUpkeep(row);
   }
 
+  /** A copy home may take minutes on a slow link, which is too long to wait with fewer replicas. */
+  private Optional<Task> planPreemption(ExtentRow row, boolean isAwaited) {
+    if (ExtentRows.getRegion(row).equals(homeRegion)
+        || row.getLease().getPurpose() != WritePurpose.WRITE_PURPOSE_RELOCATION) {
+      return Optional.empty();
+    }
+    Duration delay =
+        nodes.countSpareReplicas(row) <= 0
+            ? getShortRepairDelay()
+            : environment.settings().repairDelay();
+    List<Replica> failed = listFailedReplicas(row, isAwaited ? Duration.ZERO : delay);
+    return !failed.isEmpty() && canRepairInPlace(row, failed)
+        ? createTimedTask(row, Action.PREEMPT, 0)
+        : Optional.empty();
+  }
+
+  /** A pending extent tries the headroom of full disks only once, since it can go home instead. */
+  private boolean canRepairInPlace(ExtentRow row, List<Replica> failed) {
+    boolean mayUseHeadroom =
+        ExtentRows.getRegion(row).equals(homeRegion) || !backoff.hasFailed(ExtentRows.getId(row));
+    return leasePlanner.canReplace(row, failed, mayUseHeadroom);
+  }
+
   /** Plans for an open extent whose session has expired, but cannot be recovered yet. */
   Optional<Task> planOrphaned(ExtentRow row) {
     List<Replica> failed = listFailedReplicas(row, getShortRepairDelay());
@@ -77,7 +110,7 @@ final class TaskPlanner {
 
   /** Repairs within the extent's region if it has room, and otherwise rewrites it at home. */
   private Optional<Task> planRepair(ExtentRow row, List<Replica> failed, TaskPriority priority) {
-    if (leasePlanner.canReplace(row, failed)) {
+    if (canRepairInPlace(row, failed)) {
       return createTask(row, Action.REPAIR, priority, failed);
     }
     boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
@@ -99,7 +132,7 @@ final class TaskPlanner {
                 nodes.isDecommissioning(replica.getNodeId())
                     || row.getEvictedReplicaIdsList().contains(replica.getReplicaId()));
     if (!leaving.isEmpty()) {
-      return leasePlanner.canReplace(row, leaving)
+      return leasePlanner.canReplace(row, leaving, /* mayUseHeadroom= */ false)
           ? createTask(row, Action.MOVE, TaskPriority.MOVE, leaving)
           : createTask(row, Action.RELOCATE, TaskPriority.MOVE, List.of());
     }

@@ -8,6 +8,7 @@ import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.GrantLease;
+import io.homeward.protocol.extents.LeaseRef;
 import io.homeward.protocol.extents.RelocationTask;
 import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.extents.TaskLease;
@@ -39,7 +40,7 @@ final class TaskScheduler {
   private final WorkerHints hints;
   private final NodeStates nodes;
   private final TaskQueue queue = new TaskQueue();
-  private final ExtentBackoff backoff = new ExtentBackoff();
+  private final ExtentBackoff backoff;
   private final Map<Long, Long> awaitedUntilNanosByExtentId = new HashMap<>();
   private final Map<Lane, Long> blockedUntilNanosByLane = new HashMap<>();
 
@@ -51,7 +52,9 @@ final class TaskScheduler {
       CatalogLog log,
       TaskPlanner planner,
       LeasePlanner leasePlanner,
+      ExtentBackoff backoff,
       WorkerHints hints) {
+    this.backoff = backoff;
     this.environment = environment;
     this.log = log;
     this.planner = planner;
@@ -78,11 +81,6 @@ final class TaskScheduler {
     long untilNanos = environment.getNanoTime() + AWAITED_DURATION.toNanos();
     awaitedUntilNanosByExtentId.put(extentId, untilNanos);
     reschedule(extentId);
-  }
-
-  /** Delays the extent's next attempt: ever longer if it is at fault, and otherwise briefly. */
-  void recordFailure(long extentId, boolean isExtentAtFault) {
-    backoff.recordFailure(extentId, isExtentAtFault, environment.getNanoTime());
   }
 
   boolean takeRefillRequest() {
@@ -208,6 +206,10 @@ final class TaskScheduler {
       }
     } else if (task.action() == Action.DROP) {
       propose(extentId, CatalogCommand.newBuilder().setDropExtentId(extentId));
+    } else if (task.action() == Action.PREEMPT) {
+      var lease =
+          LeaseRef.newBuilder().setExtentId(extentId).setLeaseId(row.getLease().getLeaseId());
+      propose(extentId, CatalogCommand.newBuilder().setRevokeLease(lease));
     } else {
       propose(extentId, CatalogCommand.newBuilder().setMarkLost(row.getLocation()));
     }
@@ -227,7 +229,7 @@ final class TaskScheduler {
         .filter(_ -> !log.getLocalState().isSessionActive(row.getSessionId()));
   }
 
-  /** Whatever the outcome, the extent is examined again shortly afterwards. */
+  /** Whatever the outcome, the extent is examined again in the next tick. */
   private CompletableFuture<CatalogResponse> propose(
       long extentId, CatalogCommand.Builder command) {
     proposedExtentIds.add(extentId);
@@ -235,7 +237,7 @@ final class TaskScheduler {
         .whenComplete(
             (_, _) -> {
               proposedExtentIds.remove(extentId);
-              queue.defer(extentId, environment.getNanoTime() + RETRY_DELAY.toNanos());
+              queue.defer(extentId, environment.getNanoTime());
             });
   }
 

@@ -63,6 +63,10 @@ class NodeLossIT {
     destroyed.forEach(CLUSTER::wipe);
 
     objects.assertTailsReadableFrom("sin", TAIL_LENGTH);
+    waitUntil(
+        "the repair in usw, ahead of the slow copy",
+        () -> assertThat(objects.listNodeNames("video")).doesNotContainAnyElementsOf(destroyed));
+    assertThat(objects.getState("video")).isEqualTo("PENDING");
     assertRecoveryWithout(destroyed);
   }
 
