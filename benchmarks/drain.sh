@@ -30,9 +30,19 @@ sample_backlog() {
 }
 
 run_homeward dev link sin usw --rtt "$round_trip" --bandwidth 20Mbps >/dev/null
-run_homeward bench --region usw --size "$object_bytes" --rate "$upload_rate" --read-fraction 0 \
-  --list-rate 0 --warm-up 0 --duration "${upload_millis}ms" --timeout 10min \
-  --output "$cluster_directory/upload.json" >/dev/null
+if ((object_bytes == backlog_bytes)); then
+  # The load generator's arrivals are random, so it cannot upload exactly one object.
+  endpoint=$(jq -r '.regions.usw.endpoints[0]' "$cluster_directory/cluster.json")
+  head -c "$object_bytes" /dev/urandom |
+    curl --silent --show-error --fail --config <(echo "$credentials") --aws-sigv4 aws:amz:usw:s3 \
+      --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --header 'Transfer-Encoding:' \
+      --header "Content-Length: $object_bytes" --upload-file - "$endpoint/clips/video"
+  uploaded_bytes=$object_bytes
+else
+  uploaded_bytes=$(run_homeward bench --region usw --size "$object_bytes" --rate "$upload_rate" \
+    --read-fraction 0 --list-rate 0 --warm-up 0 --duration "${upload_millis}ms" --timeout 10min |
+    tail -n 1 | jq .uploaded_bytes)
+fi
 sleep 3 # The last extents are sealed after 2 s without a write.
 
 if ((${OUTAGE:-0} > 0)); then
@@ -55,12 +65,11 @@ until sample_backlog | tee -a "$samples" | jq -e '.pending == 0' >/dev/null; do
 done
 
 # The steady rate leaves out the first and the last tenth. Bytes that cross twice are not payload.
-jq -r --slurp --slurpfile upload "$cluster_directory/upload.json" --argjson link "$link_mbps" '
+jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" '
   def percent(bytes; seconds): bytes / seconds / 125000 / $link * 1000 | round / 10;
   def tenths: . * 10 | round / 10;
   .[0].time as $start | (.[-1].time - $start) as $seconds
   | map(select(.received != null)) as $all
-  | $upload[0].uploaded_bytes as $uploaded
   | ($uploaded - $all[0].received) as $payload
   | ($all[-1].received / $uploaded) as $crossings
   | ($all | map(select((.received - $all[0].received) / $payload | . > 0.1 and . < 0.9))) as $middle

@@ -52,5 +52,8 @@ deletes once, from memory, and inventory is the only guarantee.
   price of sending those bytes again.
 - **Repair ignored the headroom.** Disk reports leave it out, so a full region looked as if it had no
   node to repair onto. Repair now tries full disks, and the write decides.
+- **A nearly full home region stalled.** Candidates were filtered by the replica size of the widest
+  code, and the code then narrowed to their number, so its larger replicas did not fit. The choice
+  now repeats until size and count agree.
 - **An urgent copy home** for ship-home-first buckets was built and removed: the gateway writes such
   uploads straight to the home region, which saves the seal, the lease and the nearby copies.

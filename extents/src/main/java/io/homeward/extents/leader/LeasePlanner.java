@@ -52,11 +52,17 @@ final class LeasePlanner {
     long bytes = ExtentRows.getLiveBytes(row);
     // Disk reports leave out the headroom, so a compaction tries even a disk that looks full.
     boolean needsFreeSpace = task.action() == Action.RELOCATE;
-    Layout widest = policy.chooseLayout(bytes, Integer.MAX_VALUE);
-    List<Node> candidates =
-        policy.listCandidates(
-            region, needsFreeSpace ? Placements.getReplicaLength(widest, bytes) : 0);
-    Layout layout = policy.chooseLayout(bytes, candidates.size());
+    List<Node> candidates = policy.listCandidates(region, 0);
+    Layout layout;
+    int previousCount;
+    // Fewer nodes mean a narrower layout, whose larger replicas may fit on fewer nodes again.
+    do {
+      previousCount = candidates.size();
+      layout = policy.chooseLayout(bytes, previousCount);
+      if (needsFreeSpace) {
+        candidates = policy.listCandidates(region, Placements.getReplicaLength(layout, bytes));
+      }
+    } while (candidates.size() < previousCount);
     int replicaCount = PlacementPolicy.getReplicaCount(layout);
     if (candidates.size() < replicaCount) {
       return Optional.empty();

@@ -52,11 +52,14 @@ final class TransferQueue {
     }
   }
 
-  /** While others wait, no transfer takes more than half the window, so none can block them. */
+  /**
+   * The first transfer gets most of the window, so that it ends early and frees its source. It
+   * leaves an eighth, so that it cannot block the others.
+   */
   private @Nullable Transfer selectTransfer() {
     transfers.removeIf(transfer -> !transfer.hasNextUnit());
     for (Transfer transfer : transfers) {
-      if (transfer.getInFlightBytes() < window.getBytes() / 2) {
+      if (transfer.getInFlightBytes() < window.getBytes() / 8 * 7) {
         return transfer;
       }
     }
