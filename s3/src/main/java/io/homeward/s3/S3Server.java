@@ -7,7 +7,6 @@ import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.console.UploadActivity;
-import io.homeward.s3.http.BufferBudget;
 import io.homeward.s3.http.ConnectionGroup;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.homeward.s3.operation.RequestDispatcher;
@@ -95,11 +94,11 @@ public final class S3Server implements AutoCloseable {
       var dispatcher =
           new RequestDispatcher(
               stores.get(index), scheduler, settings.domains(), uploadTracker, meters);
-      var budget = new BufferBudget(maxBufferedBytes / loopCount);
       uploadTrackers.add(uploadTracker);
       groupsByLoop.put(
           scheduler.eventLoop(),
-          new ConnectionGroup(scheduler, limits, connectionCount, budget, dispatcher));
+          new ConnectionGroup(
+              scheduler, limits, connectionCount, maxBufferedBytes / loopCount, dispatcher));
     }
   }
 

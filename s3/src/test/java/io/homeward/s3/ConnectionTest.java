@@ -172,7 +172,7 @@ class ConnectionTest {
   }
 
   @Test
-  void refusesLargeDownloadsWhileBuffersAreFull() throws IOException {
+  void refusesOnlyLargeDownloadsWhileSlowViewersFillBuffers() throws IOException {
     try (var strict =
         new TestServer(new S3Settings(List.of(), 100, 100_000, LONG_TIMEOUT, LONG_TIMEOUT))) {
       strict.store.putObject("large", new byte[LARGE_SIZE]);
@@ -184,6 +184,11 @@ class ConnectionTest {
 
         waitUntil(() -> rangeRequest.send().assertStatus(503));
         startPut(strict, 1).setBody("x").send().assertStatus(200);
+        strict
+            .createRequest("POST", "/clips?delete")
+            .setBody("<Delete><Object><Key>j</Key></Object></Delete>")
+            .send()
+            .assertStatus(200);
         strict.createRequest("GET", "/clips/k").send().assertStatus(200);
       }
       waitUntil(() -> rangeRequest.send().assertStatus(206));

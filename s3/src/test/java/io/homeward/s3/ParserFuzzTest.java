@@ -261,6 +261,9 @@ class ParserFuzzTest {
 
       @Override
       public void reserveMemory(long byteCount) {}
+
+      @Override
+      public void admitDownload() {}
     };
   }
 

@@ -101,7 +101,8 @@ public final class FormDecoder {
     int delimiterIndex = find(delimiter);
     int length = (delimiterIndex < 0 ? searchIndex : delimiterIndex) - buffer.readerIndex();
     ByteBuf bytes = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer.readSlice(length)));
-    buffer.discardReadBytes();
+    // A slow phone keeps only the few bytes that may start a delimiter.
+    buffer.discardReadBytes().capacity(buffer.writerIndex());
     searchIndex = 0;
     if (delimiterIndex >= 0) {
       state = State.EPILOGUE;

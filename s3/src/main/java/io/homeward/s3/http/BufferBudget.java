@@ -1,14 +1,14 @@
 package io.homeward.s3.http;
 
 /**
- * Counts the bytes that the connections of one event loop hold. New work is refused at half the
- * limit, which leaves the other half to transfers in progress.
+ * Counts the bytes that the connections of one event loop hold in one direction. New work is
+ * refused at three quarters of the limit, which leaves the rest to transfers in progress.
  */
-public final class BufferBudget {
+final class BufferBudget {
   private final long maxBytes;
   private long usedBytes;
 
-  public BufferBudget(long maxBytes) {
+  BufferBudget(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
@@ -21,7 +21,7 @@ public final class BufferBudget {
   }
 
   boolean canAdmit() {
-    return usedBytes < maxBytes / 2;
+    return usedBytes < maxBytes / 4 * 3;
   }
 
   boolean isExceeded() {

@@ -36,7 +36,11 @@ public final class ConnectionGroup {
   private final Scheduler scheduler;
   private final Limits limits;
   private final AtomicInteger totalConnectionCount;
-  private final BufferBudget budget;
+
+  // Separate, so that slow viewers cannot make the gateway refuse uploads.
+  private final BufferBudget requestBudget;
+  private final BufferBudget responseBudget;
+
   private final RequestHandler handler;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -47,12 +51,13 @@ public final class ConnectionGroup {
       Scheduler scheduler,
       Limits limits,
       AtomicInteger totalConnectionCount,
-      BufferBudget budget,
+      long maxBufferedBytes,
       RequestHandler handler) {
     this.scheduler = scheduler;
     this.limits = limits;
     this.totalConnectionCount = totalConnectionCount;
-    this.budget = budget;
+    requestBudget = new BufferBudget(maxBufferedBytes);
+    responseBudget = new BufferBudget(maxBufferedBytes);
     this.handler = handler;
   }
 
@@ -94,8 +99,12 @@ public final class ConnectionGroup {
     return limits;
   }
 
-  BufferBudget getBudget() {
-    return budget;
+  BufferBudget getRequestBudget() {
+    return requestBudget;
+  }
+
+  BufferBudget getResponseBudget() {
+    return responseBudget;
   }
 
   RequestHandler getHandler() {

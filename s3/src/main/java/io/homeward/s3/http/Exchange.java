@@ -30,6 +30,9 @@ final class Exchange implements RequestBody {
 
   private static final int MAX_DISCARD_SECONDS = 10;
 
+  /** Reserved for a download until its first bytes have arrived and are counted themselves. */
+  private static final long FIRST_READ_BYTES = 64 * 1024;
+
   private final Channel channel;
   private final HttpConnection connection;
   private final ConnectionGroup group;
@@ -45,6 +48,7 @@ final class Exchange implements RequestBody {
   private boolean isRequestEnded;
   private boolean isResponseSent;
   private boolean isKeepAlive;
+  private boolean isDownloadAdmitted;
   private long reservedBytes;
 
   /** The time since the client last made the progress that the exchange waits for. */
@@ -88,11 +92,20 @@ final class Exchange implements RequestBody {
 
   @Override
   public void reserveMemory(long byteCount) {
-    if (!group.getBudget().canAdmit()) {
+    if (!group.getRequestBudget().canAdmit()) {
       throw createMemoryRefusal();
     }
-    group.getBudget().add(byteCount);
+    group.getRequestBudget().add(byteCount);
     reservedBytes += byteCount;
+  }
+
+  @Override
+  public void admitDownload() {
+    if (!group.getResponseBudget().canAdmit()) {
+      throw createMemoryRefusal();
+    }
+    group.getResponseBudget().add(FIRST_READ_BYTES);
+    isDownloadAdmitted = true;
   }
 
   boolean canAccept(HttpObject message) {
@@ -191,7 +204,8 @@ final class Exchange implements RequestBody {
   }
 
   private void respond(@Nullable S3Response handlerResponse, @Nullable Throwable failure) {
-    group.getBudget().remove(reservedBytes);
+    group.getRequestBudget().remove(reservedBytes);
+    group.getResponseBudget().remove(isDownloadAdmitted ? FIRST_READ_BYTES : 0);
     S3Response response =
         handlerResponse != null
             ? handlerResponse
@@ -203,7 +217,8 @@ final class Exchange implements RequestBody {
     }
     isKeepAlive &= !group.isDraining() && !isContinueExpected && (isRequestEnded || isBodyShort());
     waitedSeconds = 0;
-    sender = new ResponseSender(channel, group.getBudget(), response, this::handleResponseSent);
+    sender =
+        new ResponseSender(channel, group.getResponseBudget(), response, this::handleResponseSent);
     sender.start(request.method().equals(HttpMethod.HEAD), isKeepAlive);
     connection.processQueue();
   }

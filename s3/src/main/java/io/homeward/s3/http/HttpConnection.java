@@ -46,10 +46,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var object = (HttpObject) message;
-    group.getBudget().add(getSize(object));
+    group.getRequestBudget().add(getSize(object));
     queue.add(object);
     processQueue();
-    if (!queue.isEmpty() && exchange != null && group.getBudget().isExceeded()) {
+    if (!queue.isEmpty() && exchange != null && group.getRequestBudget().isExceeded()) {
       exchange.failBody(Exchange.createMemoryRefusal());
     }
   }
@@ -121,7 +121,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void deliver(HttpObject message) {
-    group.getBudget().remove(getSize(message));
+    group.getRequestBudget().remove(getSize(message));
     try {
       if (!channel.isActive()) {
         return;

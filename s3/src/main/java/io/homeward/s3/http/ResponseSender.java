@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Sends one response. It reads the next bytes only when the socket has taken the previous ones. */
 final class ResponseSender {
   private static final Logger LOG = LoggerFactory.getLogger(ResponseSender.class);
+  private static final long MEMORY_RETRY_MILLIS = 100;
 
   private final Channel channel;
   private final BufferBudget budget;
@@ -117,7 +119,12 @@ final class ResponseSender {
   }
 
   private void readNext() {
-    if (reader != null) {
+    if (reader == null) {
+      return;
+    }
+    if (budget.isExceeded()) {
+      channel.eventLoop().schedule(this::readNext, MEMORY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
       reader.read().whenComplete(this::handleRead);
     }
   }

@@ -146,7 +146,7 @@ final class ReadOperations {
       return CompletableFuture.completedFuture(head);
     }
     if (length > SMALL_DOWNLOAD_BYTES) {
-      context.body().reserveMemory(SMALL_DOWNLOAD_BYTES);
+      context.body().admitDownload();
     }
     return reader
         .read()

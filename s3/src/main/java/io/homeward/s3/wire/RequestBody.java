@@ -25,4 +25,7 @@ public interface RequestBody {
 
   /** Reserves memory until the request has been answered, or throws SlowDown. */
   void reserveMemory(long byteCount);
+
+  /** Throws SlowDown if slow clients hold too much memory to start another large response. */
+  void admitDownload();
 }
