@@ -2,7 +2,7 @@
 # Usage: benchmarks/nearby-coding.sh [BENCH_OPTION...]
 #
 # Alternates three nearby copies and the nearby 4+2 code under a burst of the daily size mix, on
-# seven nodes per region. Prints upload latency, nearby disk bytes per pending byte, and the CPU
+# eight nearby nodes. Prints upload latency, nearby disk bytes per pending byte, and the CPU
 # time of the nearby nodes per gigabyte. Needs about 6 GB.
 # Variables: ROUND_COUNT (3), WARM_UP (15s), DURATION (20s), and those of lib.sh.
 set -euo pipefail
@@ -17,7 +17,7 @@ fi
 measure_variant() {
   local is_coded=$1 nearby_pids start_millis
   shift
-  start_cluster --regions sin,usw --nodes-per-region 7 --link-bandwidth 100Mbps \
+  start_cluster --regions sin,usw --nodes-per-region 8 --home-nodes 5 --link-bandwidth 100Mbps \
     --set "gateway.nearby_coding=$is_coded"
   mapfile -t nearby_pids < <(jq -r '.nodes[] | select(.region == "usw") | .pid' \
     "$cluster_directory/cluster.json")

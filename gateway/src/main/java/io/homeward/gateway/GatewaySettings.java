@@ -14,8 +14,8 @@ import java.time.Duration;
  * @param maxBufferedBytes the memory for upload bodies, per event loop
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
- * @param nearbyCoding whether large uploads are written with a Reed-Solomon code instead of three
- *     copies, in regions with at least seven live storage nodes
+ * @param nearbyCoding whether uploads above 1 MiB are written with a 4+2 Reed-Solomon code instead
+ *     of three copies, in regions other than home that have at least eight live storage nodes
  * @param firstBytesCacheBytes the memory for the first bytes of objects that were read from another
  *     region, per event loop
  */
@@ -38,7 +38,7 @@ public record GatewaySettings(
           128L << 20,
           0.7,
           Duration.ofSeconds(3),
-          /* nearbyCoding= */ false,
+          /* nearbyCoding= */ true,
           16L << 20);
 
   public GatewaySettings {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class RegionExtents {
   private static final Layout CODED_LAYOUT = Placements.createWriterLayout(4, 2);
 
-  /** The code's width, and a spare node for repair. */
-  private static final int MIN_CODING_NODE_COUNT = 7;
+  /** The code's width, and spare nodes for the repair of two losses. */
+  private static final int MIN_CODING_NODE_COUNT = 8;
 
   private static final int MAX_EXTENTS_PER_LANE = 4;
 
@@ -54,8 +54,11 @@ final class RegionExtents {
     return !replicatedStandbys.isEmpty();
   }
 
+  /** At home, relocation applies a wider code to full copies, so those are written there. */
   boolean isCodingEnabled() {
-    return settings.nearbyCoding() && region.getStorageNodes().size() >= MIN_CODING_NODE_COUNT;
+    return settings.nearbyCoding()
+        && !region.getName().equals(session.getHomeRegion())
+        && region.getStorageNodes().size() >= MIN_CODING_NODE_COUNT;
   }
 
   /** Returns an extent that can take a chunk now, or null. */

@@ -46,17 +46,17 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One gateway in {@code usw}, with real storage nodes and a fake index, in virtual time. Nodes 1 to
- * 7 are in the home region {@code sin}, and nodes 8 to 14 in {@code usw}.
+ * 8 are in the home region {@code sin}, and nodes 9 to 16 in {@code usw}.
  */
 final class GatewayFixture {
-  static final int GATEWAY_NODE_ID = 8;
-  static final int LAST_NODE_ID = 14;
+  static final int GATEWAY_NODE_ID = 9;
+  static final int LAST_NODE_ID = 16;
   private static final int WRITE_SIZE = 60_000;
 
   final SimulatedScheduler scheduler = new SimulatedScheduler();
   final Random random;
   final SimulatedNetwork network;
-  final InMemoryClusterView view = new InMemoryClusterView(TestMaps.createMap(7, 1, "sin", "usw"));
+  final InMemoryClusterView view = new InMemoryClusterView(TestMaps.createMap(8, 1, "sin", "usw"));
   final InMemoryClusterHealth health = new InMemoryClusterHealth();
   final FakeCatalog catalog = new FakeCatalog(scheduler);
   final FakeIndex index = new FakeIndex(scheduler, catalog);

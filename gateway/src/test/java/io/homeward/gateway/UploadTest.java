@@ -19,7 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadTest {
-  private GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
+  private GatewayFixture fixture =
+      new GatewayFixture(GatewaySettings.DEFAULTS.withNearbyCoding(false), 1);
   private final byte[] thumbnail = fixture.createContent(20_000);
 
   @ParameterizedTest
