@@ -1,11 +1,16 @@
 package io.homeward.cluster;
 
+import com.google.protobuf.Parser;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.common.Futures;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
@@ -63,6 +68,18 @@ final class SimulatedCluster {
     return node;
   }
 
+  /** Starts and registers this node's replicas of the shards, as empty state machines. */
+  void openShards(int nodeId) {
+    SimulatedScheduler process = processes.get(nodeId).scheduler();
+    for (Shard shard : getSnapshot(nodeId).getShards()) {
+      if (shard.getPlacement().getVoterNodeIdsList().contains(nodeId)) {
+        var options = GroupRegistry.createOptions(shard.getId(), shard.getPlacement());
+        var group = consensus.createHost(nodeId).openGroup(options, process, new EmptyShard());
+        getNode(nodeId).getGroups().register(shard.getId(), process, group);
+      }
+    }
+  }
+
   void killNode(int nodeId) {
     processes.get(nodeId).scheduler().stop();
     network.removeNode(nodeId);
@@ -115,6 +132,18 @@ final class SimulatedCluster {
         operation.handle(
             (_, failure) ->
                 failure == null ? null : ((ClusterException) Futures.unwrap(failure)).getReason()));
+  }
+
+  private static final class EmptyShard implements StateMachine<Shard, Shard> {
+    @Override
+    public Parser<Shard> getCommandParser() {
+      return Shard.parser();
+    }
+
+    @Override
+    public Shard applyCommand(KeyValueBatch batch, EntryContext context, Shard command) {
+      return command;
+    }
   }
 
   private String getRegion(int nodeId) {

@@ -144,7 +144,8 @@ public final class NodeRuntime implements AutoCloseable {
             "data directory",
             DataDirectory.open(config.dataDirectory(), initialMap.getClusterId(), nodeId));
     var mapCopy =
-        new MapCopy(new FileMapStore(config.dataDirectory().resolve("cluster-map")), initialMap);
+        new MapCopy(
+            new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME)), initialMap);
     EventLoops eventLoops =
         shutdown.add(
             "event loops",

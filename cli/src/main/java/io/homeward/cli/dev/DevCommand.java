@@ -66,10 +66,11 @@ public final class DevCommand implements Callable<Integer> {
     var stopHook = new Thread(() -> stop(cluster), "stop");
     Runtime.getRuntime().addShutdownHook(stopHook);
     try {
-      List<String> names = state.selectNodes(state.listRegions());
+      var membership = StoredMembership.read(ClusterFile.read(directory));
+      List<String> names = membership.listMemberNames();
       spec.commandLine().getErr().printf("Starting %d nodes in %s%n", names.size(), directory);
       cluster.update(() -> cluster.startNodes(names));
-      cluster.requireNodes(names, NodeProbe.Stage.READY, START_TIMEOUT);
+      cluster.requireNodes(membership.listActiveNames(), NodeProbe.Stage.READY, START_TIMEOUT);
       PrintWriter output = spec.commandLine().getOut();
       output.print(StartupMessage.format(directory, ClusterFile.read(directory), isDetached));
       output.flush();

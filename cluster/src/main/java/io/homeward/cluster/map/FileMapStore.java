@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * ClusterMap} message, which carries the format version.
  */
 public final class FileMapStore implements MapStore {
+  /** The file's name in a node's data directory. */
+  public static final String FILE_NAME = "cluster-map";
+
   private static final Logger LOG = LoggerFactory.getLogger(FileMapStore.class);
 
   private final Path file;

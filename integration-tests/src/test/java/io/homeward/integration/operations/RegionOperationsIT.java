@@ -40,6 +40,8 @@ class RegionOperationsIT {
           CLUSTER.destroyNodes(names.toArray(String[]::new));
         });
 
+    CLUSTER.killAll();
+    CLUSTER.startAll();
     assertThat(CLUSTER.getObject("sin", "drained")).isEqualTo(expected);
     assertThat(operator.getStatus().regions()).doesNotContainKey("fra");
     CLUSTER.waitForCleanFsck();

@@ -1,0 +1,60 @@
+package io.homeward.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.testing.TestMaps;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeaderBalancerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8, 64})
+  void spreadsLeadersEvenlyAndThenLeavesThem(int shardCount) {
+    SimulatedCluster cluster = createCluster(shardCount);
+
+    cluster.scheduler.runFor(Duration.ofMinutes(5));
+
+    List<Integer> expectedLeaders = listLeaders(cluster);
+    assertThat(IntStream.rangeClosed(1, 5))
+        .allSatisfy(
+            nodeId ->
+                assertThat(Collections.frequency(expectedLeaders, nodeId))
+                    .isBetween(shardCount / 5, shardCount / 5 + 1));
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(listLeaders(cluster)).isEqualTo(expectedLeaders);
+  }
+
+  @Test
+  void handsOverEveryGroupBeforeARestart() {
+    SimulatedCluster cluster = createCluster(8);
+
+    cluster.scheduler.await(
+        cluster
+            .getNode(2)
+            .getTopology()
+            .changeNodes(node -> node.setIsRestartImminent(node.getId() == 1)));
+
+    cluster.waitUntil(() -> cluster.getNode(1).getGroups().getLedGroupIds().isEmpty(), 5);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(listLeaders(cluster)).doesNotContain(1);
+  }
+
+  /** Node 1 opens every shard first, so it leads them all. */
+  private static SimulatedCluster createCluster(int shardCount) {
+    var cluster = new SimulatedCluster(TestMaps.createMap(5, shardCount, "sin"), shardCount);
+    IntStream.rangeClosed(1, 5).forEach(cluster::openShards);
+    cluster.waitUntil(() -> listLeaders(cluster).stream().allMatch(leader -> leader == 1), 1);
+    return cluster;
+  }
+
+  private static List<Integer> listLeaders(SimulatedCluster cluster) {
+    return cluster.getSnapshot(1).getShards().stream()
+        .map(shard -> cluster.consensus.getLeaderNodeId(shard.getId()))
+        .toList();
+  }
+}
