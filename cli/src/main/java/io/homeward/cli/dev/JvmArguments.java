@@ -18,7 +18,7 @@ final class JvmArguments {
     long halfMebibytes = memoryBytes >> 21;
     List<String> arguments = new ArrayList<>(Installation.locate().listJvmOptions("dev"));
     if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_C2) {
-      arguments.add("-XX:TieredStopAtLevel=1");
+      arguments.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=5"));
     }
     arguments.add("-Xmx" + halfMebibytes + "m");
     arguments.add("-XX:MaxDirectMemorySize=" + halfMebibytes + "m");

@@ -6,13 +6,11 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -81,9 +79,7 @@ public final class CertificateAuthority {
   private PemCredentials issue(String subject, List<String> hosts, KeyPurposeId... morePurposes) {
     try {
       var issuer = new X509CertificateHolder(decodePem(credentials.certificate()));
-      PrivateKey issuerKey =
-          KeyFactory.getInstance("EC")
-              .generatePrivate(new PKCS8EncodedKeySpec(decodePem(credentials.privateKey())));
+      PrivateKey issuerKey = credentials.parsePrivateKey();
       KeyPair keys = generateKeyPair();
       var purposes = new KeyPurposeId[morePurposes.length + 1];
       purposes[0] = KeyPurposeId.id_kp_serverAuth;

@@ -8,7 +8,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
-import java.io.InputStream;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -23,21 +26,25 @@ public final class NodeTls {
   /** Trusts only the PEM certificate {@code authorityCertificate}. */
   public NodeTls(String authorityCertificate, PemCredentials node) {
     try {
+      // Given PEM text, Netty would load Bouncy Castle's provider, which slows every start.
+      PrivateKey key = node.parsePrivateKey();
+      X509Certificate certificate = parseCertificate(node.certificate());
+      X509Certificate authority = parseCertificate(authorityCertificate);
       serverContext =
-          SslContextBuilder.forServer(openText(node.certificate()), openText(node.privateKey()))
-              .trustManager(openText(authorityCertificate))
+          SslContextBuilder.forServer(key, certificate)
+              .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols(PROTOCOL)
               .build();
       clientContext =
           SslContextBuilder.forClient()
-              .keyManager(openText(node.certificate()), openText(node.privateKey()))
-              .trustManager(openText(authorityCertificate))
+              .keyManager(key, certificate)
+              .trustManager(authority)
               // isPeerNode replaces host name verification, so that a node can change its address.
               .endpointIdentificationAlgorithm(null)
               .protocols(PROTOCOL)
               .build();
-    } catch (SSLException e) {
+    } catch (SSLException | GeneralSecurityException e) {
       throw new IllegalArgumentException("Cannot load the node's certificates: " + e, e);
     }
   }
@@ -69,7 +76,9 @@ public final class NodeTls {
     return handler;
   }
 
-  private static InputStream openText(String text) {
-    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  private static X509Certificate parseCertificate(String pem) throws GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));
   }
 }
