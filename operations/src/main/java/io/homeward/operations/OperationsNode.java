@@ -18,9 +18,9 @@ import io.homeward.operations.status.StatusCollector;
 import io.homeward.operations.status.StatusGauges;
 import io.homeward.protocol.operations.ForceResumeResponse;
 import io.homeward.rpc.RpcServer;
+import io.homeward.s3.http.ReloadingTlsContext;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -66,7 +66,7 @@ public final class OperationsNode {
 
   /** Opens the admin port, with HTTPS if {@code tls} is present. The caller closes the server. */
   public AdminServer startServer(
-      EventLoops loops, InetSocketAddress address, Optional<SslContext> tls) {
+      EventLoops loops, InetSocketAddress address, Optional<ReloadingTlsContext> tls) {
     return new AdminServer(router, loops, address, tls);
   }
 

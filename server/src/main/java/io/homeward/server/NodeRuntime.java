@@ -22,15 +22,13 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.tls.NodeTls;
-import io.homeward.server.config.CertificateFiles;
+import io.homeward.s3.http.ReloadingTlsContext;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -121,15 +119,10 @@ public final class NodeRuntime implements AutoCloseable {
             services.rpcServer(),
             services.meters(),
             createRandom());
-    Optional<SslContext> tls = Optional.empty();
-    if (config.https().isPresent()) {
-      CertificateFiles files = config.https().get();
-      tls =
-          Optional.of(
-              SslContextBuilder.forServer(
-                      files.certificateFile().toFile(), files.privateKeyFile().toFile())
-                  .build());
-    }
+    Optional<ReloadingTlsContext> tls =
+        config
+            .https()
+            .map(files -> new ReloadingTlsContext(files.certificateFile(), files.privateKeyFile()));
     // It closes with the event loops, so that it answers "not ready" while S3 requests drain.
     operations.startServer(
         services.eventLoops(), config.getListenAddress(config.network().adminPort()), tls);

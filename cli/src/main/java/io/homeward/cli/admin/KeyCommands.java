@@ -2,7 +2,7 @@ package io.homeward.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cli.UnitConverters.DurationConverter;
+import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.KeyList;
@@ -132,7 +132,7 @@ public final class KeyCommands {
         names = "--grace-period",
         paramLabel = "DURATION",
         defaultValue = "24h",
-        converter = DurationConverter.class,
+        converter = ToDuration.class,
         description = "How long the old key stays valid (default: ${DEFAULT-VALUE}).")
     private Duration gracePeriod;
 

@@ -1,6 +1,6 @@
 package io.homeward.cli.admin;
 
-import io.homeward.cli.UnitConverters.DurationConverter;
+import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.Progress;
@@ -20,7 +20,7 @@ abstract class OperationCommand extends AdminCommand {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      converter = DurationConverter.class,
+      converter = ToDuration.class,
       description = "Stop waiting after this long. Run the command again to resume.")
   private @Nullable Duration timeout;
 

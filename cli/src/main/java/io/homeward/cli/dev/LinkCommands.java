@@ -1,7 +1,7 @@
 package io.homeward.cli.dev;
 
-import io.homeward.cli.UnitConverters.DurationConverter;
-import io.homeward.cli.UnitConverters.RateConverter;
+import io.homeward.bench.UnitConverters.ToBitsPerSecond;
+import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.common.Units;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,14 +27,14 @@ final class LinkCommands {
     @Option(
         names = "--rtt",
         paramLabel = "DURATION",
-        converter = DurationConverter.class,
+        converter = ToDuration.class,
         description = "The round trip, such as 180ms.")
     private @Nullable Duration roundTrip;
 
     @Option(
         names = "--bandwidth",
         paramLabel = "RATE",
-        converter = RateConverter.class,
+        converter = ToBitsPerSecond.class,
         description = "The bandwidth of each direction, such as 100Mbps.")
     private @Nullable Long bitsPerSecond;
 

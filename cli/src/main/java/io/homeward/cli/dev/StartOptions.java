@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.homeward.cli.dev.DevState.HOME_REGION;
 import static java.util.Objects.requireNonNullElse;
 
-import io.homeward.cli.UnitConverters.RateConverter;
-import io.homeward.cli.UnitConverters.SizeConverter;
+import io.homeward.bench.UnitConverters.ToBitsPerSecond;
+import io.homeward.bench.UnitConverters.ToBytes;
 import io.homeward.cli.topology.Topology;
 import io.homeward.common.Units;
 import io.homeward.server.config.NodeRole;
@@ -38,14 +38,14 @@ final class StartOptions {
       names = "--link-bandwidth",
       paramLabel = "RATE",
       defaultValue = "1Gbps",
-      converter = RateConverter.class,
+      converter = ToBitsPerSecond.class,
       description = "The bandwidth of each link and direction (default: 1Gbps).")
   private long linkBitsPerSecond;
 
   @Option(
       names = "--nearby-capacity",
       paramLabel = "SIZE",
-      converter = SizeConverter.class,
+      converter = ToBytes.class,
       description = "Disk space per storage node outside the home region (default: the disk's).")
   private @Nullable Long nearbyCapacityBytes;
 
@@ -94,7 +94,7 @@ final class StartOptions {
       names = "--node-memory",
       paramLabel = "SIZE",
       defaultValue = "1GiB",
-      converter = SizeConverter.class,
+      converter = ToBytes.class,
       description = "The limit of each node's heap plus direct memory (default: 1GiB).")
   private long nodeMemoryBytes;
 

@@ -81,6 +81,7 @@ class RandomFaultsIT {
   private void waitForRepair() {
     workloads.getLast().stopLoad();
     CLUSTER.waitUntilReady();
+    CLUSTER.waitForHealthyGroups();
     CLUSTER.waitForDrain();
     CLUSTER.waitForCleanFsck();
   }

@@ -61,7 +61,7 @@ public abstract class ClusterLifecycle
   }
 
   @Override
-  public void beforeAll(ExtensionContext context) throws IOException {
+  public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
     if (!isShared) {
       isShared = true;
       create(context.getRequiredTestClass().getSimpleName());
@@ -69,7 +69,7 @@ public abstract class ClusterLifecycle
   }
 
   @Override
-  public void beforeEach(ExtensionContext context) throws IOException {
+  public void beforeEach(ExtensionContext context) throws IOException, InterruptedException {
     if (!isShared) {
       create(
           context.getRequiredTestClass().getSimpleName()
@@ -104,9 +104,9 @@ public abstract class ClusterLifecycle
   }
 
   /** Fills the empty directory before the first start. */
-  protected void prepareDirectory(Path emptyDirectory) throws IOException {}
+  protected void prepareDirectory(Path emptyDirectory) throws IOException, InterruptedException {}
 
-  private void create(String name) throws IOException {
+  private void create(String name) throws IOException, InterruptedException {
     directory = Path.of("target", "clusters", name).toAbsolutePath();
     TestFiles.deleteTree(directory);
     Files.createDirectories(directory);

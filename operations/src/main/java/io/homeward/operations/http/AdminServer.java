@@ -2,6 +2,7 @@ package io.homeward.operations.http;
 
 import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
+import io.homeward.s3.http.ReloadingTlsContext;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,7 +22,6 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
@@ -51,7 +51,10 @@ public final class AdminServer implements AutoCloseable {
 
   /** Listens on {@code address}, with HTTPS if {@code tls} is present. */
   public AdminServer(
-      AdminRouter router, EventLoops loops, InetSocketAddress address, Optional<SslContext> tls) {
+      AdminRouter router,
+      EventLoops loops,
+      InetSocketAddress address,
+      Optional<ReloadingTlsContext> tls) {
     this.router = router;
     channels = new DefaultChannelGroup(loops.getScheduler(0).eventLoop());
     Channel listener =
@@ -82,13 +85,13 @@ public final class AdminServer implements AutoCloseable {
     channels.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
   }
 
-  private void acceptConnection(Channel channel, Optional<SslContext> tls) {
+  private void acceptConnection(Channel channel, Optional<ReloadingTlsContext> tls) {
     if (channels.size() > MAX_CONNECTION_COUNT) {
       channel.close();
       return;
     }
     channels.add(channel);
-    tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+    tls.ifPresent(context -> channel.pipeline().addLast(context.createHandler(channel.alloc())));
     channel
         .pipeline()
         .addLast(

@@ -1,0 +1,40 @@
+package io.homeward.integration.format;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Random;
+
+/** What the committed fixture holds. Changing anything here invalidates it. */
+final class FixtureObjects {
+  static final String ARCHIVE_PATH = "integration-tests/fixtures/format-1.tar.gz";
+
+  /** Seven home nodes are enough for erasure coding. */
+  static final String[] DEV_OPTIONS = {
+    "--regions", "sin,usw", "--shards", "2", "--home-nodes", "7", "--index-nodes", "5"
+  };
+
+  static final Map<String, Integer> HOME_SIZES =
+      Map.of("empty", 0, "thumbnail", 20_000, "coded", 1_500_000, "clip 🎬/überschrieben", 70_000);
+  static final Map<String, Integer> PENDING_SIZES =
+      Map.of("pending/thumbnail", 20_000, "pending/video", 1_200_000);
+  static final String MULTIPART_KEY = "multipart";
+  static final int FIRST_PART_SIZE = 5 << 20;
+  static final int MULTIPART_SIZE = FIRST_PART_SIZE + 1000;
+  static final String DELETED_KEY = "deleted";
+  static final String CONTENT_TYPE = "video/mp4";
+  static final Map<String, String> METADATA = Map.of("creator", "ada");
+
+  private static final int BLOCK_SIZE = 4096;
+
+  private FixtureObjects() {}
+
+  /** Returns mostly zeros, which compress, with a different value in each block of each key. */
+  static byte[] createContent(String key, int size) {
+    var random = new Random(key.hashCode());
+    ByteBuffer content = ByteBuffer.allocate(size);
+    for (int offset = 0; offset + Integer.BYTES <= size; offset += BLOCK_SIZE) {
+      content.putInt(offset, random.nextInt());
+    }
+    return content.array();
+  }
+}

@@ -1,0 +1,62 @@
+package io.homeward.integration.format;
+
+import static io.homeward.integration.harness.TestCluster.BUCKET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.integration.harness.Shell;
+import io.homeward.integration.harness.TestCluster;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.PemCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Opens the data directories that release 0.1.0 left after a crash. Every release must pass. */
+class StorageFormatIT {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(FixtureObjects.DEV_OPTIONS) {
+        // The fixture has no certificates, which would expire.
+        @Override
+        protected void prepareDirectory(Path directory) throws IOException, InterruptedException {
+          Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + FixtureObjects.ARCHIVE_PATH)
+              .assertSuccess();
+          PemCredentials authority = CertificateAuthority.create().getCredentials();
+          Files.writeString(directory.resolve("ca.crt"), authority.certificate());
+          Files.writeString(directory.resolve("ca.key"), authority.privateKey());
+        }
+      };
+
+  @Test
+  void readsEveryObjectAndResumesTheBacklog() {
+    assertAllObjects(CLUSTER.getClient("usw"));
+
+    CLUSTER.waitForDrain();
+
+    assertAllObjects(CLUSTER.getClient("sin"));
+  }
+
+  private static void assertAllObjects(S3Client client) {
+    Map<String, Integer> sizes = new HashMap<>(FixtureObjects.HOME_SIZES);
+    sizes.putAll(FixtureObjects.PENDING_SIZES);
+    sizes.put(FixtureObjects.MULTIPART_KEY, FixtureObjects.MULTIPART_SIZE);
+    assertThat(client.listObjectsV2(request -> request.bucket(BUCKET)).contents())
+        .extracting(S3Object::key)
+        .containsExactlyInAnyOrderElementsOf(sizes.keySet());
+    sizes.forEach(
+        (key, size) -> {
+          var object = client.getObjectAsBytes(request -> request.bucket(BUCKET).key(key));
+          assertThat(object.asByteArray())
+              .as(key)
+              .isEqualTo(FixtureObjects.createContent(key, size));
+          assertThat(object.response().contentType()).isEqualTo(FixtureObjects.CONTENT_TYPE);
+          assertThat(object.response().metadata()).isEqualTo(FixtureObjects.METADATA);
+        });
+  }
+}
