@@ -6,6 +6,7 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Grant;
 import java.time.Duration;
 import java.util.Map;
@@ -55,6 +56,26 @@ class AccessKeysTest {
     assertThat(cluster.getSnapshot(10).findAccessKey(key.getId())).isPresent();
     cluster.waitUntil(() -> cluster.getSnapshot(10).findAccessKey(key.getId()).isEmpty(), 10);
     assertThat(cluster.getSnapshot(10).findAccessKey(successor.getId())).contains(successor);
+  }
+
+  @Test
+  void restoresARevocationThatAForcedResumeLostButOneNodeSaw() {
+    ClusterMap map = cluster.getSnapshot(6).getMap();
+    long lostVersion = map.getVersion() + 3;
+    cluster.restartNodeWithMap(
+        10,
+        map.toBuilder()
+            .setVersion(lostVersion)
+            .setRequiredVersion(lostVersion)
+            .removeAccessKeys(map.getAccessKeysList().indexOf(key))
+            .build());
+    cluster.scheduler.runFor(Duration.ofSeconds(6));
+
+    AccessKey laterKey = cluster.scheduler.await(cluster.getAccessKeys(2).createKey(TEMPLATE));
+
+    assertThat(cluster.getSnapshot(2).getMap().getAccessKeysList())
+        .containsExactly(TestMaps.ADMIN_KEY, laterKey);
+    assertThat(cluster.shards.minimumVersions).containsEntry(1, lostVersion);
   }
 
   @Test

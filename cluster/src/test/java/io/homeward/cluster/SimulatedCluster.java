@@ -91,6 +91,11 @@ final class SimulatedCluster {
     startNode(configurations.get(nodeId));
   }
 
+  void restartNodeWithMap(int nodeId, ClusterMap storedMap) {
+    stores.get(nodeId).saveMap(storedMap);
+    restartNode(nodeId);
+  }
+
   void pauseNode(int nodeId, Duration duration) {
     processes.get(nodeId).scheduler().pause(duration);
   }
