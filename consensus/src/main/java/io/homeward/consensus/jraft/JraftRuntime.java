@@ -26,6 +26,8 @@ public final class JraftRuntime {
   public static final RpcMethod<RaftRequest, RaftResponse> RAFT_METHOD =
       new RpcMethod<>(100, "consensus.raft", RaftRequest.parser(), RaftResponse.parser());
 
+  static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(JraftRuntime.class);
   private static final AtomicInteger HOST_COUNT = new AtomicInteger();
   private static final int MAX_BLOCKING_THREAD_COUNT = 2048;
@@ -34,6 +36,8 @@ public final class JraftRuntime {
     // JRaft sizes its static pools by the core count, and we use few of them.
     System.setProperty("jraft.available_processors", "1");
     System.setProperty("jraft.append.entries.threads.send", "1");
+    // JRaft reads a chunk into a buffer that it grows by this step, copying it each time.
+    System.setProperty("jraft.byte_buf.size", Integer.toString(SNAPSHOT_CHUNK_BYTES));
     // JRaft's messages were generated before protobuf 22. Only authenticated peers can send them.
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
   }

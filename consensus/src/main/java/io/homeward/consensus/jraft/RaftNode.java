@@ -79,7 +79,7 @@ public final class RaftNode {
     raftOptions.setEnableLogEntryChecksum(true);
     raftOptions.setMaxElectionDelayMs(300);
     raftOptions.setDisruptorBufferSize(1024);
-    raftOptions.setMaxByteCountPerRpc(1 << 20);
+    raftOptions.setMaxByteCountPerRpc(JraftRuntime.SNAPSHOT_CHUNK_BYTES);
     raftOptions.setOpenStatistics(false);
     // Together they bound what a catch-up reads in one task of the network thread.
     raftOptions.setMaxBodySize(128 << 10);

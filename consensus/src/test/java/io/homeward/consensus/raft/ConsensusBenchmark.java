@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
@@ -124,7 +125,7 @@ final class ConsensusBenchmark {
           () -> {
             Replica leader = findLeader(index);
             Futures.startOn(leader.scheduler(), () -> leader.group().transferLeadership(nodeId));
-            return leader.equals(replicas.get(nodeId).get(index));
+            return replicas.get(nodeId).get(index).group().getLeadership().isLeader();
           });
     }
   }
@@ -183,9 +184,12 @@ final class ConsensusBenchmark {
 
   private void measureRebuild(int rowCount) throws IOException {
     var window = new Semaphore(10_000);
-    for (int i = 0; i < rowCount; i++) {
+    var writtenCount = new AtomicLong();
+    while (writtenCount.get() < rowCount) {
       window.acquireUninterruptibly();
-      proposeRandomRow().whenComplete((_, _) -> window.release());
+      proposeRandomRow()
+          .thenRun(writtenCount::incrementAndGet)
+          .whenComplete((_, _) -> window.release());
     }
     window.acquireUninterruptibly(10_000);
     for (boolean isDiskEmpty : List.of(false, true)) {
@@ -198,7 +202,7 @@ final class ConsensusBenchmark {
           measureWait(() -> IntStream.range(0, groupCount).allMatch(id -> isVoter(5, id)));
       System.out.printf(
           "groups=%d rows=%d empty_disk=%b voter_after=%dms%n",
-          groupCount, rowCount, isDiskEmpty, duration.toMillis());
+          groupCount, writtenCount.get(), isDiskEmpty, duration.toMillis());
     }
   }
 
