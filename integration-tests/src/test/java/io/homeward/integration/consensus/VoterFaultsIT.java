@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails the index's voters under load, and checks the recorded history. */
 @TestMethodOrder(OrderAnnotation.class)
-class IndexFaultsIT {
+class VoterFaultsIT {
   private static final int STEPS_PER_SECOND = 30;
 
   /** Many election timeouts. */

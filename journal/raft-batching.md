@@ -1,0 +1,44 @@
+# Batch interval, shard count and the shared log
+
+## Problem
+
+The index's CPU per commit was 1.4 ms at 3,000 commits/s, twice the budget of a whole small upload.
+
+## Where it goes
+
+An entry costs about 3.4 ms over five replicas, whatever it holds: eight TLS messages, five fsyncs and
+about 40 thread wake-ups. `perf` put 58% in the kernel, 21% in context switches alone, and no method of
+ours above 1%. So the cost per commit is the number of entries, and only fewer entries reduce it.
+
+## Measurements
+
+`benchmarks/consensus.sh commit GROUPS INTERVAL 3000`: five hosts in one process on 8 cores, TLS and
+fsync, one 250-byte row per command. Other work kept the machine at a load average of 10 to 30, so the
+p99 is noisy.
+
+| Change, cumulative | Groups | Interval | CPU per commit | Commit p50 / p99 |
+|---|---|---|---|---|
+| Two entries in flight, no interval | 4 | none | 1,330–1,480 µs | 2 / 21–36 ms |
+| One entry per interval | 4 | 8 ms | 650–700 µs | 6 / 11–12 ms |
+| The intervals of all groups begin together | 4 | 8 ms | 510–560 µs | 6.5 / 11–12 ms |
+| Followers apply in batches | 4 | 8 ms | 490–550 µs | 7 / 24–27 ms |
+| One group | 1 | 8 ms | 250–280 µs | 6.6 / 11–25 ms |
+
+Without an interval, four groups at 30,000 commits/s took 174 µs per commit, at a p50 of 6.6 ms: under
+load the entries fill by themselves. The gain from batching on followers is within the noise.
+
+## Decision
+
+The default interval is 4 ms. It adds at most that to a commit, against a budget of 25 ms at the p99,
+and a group with no entry in the current interval proposes at once. At 8 ms, half of the p50 budget
+would go to the index. Below about 10,000 commits/s the CPU is proportional to the shard count, so a
+small cluster should have few shards.
+
+The shared log is a RocksDB database with recycled write-ahead files. In the profile its own work was
+about 14% of the CPU, beside 15% in `fdatasync`. A log format of our own could save part of the former,
+and we did not build it.
+
+## Idle groups
+
+Rounding heartbeat times to a common 100 ms grid took five idle groups on five hosts from 226–238 to
+122–141 ms of CPU per second (C1 only, both versions at the same time on an overloaded machine).
