@@ -32,13 +32,6 @@ read_object() {
          $1 / 1e6, $3, $1 * 8 / 1e6 / $3, $2 * 1000 }' "$cluster_directory/figures"
 }
 
-get_link_bytes() {
-  # Nodes report their counters once a second.
-  sleep 3
-  run_homeward status --json |
-    jq '[.links[] | select(.from == "sin" and .to == "usw") | .transferred_bytes] | add // 0'
-}
-
 start_cluster --regions sin,usw
 mapfile -t endpoints < <(get_cluster_field '.regions.usw.endpoints[]')
 
@@ -49,9 +42,9 @@ for key in first second third; do
 done
 
 upload_random_object clip 20000000
-start_bytes=$(get_link_bytes)
+start_bytes=$(get_link_bytes sin usw)
 for index in {0..19}; do
   figures=$(read_object "${endpoints[index % ${#endpoints[@]}]}" clip)
   ((index % 19 != 0)) || echo "clip read $((index + 1)): $figures"
 done
-echo "20 reads of 20 MB moved $((($(get_link_bytes) - start_bytes) / 1000000)) MB over the link"
+echo "20 reads of 20 MB moved $((($(get_link_bytes sin usw) - start_bytes) / 1000000)) MB over the link"

@@ -52,6 +52,12 @@ wait_for_drain() {
   done
 }
 
+# Prints the bytes of copies and reads that region $1 has sent to region $2.
+get_link_bytes() {
+  run_homeward status --json | jq --arg from "$1" --arg to "$2" \
+    '.links[] | select(.from == $from and .to == $to) | .transferred_bytes'
+}
+
 list_node_pids() {
   jq -r '.nodes[].pid' "$cluster_directory/cluster.json"
 }
