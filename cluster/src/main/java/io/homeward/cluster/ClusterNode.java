@@ -44,6 +44,7 @@ public final class ClusterNode implements AutoCloseable {
   private final RandomGenerator random;
   private final long bootId;
   private final MapGroupClient view;
+  private final MapGossip gossip;
   private final MapUpdater updater;
   private final HealthBoard health;
   private final Topology topology;
@@ -72,6 +73,7 @@ public final class ClusterNode implements AutoCloseable {
     scheduler = client.getScheduler();
     bootId = random.nextLong(1, Long.MAX_VALUE);
     view = new MapGroupClient(copy, client);
+    gossip = new MapGossip(copy, client, server);
     updater = new MapUpdater(view, scheduler, random);
     health = new HealthBoard(self.getRegion());
     topology = new Topology(view, updater, health);
@@ -79,15 +81,16 @@ public final class ClusterNode implements AutoCloseable {
     subscriptions.add(
         new MapService(self.getId(), copy, groupHost, groups, scheduler).start(server));
     subscriptions.add(
-        new Heartbeats(self, copy, new MapGossip(copy, client, server), client, health)
-            .start(server, this::createReport));
+        new Heartbeats(self, copy, gossip, client, health).start(server, this::createReport));
   }
 
   /**
    * Completes once the map has this node: at once unless the node is new, and otherwise as soon as
    * the map group is reachable. Fails if the node has been removed, or conflicts with another.
+   *
+   * @param peerNodeIds nodes to ask for the map, in case none of the initial map's are left
    */
-  public CompletableFuture<Void> join() {
+  public CompletableFuture<Void> join(List<Integer> peerNodeIds) {
     Optional<Node> entry = view.getSnapshot().findNode(self.getId());
     if (entry.isPresent() && entry.get().getName().equals(self.getName())) {
       return entry.get().getState() == NodeState.NODE_STATE_REMOVED
@@ -106,11 +109,14 @@ public final class ClusterNode implements AutoCloseable {
               if (Futures.unwrap(failure) instanceof ClusterException e
                   && e.getReason() == Reason.UNAVAILABLE) {
                 LOG.info("Waiting to join the cluster: {}", e.getMessage());
+                if (!peerNodeIds.isEmpty()) {
+                  gossip.fetchMap(peerNodeIds.get(random.nextInt(peerNodeIds.size())));
+                }
                 return completedFuture(null);
               }
               return CompletableFuture.failedFuture(failure);
             })
-        .thenCompose(_ -> join());
+        .thenCompose(_ -> join(peerNodeIds));
   }
 
   /** Reports this node as alive from now on, and starts its periodic work. */

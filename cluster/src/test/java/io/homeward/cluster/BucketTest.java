@@ -78,7 +78,7 @@ class BucketTest {
     cluster.isolateRegion("usw");
     cluster.restartNode(10);
 
-    assertThat(cluster.getNode(10).join()).isCompleted();
+    assertThat(cluster.getNode(10).join(List.of())).isCompleted();
     assertThat(cluster.getSnapshot(10).findBucket("new")).isPresent();
   }
 

@@ -70,17 +70,39 @@ class TopologyTest {
 
   @Test
   void addsANodeAndItsRegionWhenItStarts() {
-    cluster.scheduler.await(cluster.startNode(TestMaps.createNode(15, "fra", 1, false)).join());
+    cluster.scheduler.await(
+        cluster.startNode(TestMaps.createNode(15, "fra", 1, false)).join(List.of()));
 
     cluster.waitUntil(() -> cluster.getNode(OBSERVER).getHealth().getHealth(15).isAlive(), 6);
     assertThat(cluster.getSnapshot(OBSERVER).getRegionNames()).containsExactly("sin", "usw", "fra");
   }
 
   @Test
+  void joinsAClusterWithoutAnyOfItsInitialNodes() {
+    var renewed = new SimulatedCluster(TestMaps.createMap(5, 1, "sin"), 1);
+    for (int nodeId = 6; nodeId <= 10; nodeId++) {
+      ClusterNode node = renewed.startNode(TestMaps.createNode(nodeId, "sin", nodeId, true));
+      renewed.scheduler.await(node.join(List.of()));
+      int oldNodeId = nodeId - 5;
+      renewed.scheduler.await(node.getTopology().startDecommission(oldNodeId));
+      renewed.scheduler.runFor(Duration.ofSeconds(15));
+      renewed.scheduler.await(node.getTopology().finishDecommission(oldNodeId));
+      renewed.killNode(oldNodeId);
+    }
+
+    ClusterNode newest = renewed.startNode(TestMaps.createNode(11, "sin", 11, false));
+    renewed.scheduler.await(newest.join(List.of(6, 7, 8, 9, 10)));
+
+    assertThat(renewed.getSnapshot(11).getNodes())
+        .map(Node::getId)
+        .containsExactly(6, 7, 8, 9, 10, 11);
+  }
+
+  @Test
   void refusesANewNodeWithATakenName() {
     assertThat(
             cluster.awaitFailure(
-                cluster.startNode(TestMaps.createNode(15, "usw", 1, false)).join()))
+                cluster.startNode(TestMaps.createNode(15, "usw", 1, false)).join(List.of())))
         .isEqualTo(Reason.ALREADY_EXISTS);
   }
 
@@ -107,7 +129,7 @@ class TopologyTest {
     cluster.restartNode(OBSERVER);
 
     assertThat(cluster.shards.minimumVersions).containsEntry(1, fenceVersion);
-    assertThat(cluster.awaitFailure(cluster.getNode(OBSERVER).join()))
+    assertThat(cluster.awaitFailure(cluster.getNode(OBSERVER).join(List.of())))
         .isEqualTo(Reason.INVALID_ARGUMENT);
   }
 

@@ -17,6 +17,7 @@ import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcNode;
@@ -176,7 +177,7 @@ public final class NodeRuntime implements AutoCloseable {
                 groupHost,
                 config.membership(),
                 createRandom()));
-    cluster.join().join();
+    cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
 
     var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
     List<NodeLoop> loops = new ArrayList<>();

@@ -32,7 +32,14 @@ public final class MapGossip {
 
   /** Fetches the map from {@code nodeId} if its {@code version} is newer than this node's. */
   public void observeVersion(int nodeId, long version) {
-    if (isFetching || version <= copy.getSnapshot().getVersion()) {
+    if (version > copy.getSnapshot().getVersion()) {
+      fetchMap(nodeId);
+    }
+  }
+
+  /** Fetches the map from {@code nodeId}, unless a fetch is running. */
+  public void fetchMap(int nodeId) {
+    if (isFetching) {
       return;
     }
     isFetching = true;
