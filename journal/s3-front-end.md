@@ -34,7 +34,10 @@ gateway's resident memory peaked at 395 MiB.
 **20,000 slow uploads** (`benchmarks/slow-connections.sh`): all succeeded and were read back. They
 went to two gateways, because the machine allows 20,000 open files per process. Peak resident memory
 of one was 622 MiB. Small PUTs beside them had a median of 205 ms at a round trip of 180 ms, but a
-p99 of 1.0 and 2.4 s. The cause of that tail was not separated from the machine's load.
+p99 of 1.0 and 2.4 s. A second run gave 2.0 and 3.4 s. All uploads end within 10 s, which is 2,000
+commits per second on JVMs that have hardly committed before: the gateway's timers showed a mean of
+419 ms for the commit and 93 ms for the nearby sync. In that run, 11 of the 20,000 reads that followed
+(400 at a time) got a 503 because their lookups took more than 3.5 s.
 
 ## What failed
 

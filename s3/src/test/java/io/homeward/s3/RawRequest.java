@@ -108,8 +108,9 @@ final class RawRequest {
   }
 
   RawResponse send() {
+    byte[] bytes = encode();
     try (var connection = new RawConnection(port)) {
-      connection.write(encode());
+      connection.write(bytes);
       return connection.readResponse(method.equals("HEAD"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
