@@ -31,6 +31,12 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
   <T> CompletableFuture<T> read(Function<KeyValueReader, T> query);
 
   /**
+   * Like {@link #read}, for rows that are probably not cached. {@code query} may run on another
+   * thread, on a snapshot, so that commands are applied while it waits for the disk.
+   */
+  <T> CompletableFuture<T> readInBackground(ReadSize size, Function<KeyValueReader, T> query);
+
+  /**
    * Returns the rows applied here, which are committed but may be arbitrarily stale, or empty
    * before the store has opened. Do not keep the reader beyond the current scheduler task.
    */

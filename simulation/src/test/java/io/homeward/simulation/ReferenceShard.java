@@ -6,6 +6,7 @@ import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.extents.catalog.ExtentCatalog;
+import io.homeward.index.shard.ShardQueries;
 import io.homeward.index.shard.ShardStateMachine;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -47,7 +48,7 @@ final class ReferenceShard {
             .setBucketId(key.bucketId())
             .setMapVersion(Long.MAX_VALUE)
             .setLookup(LookupRequest.newBuilder().setKey(key.name()).setIncludeFragments(true));
-    return stateMachine.runQuery(store, query.build()).getLookup();
+    return ShardQueries.runQuery(store, query.build()).getLookup();
   }
 
   CatalogReader getCatalog() {

@@ -3,9 +3,11 @@ package io.homeward.consensus.disk;
 import io.homeward.consensus.store.EntryCursor;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
+import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.Phaser;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Options;
@@ -14,6 +16,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -26,6 +29,9 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final RocksDB database;
   private final WriteOptions writeOptions;
   private final WriteBatch writeBatch;
+
+  /** Has one party for the store, and one for each open snapshot. */
+  private final Phaser users = new Phaser(1);
 
   RocksKeyValueStore(Options options, Path directory) throws RocksDBException {
     this.directory = directory;
@@ -49,7 +55,16 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
-    var cursor = new RocksCursor(startKey, endKey);
+    return openCursor(startKey, endKey, new ReadOptions());
+  }
+
+  /** Returns the present rows, for one other thread to read beside later writes. */
+  public RowSnapshot openSnapshot() {
+    return new RowSnapshot();
+  }
+
+  private KeyValueCursor openCursor(byte[] startKey, byte[] endKey, ReadOptions readOptions) {
+    var cursor = new RocksCursor(startKey, endKey, readOptions);
     try {
       cursor.seek(startKey);
     } catch (RuntimeException e) {
@@ -92,8 +107,10 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
   }
 
+  /** Waits until every snapshot is closed. */
   @Override
   public void close() {
+    users.arriveAndAwaitAdvance();
     database.close();
     writeBatch.close();
     writeOptions.close();
@@ -111,16 +128,46 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
   }
 
+  /** The rows at one moment. It must be closed exactly once. */
+  public final class RowSnapshot implements KeyValueReader, AutoCloseable {
+    private final Snapshot snapshot = database.getSnapshot();
+
+    private RowSnapshot() {
+      users.register();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      try (var readOptions = new ReadOptions()) {
+        return database.get(readOptions.setSnapshot(snapshot), key);
+      } catch (RocksDBException e) {
+        throw RocksResources.wrapFailure(e);
+      }
+    }
+
+    @Override
+    public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
+      return RocksKeyValueStore.this.openCursor(
+          startKey, endKey, new ReadOptions().setSnapshot(snapshot));
+    }
+
+    @Override
+    public void close() {
+      database.releaseSnapshot(snapshot);
+      users.arriveAndDeregister();
+    }
+  }
+
   private final class RocksCursor extends EntryCursor {
     private final Slice upperBound;
     private final ReadOptions readOptions;
     private final RocksIterator iterator;
 
-    RocksCursor(byte[] startKey, byte[] endKey) {
+    RocksCursor(byte[] startKey, byte[] endKey, ReadOptions ownedOptions) {
       super(startKey, endKey);
       // Without the bound, the iterator would skip every tombstone beyond the range.
       upperBound = new Slice(endKey);
-      readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+      readOptions = ownedOptions.setIterateUpperBound(upperBound);
       iterator = database.newIterator(readOptions);
     }
 

@@ -14,6 +14,7 @@ record HostContext(
     int nodeId,
     ConsensusSettings settings,
     JraftRuntime runtime,
+    ReadThreads readThreads,
     CompletableFuture<NodeDisk> disk,
     MeterRegistry meters,
     Consumer<Throwable> onFatalError) {

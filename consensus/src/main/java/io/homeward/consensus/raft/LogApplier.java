@@ -69,6 +69,10 @@ final class LogApplier<C extends MessageLite, R> {
     return store == null ? new EmptyReader() : store;
   }
 
+  RocksKeyValueStore.RowSnapshot openSnapshot() {
+    return getHealthyStore().openSnapshot();
+  }
+
   AppliedState getAppliedState() {
     return appliedState;
   }

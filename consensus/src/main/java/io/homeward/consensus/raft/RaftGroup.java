@@ -13,6 +13,7 @@ import io.homeward.consensus.GroupStatus.State;
 import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.LeadershipTracker;
+import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.membership.GroupFinder;
@@ -161,6 +162,16 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
     return callAsLeader(leader -> leader.getReadBarrier().awaitConfirmation())
         .thenApply(_ -> query.apply(applier.getRows()));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readInBackground(
+      ReadSize size, Function<KeyValueReader, T> query) {
+    return callAsLeader(leader -> leader.getReadBarrier().awaitConfirmation())
+        .thenCompose(
+            _ ->
+                Futures.completeOn(
+                    scheduler, host.readThreads().runQuery(applier.openSnapshot(), size, query)));
   }
 
   @Override

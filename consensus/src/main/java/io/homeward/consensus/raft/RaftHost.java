@@ -46,7 +46,14 @@ public final class RaftHost implements GroupHost, AutoCloseable {
       Consumer<Throwable> onFatalError) {
     var disk = new CompletableFuture<NodeDisk>();
     context =
-        new HostContext(nodeId, settings, new JraftRuntime(rpcClient), disk, meters, onFatalError);
+        new HostContext(
+            nodeId,
+            settings,
+            new JraftRuntime(rpcClient),
+            new ReadThreads(),
+            disk,
+            meters,
+            onFatalError);
     context
         .runBlocking(() -> disk.complete(new NodeDisk(directory, settings)))
         .exceptionally(

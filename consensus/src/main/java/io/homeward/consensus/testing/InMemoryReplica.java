@@ -15,6 +15,7 @@ import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.LeadershipTracker;
+import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
@@ -124,6 +125,12 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
               }
               return query.apply(store);
             });
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readInBackground(
+      ReadSize size, Function<KeyValueReader, T> query) {
+    return read(query);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,25 @@ class RocksKeyValueStoreTest {
     try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
         RocksKeyValueStore store = disk.openGroup(1).openRows()) {
       runRandomBatches(store);
+    }
+  }
+
+  @Test
+  void snapshotIgnoresLaterWritesAndDelaysClosing(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS)) {
+      RocksKeyValueStore store = disk.openGroup(1).openRows();
+      runRandomBatches(store);
+      CompletableFuture<Void> closing;
+      try (var snapshot = store.openSnapshot()) {
+        KeyValueBatch batch = store.createBatch();
+        expected.keySet().forEach(batch::delete);
+        store.write(batch);
+        closing = CompletableFuture.runAsync(store::close);
+
+        assertMatchesExpected(snapshot);
+        assertThat(closing).isNotDone();
+      }
+      closing.join();
     }
   }
 

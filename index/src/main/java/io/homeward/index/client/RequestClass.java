@@ -13,8 +13,8 @@ enum RequestClass {
   COMPOUND(TrafficClass.CONTROL, 300),
   /** The response is large, and shares the link with other reads. */
   LARGE(TrafficClass.READ, 500),
-  /** The leader scans thousands of rows. */
-  SCANNING(TrafficClass.CONTROL, 1200);
+  /** The leader may read a thousand blocks from disk, so an early hedge would only add load. */
+  SCANNING(TrafficClass.READ, 1200);
 
   private final TrafficClass trafficClass;
   private final long extraDelayNanos;
@@ -37,7 +37,9 @@ enum RequestClass {
     Query query = request.getQuery();
     return switch (query.getKindCase()) {
       case LOOKUP -> query.getLookup().getMaxInlineBytes() > 0 ? LARGE : SMALL;
-      case LIST, LIST_PARTS -> LARGE;
+      case LIST_PARTS -> LARGE;
+      case LIST -> query.getList().getQuery().getDelimiter().isEmpty() ? LARGE : SCANNING;
+      case SCAN -> query.getScan().getQuery().getDelimiter().isEmpty() ? COMPOUND : SCANNING;
       case FIND_KEYS -> SCANNING;
       default -> COMPOUND;
     };

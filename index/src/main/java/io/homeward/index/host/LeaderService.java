@@ -1,12 +1,13 @@
 package io.homeward.index.host;
 
 import io.homeward.common.Futures;
+import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.leader.CatalogLeader;
 import io.homeward.extents.leader.ShardHandle;
 import io.homeward.index.IndexException;
-import io.homeward.index.shard.ShardStateMachine;
+import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -30,7 +31,6 @@ final class LeaderService implements AutoCloseable {
   private final String homeRegion;
   private final ShardLoop loop;
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final ShardStateMachine stateMachine;
   private final WriteProposer writes;
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
@@ -40,11 +40,9 @@ final class LeaderService implements AutoCloseable {
       Shard shard,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
-      ShardStateMachine stateMachine,
       IndexSettings settings) {
     this.loop = loop;
     this.group = group;
-    this.stateMachine = stateMachine;
     homeRegion = shard.getHomeRegion();
     writes = new WriteProposer(shard.getId(), loop, group);
     catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
@@ -98,7 +96,9 @@ final class LeaderService implements AutoCloseable {
       case LIST -> listPage(query).thenApply(Envelope::of);
       default ->
           group
-              .read(store -> stateMachine.runQuery(store, query))
+              .readInBackground(
+                  query.hasLookup() ? ReadSize.FEW_ROWS : ReadSize.MANY_ROWS,
+                  store -> ShardQueries.runQuery(store, query))
               .thenCompose(result -> enrichLookup(query.getLookup(), result));
     };
   }

@@ -24,7 +24,6 @@ final class ShardReplica {
   private final Shard shard;
   private final ShardLoop loop;
   private final IndexSettings settings;
-  private final ShardStateMachine stateMachine;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final LeaderRelay relay;
   private final Cancellable registration;
@@ -45,7 +44,7 @@ final class ShardReplica {
     this.settings = settings;
     var scheduler = loop.router().getScheduler();
     var catalog = new ExtentCatalog(shard.getId(), shard.getHomeRegion());
-    stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
+    var stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
     group =
         groupHost.openGroup(
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
@@ -98,7 +97,7 @@ final class ShardReplica {
       stopLeaderService();
     }
     if (leadership.isLeader() && leaderService == null) {
-      leaderService = new LeaderService(shard, loop, group, stateMachine, settings);
+      leaderService = new LeaderService(shard, loop, group, settings);
       leaderServiceTerm = leadership.term();
     }
     if (leadership.isLeader()) {

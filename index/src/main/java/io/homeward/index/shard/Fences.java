@@ -16,7 +16,7 @@ import java.util.Set;
 
 /**
  * The rows that make a shard refuse requests: fenced sessions, closed buckets, and the header with
- * the minimum map version. Every request checks them, so they are also held in memory.
+ * the minimum map version. Every write checks them, so they are also held in memory.
  */
 final class Fences {
   private static final int FORMAT_VERSION = 1;
@@ -27,8 +27,7 @@ final class Fences {
   private ShardHeader header = ShardHeader.getDefaultInstance();
 
   void reloadState(KeyValueReader store) {
-    ShardHeader stored = Rows.findRow(store, ShardHeader.parser(), HEADER_KEY);
-    header = stored == null ? ShardHeader.getDefaultInstance() : stored;
+    header = readHeader(store);
     if (header.getFormatVersion() > FORMAT_VERSION) {
       throw new IllegalStateException(
           "The shard has format_version=%d, but this release reads up to %d"
@@ -97,13 +96,29 @@ final class Fences {
   }
 
   void checkAccess(long bucketId, long mapVersion) {
+    checkAccess(header, closedBucketIds.contains(bucketId), mapVersion);
+  }
+
+  /** Like {@link #checkAccess(long, long)}, for a snapshot on another thread. */
+  static void checkStoredAccess(KeyValueReader store, long bucketId, long mapVersion) {
+    BucketRow bucket =
+        Rows.findRow(store, BucketRow.parser(), RowKeys.createKey(RowKeys.BUCKET, bucketId));
+    checkAccess(readHeader(store), bucket != null && bucket.getIsClosed(), mapVersion);
+  }
+
+  private static ShardHeader readHeader(KeyValueReader store) {
+    ShardHeader stored = Rows.findRow(store, ShardHeader.parser(), HEADER_KEY);
+    return stored == null ? ShardHeader.getDefaultInstance() : stored;
+  }
+
+  private static void checkAccess(ShardHeader header, boolean isBucketClosed, long mapVersion) {
     if (mapVersion < header.getMinimumMapVersion()) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_STALE_MAP,
           "mapVersion=%d is below minimumMapVersion=%d"
               .formatted(mapVersion, header.getMinimumMapVersion()));
     }
-    if (closedBucketIds.contains(bucketId)) {
+    if (isBucketClosed) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The bucket is deleted or being deleted");
     }

@@ -11,13 +11,11 @@ import io.homeward.index.IndexException;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
-import io.homeward.protocol.index.Query;
-import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ResultRow;
 import io.homeward.protocol.index.Write;
 import java.util.function.IntConsumer;
 
-/** One index shard's rows as a function of its log, and the queries on them. */
+/** One index shard's rows as a function of its log. */
 public final class ShardStateMachine implements StateMachine<Command, CommandResult> {
   private final NumberAllocator numbers = new NumberAllocator();
   private final Fences fences = new Fences();
@@ -69,33 +67,6 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
               "The command at index=" + context.index() + " needs a newer release");
     }
     return CommandResult.getDefaultInstance();
-  }
-
-  /** Runs a query that needs only this shard's own rows. */
-  public QueryResult runQuery(KeyValueReader store, Query query) {
-    var result = QueryResult.newBuilder();
-    long bucketId = query.getBucketId();
-    try {
-      if (bucketId != 0) {
-        fences.checkAccess(bucketId, query.getMapVersion());
-      }
-      switch (query.getKindCase()) {
-        case LOOKUP ->
-            result.setLookup(ObjectLookup.lookUpObject(store, bucketId, query.getLookup()));
-        case LIST_PARTS ->
-            result.setParts(UploadTable.listParts(store, bucketId, query.getListParts()));
-        case SCAN -> result.setScan(new KeyScanner(bucketId, query.getScan()).scan(store));
-        case OWNED_RANGES ->
-            result.setOwnedRanges(RangeOwnership.listOwnedRanges(store, query.getOwnedRanges()));
-        case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
-        case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
-        case CATALOG, LIST, KIND_NOT_SET ->
-            throw new IllegalArgumentException("Unsupported query kind=" + query.getKindCase());
-      }
-    } catch (IndexException refusal) {
-      result.setStatus(refusal.getStatus()).setMessage(refusal.getDescription());
-    }
-    return result.build();
   }
 
   /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
@@ -159,12 +130,6 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
               IndexStatus.INDEX_STATUS_NOT_DURABLE,
               "Some of the uploaded bytes have too few copies until their repair ends");
     };
-  }
-
-  private static boolean isEmpty(KeyValueReader store, long bucketId) {
-    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
-      return !cursor.isValid();
-    }
   }
 
   private static CommandResult createRefusal(IndexException refusal) {
