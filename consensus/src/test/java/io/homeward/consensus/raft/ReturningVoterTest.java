@@ -72,8 +72,8 @@ class ReturningVoterTest {
       cluster.stopNode(nodeId);
       cluster.deleteDisk(nodeId);
     }
-    // The second snapshot truncates the log.
-    for (int round = 0; round < 2; round++) {
+    // The second snapshot truncates the log, which has finished once the third exists.
+    for (int round = 0; round < 3; round++) {
       List<List<Path>> before = List.of(listSnapshots(3), listSnapshots(4), listSnapshots(5));
       awaitWithTimeout()
           .until(
