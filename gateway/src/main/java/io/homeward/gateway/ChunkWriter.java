@@ -28,6 +28,9 @@ final class ChunkWriter implements Append.Listener {
   /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
 
+  /** A large upload's chunk waits behind those before it, and is costly to send twice. */
+  private static final int LARGE_HEDGE_DELAY_FACTOR = 3;
+
   /** A relayed append includes a round trip, and waits in the link's queue. */
   private static final Duration MIN_RELAYED_HEDGE_DELAY = Duration.ofSeconds(3);
 
@@ -247,7 +250,13 @@ final class ChunkWriter implements Append.Listener {
     if (!extent.getLocation().getRegion().equals(context.region())) {
       return relayedHedgeDelay;
     }
-    return hedgeDelays.computeIfAbsent(chunk.lane, _ -> new HedgeDelay(settings.minHedgeDelay()));
+    return hedgeDelays.computeIfAbsent(
+        chunk.lane,
+        lane ->
+            new HedgeDelay(
+                settings
+                    .minHedgeDelay()
+                    .multipliedBy(lane == Lane.SMALL ? 1 : LARGE_HEDGE_DELAY_FACTOR)));
   }
 
   /** Three copies need the fewest nodes, so they stand in for a code. */

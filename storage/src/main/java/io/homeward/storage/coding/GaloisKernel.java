@@ -3,21 +3,32 @@ package io.homeward.storage.coding;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** Computes linear combinations of buffers over GF(2^8), in tiles that stay in the L1 cache. */
 final class GaloisKernel {
   private static final String VECTOR_MODULE = "jdk.incubator.vector";
   private static final int TILE_SIZE = 8 << 10;
   private static final byte[][] PRODUCTS = createProductTables();
-  private static final boolean IS_VECTORIZED = isVectorApiCompiled();
+  private static final long MAX_WARM_UP_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A lookup table needs about a nanosecond per byte. */
+  private static final long MAX_COMPILED_TILE_NANOS = TILE_SIZE / 2;
+
+  private static volatile boolean isVectorKernelWarm;
+
+  static {
+    Thread.ofPlatform().daemon().name("coding-warm-up").start(GaloisKernel::warmUpVectorKernel);
+  }
 
   private GaloisKernel() {}
 
   /** Sets {@code output} to the sum of {@code coefficients[i] * inputs[i]}. */
   static void combine(int[] coefficients, List<ByteBuffer> inputs, ByteBuffer output) {
-    combine(coefficients, inputs, output, IS_VECTORIZED);
+    combine(coefficients, inputs, output, isVectorKernelWarm);
   }
 
   static void combine(
@@ -50,6 +61,30 @@ final class GaloisKernel {
       }
     }
     return tables;
+  }
+
+  /**
+   * Until it is compiled, the vector kernel needs hundreds of milliseconds per megabyte, which
+   * would stall an event loop. Callers therefore use the tables until this thread has seen it run
+   * fast.
+   */
+  private static void warmUpVectorKernel() {
+    if (!isVectorApiCompiled()) {
+      return;
+    }
+    byte[] source = new byte[TILE_SIZE];
+    byte[] sum = new byte[TILE_SIZE];
+    long deadlineNanos = System.nanoTime() + MAX_WARM_UP_NANOS;
+    while (!isVectorKernelWarm && System.nanoTime() - deadlineNanos < 0) {
+      for (int length = 0; length < 256; length++) {
+        VectorKernel.addProducts(length, source, sum, length);
+      }
+      long startNanos = System.nanoTime();
+      int doneLength = VectorKernel.addProducts(2, source, sum, TILE_SIZE);
+      isVectorKernelWarm =
+          doneLength > 0 && System.nanoTime() - startNanos < MAX_COMPILED_TILE_NANOS;
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
   }
 
   /** Only C2 compiles the Vector API to vector instructions; elsewhere a table is far faster. */
