@@ -16,6 +16,7 @@ import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ByteRange;
@@ -141,6 +142,17 @@ class ObjectOperationsTest {
 
     assertThat(countInlineBytes(createLookup())).isEqualTo(4);
     assertThat(countInlineBytes(createLookup().setCachedVersion(info.getVersion()))).isZero();
+  }
+
+  @Test
+  void answersLookupWithoutBytesWhileLargeResponsesQueue() {
+    cluster.new Client(7, "sin", List.of(1, 2, 3)).put("key", "at home");
+    cluster.network.setDropFilter(
+        message ->
+            message.body() instanceof ShardRequest request
+                && request.getQuery().getLookup().getMaxInlineBytes() > 0);
+
+    assertThat(countInlineBytes(createLookup())).isZero();
   }
 
   @Test

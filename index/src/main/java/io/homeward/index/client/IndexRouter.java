@@ -109,8 +109,18 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   }
 
   CompletableFuture<Envelope<QueryResult>> runQueryWithPayload(int shardId, Query.Builder query) {
-    var request = ShardRequest.newBuilder().setShardId(shardId).setQuery(query).build();
-    return callShard(shardId, () -> request, createDeadlineNanos())
+    Supplier<ShardRequest> createRequest =
+        () -> {
+          var request =
+              ShardRequest.newBuilder().setShardId(shardId).setQuery(query.build()).build();
+          if (query.hasLookup()) {
+            // Inline bytes wait for the link's pacer. A hedge omits them, so that it overtakes the
+            // queue.
+            query.getLookupBuilder().clearMaxInlineBytes();
+          }
+          return request;
+        };
+    return callShard(shardId, createRequest, createDeadlineNanos())
         .thenApply(
             response -> {
               QueryResult result = response.message().getQueryResult();
