@@ -5,6 +5,8 @@
 # drain. Defaults: 20KB objects, a 2GB backlog, 180ms and 500Mbps. Sizes are decimal (KB, MB, GB),
 # and BANDWIDTH is in Mbps. Variables: those of lib.sh, and
 #   UPLOAD_MBPS  the offered load while the backlog builds (default: 800)
+#   HOME_READS   if 1, uploads continue at half the link's rate for as long as the backlog alone
+#                would take, and sin reads each one at once
 #   OUTAGE       seconds for which the link is cut before it opens (default: 0)
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
@@ -54,6 +56,13 @@ else
   run_homeward dev link sin usw --bandwidth "${link_mbps}Mbps" >/dev/null
 fi
 
+reader_result=$cluster_directory/home-reads.json
+if ((${HOME_READS:-0} == 1)); then
+  run_homeward bench --region usw --read-region sin --read-fraction 1 --size 1MB --list-rate 0 \
+    --rate "$(jq -n "$link_mbps / 16")" --warm-up 0 --timeout 10min \
+    --duration "$((backlog_bytes / link_mbps / 125))ms" --output "$reader_result" >/dev/null &
+fi
+
 samples=$cluster_directory/samples.json
 deadline=$((SECONDS + 600))
 until sample_backlog | tee -a "$samples" | jq -e '.pending == 0' >/dev/null; do
@@ -63,6 +72,10 @@ until sample_backlog | tee -a "$samples" | jq -e '.pending == 0' >/dev/null; do
   }
   sleep 0.2
 done
+wait
+if [[ -f $reader_result ]]; then
+  uploaded_bytes=$((uploaded_bytes + $(jq .uploaded_bytes "$reader_result")))
+fi
 
 # The steady rate leaves out the first and the last tenth. Bytes that cross twice are not payload.
 jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" '

@@ -1,5 +1,6 @@
 package io.homeward.integration.relocation;
 
+import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static io.homeward.integration.relocation.ClusterProbes.FAST_LINK;
 import static io.homeward.integration.relocation.ClusterProbes.LARGE_SIZE;
@@ -18,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Writes and partitions while bytes are on their way home. */
@@ -90,10 +92,15 @@ class CopyHomeIT {
     objects.put("usw", "clip", LARGE_SIZE);
   }
 
+  /** The read gets a 503, or loses its connection if the first bytes were home already. */
   private void assertReadFails(String region) {
-    assertThatExceptionOfType(S3Exception.class)
+    assertThatExceptionOfType(SdkException.class)
         .isThrownBy(
-            () -> objects.readTail(CLUSTER.getClientWithoutRetries(region), "clip", TAIL_LENGTH))
-        .satisfies(error -> assertThat(error.statusCode()).isEqualTo(503));
+            () ->
+                CLUSTER
+                    .getClientWithoutRetries(region)
+                    .getObjectAsBytes(
+                        request -> request.bucket(BUCKET).key(objects.getKey("clip"))))
+        .matches(error -> !(error instanceof S3Exception answer) || answer.statusCode() == 503);
   }
 }

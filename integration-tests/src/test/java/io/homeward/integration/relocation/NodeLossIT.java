@@ -33,7 +33,7 @@ class NodeLossIT {
           "--home-nodes=7",
           "--set=extents.grace_period=3s",
           "--set=" + ClusterProbes.LOG_COPIES,
-          "--set=extents.repair_delay=3s");
+          "--set=extents.repair_delay=10s");
 
   private final ObjectSet objects = new ObjectSet(CLUSTER);
   private CheckedWorkload load;
