@@ -120,7 +120,7 @@ class DeploymentIT {
             .redirectOutput(DIRECTORY.resolve(name + ".log").toFile());
     supervisor
         .environment()
-        .put("HOMEWARD_JAVA_OPTIONS", "-Xms512m -Xmx512m -Xmn256m -XX:ActiveProcessorCount=2");
+        .put("HOMEWARD_JAVA_OPTIONS", "-Xms128m -XX:SoftMaxHeapSize=512m -XX:ActiveProcessorCount=2");
     supervisors.add(supervisor.start());
   }
 
