@@ -20,6 +20,7 @@ final class JvmArguments {
     if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_C2) {
       arguments.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=5"));
     }
+    arguments.add("-Xms" + halfMebibytes + "m");
     arguments.add("-Xmx" + halfMebibytes + "m");
     arguments.add("-XX:MaxDirectMemorySize=" + halfMebibytes + "m");
     arguments.addAll(

@@ -120,7 +120,9 @@ class DeploymentIT {
             .redirectOutput(DIRECTORY.resolve(name + ".log").toFile());
     supervisor
         .environment()
-        .put("HOMEWARD_JAVA_OPTIONS", "-Xms128m -XX:SoftMaxHeapSize=512m -XX:ActiveProcessorCount=2");
+        .put(
+            "HOMEWARD_JAVA_OPTIONS",
+            "-Xms128m -XX:SoftMaxHeapSize=512m -XX:ActiveProcessorCount=2");
     supervisors.add(supervisor.start());
   }
 

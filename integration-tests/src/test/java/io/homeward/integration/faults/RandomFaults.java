@@ -11,8 +11,6 @@ import java.util.Random;
 
 /** Injects faults of which each stays within the promise: at most two disks are lost at a time. */
 final class RandomFaults {
-  private static final List<String> REGIONS = List.of("sin", "usw", "fra");
-
   enum Kind {
     KILL,
     PAUSE,
@@ -62,7 +60,8 @@ final class RandomFaults {
     Kind kind = remainingKinds.removeLast();
     String[] nodes =
         kind == Kind.OLD_DISK ? oldDisks.keySet().toArray(String[]::new) : pickNodePair();
-    List<String> regions = shuffle(REGIONS);
+    // Commits and copies cross only the links of the home region.
+    List<String> regions = shuffle(List.of("sin", pickNearbyRegion()));
     String first = regions.get(0);
     String second = regions.get(1);
     return switch (kind) {
@@ -124,8 +123,12 @@ final class RandomFaults {
    * Returns two nodes of one region, where they share the most data. Half are in the home region.
    */
   private String[] pickNodePair() {
-    String region = random.nextBoolean() ? "sin" : REGIONS.get(random.nextInt(1, REGIONS.size()));
+    String region = random.nextBoolean() ? "sin" : pickNearbyRegion();
     return shuffle(cluster.listNodeNames(region)).subList(0, 2).toArray(String[]::new);
+  }
+
+  private String pickNearbyRegion() {
+    return random.nextBoolean() ? "usw" : "fra";
   }
 
   private List<String> shuffle(List<String> names) {

@@ -157,7 +157,13 @@ public class TestCluster extends ClusterLifecycle {
       if (isRunning) {
         pause(nodeName);
       }
-      TestFiles.copyTree(getDataDirectory(nodeName), copy);
+      // A file may still vanish in the moment before every thread has stopped.
+      waitUntil(
+          "a complete copy",
+          () -> {
+            TestFiles.deleteTree(copy);
+            TestFiles.copyTree(getDataDirectory(nodeName), copy);
+          });
       if (isRunning) {
         resume(nodeName);
       }

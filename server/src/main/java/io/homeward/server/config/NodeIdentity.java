@@ -30,8 +30,8 @@ public record NodeIdentity(
   /** Checks a name that also appears in file names and URLs. */
   public static void checkName(String setting, String value) {
     checkArgument(
-        value.matches("[a-z0-9][a-z0-9._-]{0,62}"),
-        "%s='%s' must have 1 to 63 lowercase letters, digits, dots, hyphens or underscores",
+        value.matches("[a-z0-9]([a-z0-9._-]{0,61}[a-z0-9])?"),
+        "%s='%s' must have 1 to 63 lowercase letters, digits, or inner dots, hyphens or underscores",
         setting,
         value);
   }
