@@ -1,6 +1,7 @@
 package io.homeward.simulation;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.testing.TestMaps;
 import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardRequest;
@@ -67,6 +68,8 @@ final class FaultInjector {
                   this::replaceDisk,
                   this::flipBits,
                   this::failWrites,
+                  this::fillDisk,
+                  this::toggleShipHomeFirst,
                   this::pauseNode,
                   this::pauseNode,
                   this::cutPowerOfRegion,
@@ -135,6 +138,22 @@ final class FaultInjector {
     InMemoryDisk disk = node.getDisk();
     disk.setFailingWrites(true);
     endLater("fail writes on " + node.self.getName(), () -> disk.setFailingWrites(false));
+  }
+
+  private void fillDisk() {
+    SimulatedNode node = chooseNode();
+    InMemoryDisk disk = node.getDisk();
+    disk.setDeviceSize(disk.getUsedBytes() + random.nextInt(500_000));
+    endLater("fill the disk of " + node.self.getName(), () -> disk.setDeviceSize(Long.MAX_VALUE));
+  }
+
+  private void toggleShipHomeFirst() {
+    SimulatedNode.NodeProcess process = chooseNode().findProcess();
+    if (process != null) {
+      boolean isEnabled = random.nextBoolean();
+      record("set ship_home_first=" + isEnabled);
+      process.buckets().setShipHomeFirst(TestMaps.BUCKET_NAME, isEnabled);
+    }
   }
 
   private void pauseNode() {

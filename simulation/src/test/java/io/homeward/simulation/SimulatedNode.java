@@ -1,5 +1,6 @@
 package io.homeward.simulation;
 
+import io.homeward.cluster.BucketClient;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.ClusterView;
@@ -46,7 +47,11 @@ final class SimulatedNode {
 
   /** One run of the node, once it serves requests. */
   record NodeProcess(
-      SimulatedScheduler scheduler, ClusterView view, Gateway gateway, ReplicationAdmin admin) {}
+      SimulatedScheduler scheduler,
+      ClusterView view,
+      Gateway gateway,
+      BucketClient buckets,
+      ReplicationAdmin admin) {}
 
   // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
   private static final ExtentSettings EXTENT_SETTINGS =
@@ -180,7 +185,11 @@ final class SimulatedNode {
     gateway.start();
     process =
         new NodeProcess(
-            scheduler, view, gateway, new ReplicationAdmin(rpc, router, view, member.getHealth()));
+            scheduler,
+            view,
+            gateway,
+            services.buckets(),
+            new ReplicationAdmin(rpc, router, view, member.getHealth()));
   }
 
   private void startIndex(
