@@ -82,6 +82,10 @@ after warm-up. The runs differ in more than that, so this is a hint, not a measu
   first bulk bytes filled the link, with the same result (p50 +125 ms at 12 Mbps). Bulk bytes now wait
   for the first probe response: p50 +6 ms, p99 +30 ms, 95% at 12 Mbps. At 4 Mbps the queue still
   stays full (+165 ms, 97% payload); links that slow are not a target.
+- **Stalls taken for a queue.** On a just-started, overloaded cluster a series of stalls cut a 1 Gbps
+  link's rate to 1 Mbps, and it needed 12 s to come back while remote reads waited. A first queue
+  under very light use now costs only a pause, and a deep cut is followed by start-up growth. In the
+  model test the link is above 85% again 4 s after the stalls end; it was not measured on a cluster.
 - **A quick return to the previous rate after a deep cut**, as CUBIC does, meant for cuts caused by
   stalls. Over three 12 s phases at 1 Gbps it gave 96.4 to 98.2% against 97.8 to 98.8% without it,
   and p99 of 11 to 15 ms against 13 to 17 ms. No gain beyond noise, so it was dropped.

@@ -76,8 +76,7 @@ final class NodeRoles {
             config.node().id(),
             services.groupHost(),
             services.cluster().getGroups(),
-            // Sharing the loop of the Raft messages saves a thread hand-off per message.
-            List.of(createShardLoop(services.getControlLoop())),
+            services.loops().stream().map(this::createShardLoop).toList(),
             config.index());
     index.start(services.rpcServer());
     shutdown.addAsync("index", index::shutDown);

@@ -32,6 +32,8 @@ final class RateController {
   private static final int WINDOWS_PER_ESTIMATE = 3;
   private static final int BACKOFFS_BEFORE_PATH_TEST = 3;
   private static final double RESUME_FRACTION = 0.99;
+  private static final double DEEP_CUT_FRACTION = 0.35;
+  private static final double LIGHT_USE_FRACTION = 0.05;
   private static final double MIN_USED_FRACTION = 0.75;
 
   // Growth is relative, per second.
@@ -62,6 +64,7 @@ final class RateController {
   private double growthSeconds;
   private double slowGrowthSeconds = MIN_SLOW_GROWTH_SECONDS;
   private double resumedBytesPerSecond;
+  private double rateBeforeCuts;
   private int fruitlessCount;
   private int backoffCount;
   private boolean isStartingUp = true;
@@ -145,6 +148,7 @@ final class RateController {
     // Probes that waited for a stalled process arrive together, so their delays fall steeply.
     boolean isFalling = queueNanos < previousQueueNanos - WINDOW_NANOS / 4;
     if (queueNanos <= thresholdNanos) {
+      restartAfterDeepCut();
       backoffCount = 0;
       grow();
     } else if (previousQueueNanos > thresholdNanos
@@ -152,6 +156,17 @@ final class RateController {
         && history.size() >= WINDOWS_PER_ESTIMATE) {
       backOff(queueNanos - previousQueueNanos > WINDOW_NANOS / 8, nowNanos);
     }
+  }
+
+  /**
+   * Stalled processes look like a full queue, and a series of them can cut the rate a hundredfold.
+   * So after a deep cut the capacity counts as unknown.
+   */
+  private void restartAfterDeepCut() {
+    if (bytesPerSecond < DEEP_CUT_FRACTION * rateBeforeCuts) {
+      isStartingUp = true;
+    }
+    rateBeforeCuts = 0;
   }
 
   private void grow() {
@@ -191,11 +206,20 @@ final class RateController {
     double offered = last.probe().bytesPerSecond();
     // A short queue cannot come from a large excess, so noise cannot cut the rate by much.
     double lowerBound = offered * Math.max(0.3, 1 - (double) queueNanos / FULL_QUEUE_NANOS);
+    // Senders that hardly used their rate are an unlikely cause, so a first queue costs only a
+    // pause.
+    boolean isUseLight =
+        backoffCount == 0 && deliveredBytesPerSecond < LIGHT_USE_FRACTION * offered;
     double capacity =
-        Math.clamp(deliveredBytesPerSecond, lowerBound, isQueueFull ? offered / 2 : offered);
+        isUseLight
+            ? offered
+            : Math.clamp(deliveredBytesPerSecond, lowerBound, isQueueFull ? offered / 2 : offered);
     double excessNanos =
         (grantedBytes - last.probe().grantedBytes()) * 1e9 / capacity
             - (nowNanos - last.probe().sentNanos());
+    if (!isStartingUp) {
+      rateBeforeCuts = Math.max(rateBeforeCuts, offered);
+    }
     adaptSlowGrowth(capacity);
     bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, capacity * RESUME_FRACTION);
     resumedBytesPerSecond = bytesPerSecond;

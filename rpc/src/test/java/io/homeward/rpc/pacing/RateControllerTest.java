@@ -73,6 +73,17 @@ class RateControllerTest {
     assertThat(runFor(60).utilization()).isGreaterThan(0.93);
   }
 
+  @Test
+  void returnsQuicklyToItsRateAfterAnOverloadedReceiver() {
+    runFor(10);
+    meanNoiseMillis = 300;
+    runFor(10);
+    meanNoiseMillis = 0.2;
+    runFor(4);
+
+    assertThat(runFor(3).utilization()).isGreaterThan(0.85);
+  }
+
   private static void assertFullWithShortQueue(Outcome outcome) {
     assertThat(outcome.utilization()).isGreaterThan(0.97);
     assertThat(outcome.p99QueueMillis()).isLessThan(12);
