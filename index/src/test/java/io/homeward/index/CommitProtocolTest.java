@@ -117,6 +117,31 @@ class CommitProtocolTest {
   }
 
   @Test
+  void rarelyHedgesCommitsToLeaderWithGrowingQueue() {
+    long startNanos = scheduler.getNanoTime();
+    var sentCount = new AtomicInteger();
+    cluster.network.setExtraDelay(
+        message -> {
+          if (message.sourceNodeId() == client.nodeId
+              && message.body() instanceof ShardRequest request
+              && request.getCommand().hasWrite()) {
+            sentCount.incrementAndGet();
+          }
+          return message.targetNodeId() == client.nodeId
+              ? Duration.ofNanos(scheduler.getNanoTime() - startNanos)
+              : Duration.ZERO;
+        });
+
+    for (int i = 0; i < 2000; i++) {
+      client.startPut(client.createPut("key", "value"));
+      scheduler.runFor(Duration.ofMillis(1));
+    }
+    scheduler.runFor(Duration.ofSeconds(4));
+
+    assertThat(sentCount.get()).isLessThan(2400);
+  }
+
+  @Test
   void refusedWriteNeverOvertakesLaterWrite() {
     SimulatedIndex.Client other = cluster.new Client(7);
     cluster.network.setDelay(

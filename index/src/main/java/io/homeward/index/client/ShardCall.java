@@ -10,6 +10,7 @@ import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * replica, which forwards it to whichever node leads by then.
  */
 final class ShardCall {
+  private static final int NO_NODE = -1;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
   private final RpcClient rpcClient;
@@ -31,6 +33,10 @@ final class ShardCall {
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
   private long finishedNanos;
+
+  /** The node that has the first attempt, while that is unanswered and not waiting for a pacer. */
+  private int holderNodeId = NO_NODE;
+
   private int lastNodeId;
   private int attemptCount;
   private int timedAttemptCount;
@@ -50,6 +56,7 @@ final class ShardCall {
 
   /** The result fails with {@code UNAVAILABLE}, and never before the deadline. */
   CompletableFuture<Envelope<ShardResponse>> start() {
+    route.getHedgeBudget().observeCall();
     sendAttempt();
     return result;
   }
@@ -80,14 +87,20 @@ final class ShardCall {
       lastNodeId =
           attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
       int attempt = ++attemptCount;
+      int nodeId = lastNodeId;
+      if (attempt == 1 && requestClass.getTrafficClass() == TrafficClass.CONTROL) {
+        holderNodeId = nodeId;
+      }
       rpcClient
-          .callWithPayload(lastNodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
-          .whenComplete((response, _) -> finishAttempt(attempt, requestClass, sentNanos, response));
+          .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
+          .whenComplete(
+              (response, _) -> finishAttempt(attempt, nodeId, requestClass, sentNanos, response));
     }
   }
 
   private void finishAttempt(
       int attempt,
+      int nodeId,
       RequestClass requestClass,
       long sentNanos,
       @Nullable Envelope<ShardResponse> response) {
@@ -95,6 +108,9 @@ final class ShardCall {
       long nowNanos = scheduler.getNanoTime();
       route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
+        if (attempt == 1) {
+          route.getHedgeBudget().observeAnswer(nodeId, nowNanos);
+        }
         if (requestClass == RequestClass.SMALL && attempt == 1) {
           route.observeLatency(sentNanos, nowNanos);
           if (result.isDone() && nowNanos - finishedNanos > DuplicationPolicy.STALL_NANOS) {
@@ -111,11 +127,16 @@ final class ShardCall {
         return;
       }
     }
+    if (attempt == 1) {
+      holderNodeId = NO_NODE;
+    }
     if (result.isDone() || attempt != attemptCount) {
       return;
     }
     timer.cancel();
-    if (attemptCount < route.getHostNodeIds().size()) {
+    // An empty response comes from a node that is overloaded or knows no leader.
+    boolean isRefused = response != null && !response.message().hasLeader();
+    if (!isRefused && attemptCount < route.getHostNodeIds().size()) {
       sendAttempt();
     } else {
       scheduleAttempt(RETRY_DELAY_NANOS);
@@ -126,10 +147,16 @@ final class ShardCall {
     long remainingNanos = deadlineNanos - scheduler.getNanoTime();
     timer =
         scheduler.schedule(
-            Duration.ofNanos(Math.max(0, Math.min(delayNanos, remainingNanos))),
-            () -> {
-              timedAttemptCount++;
-              sendAttempt();
-            });
+            Duration.ofNanos(Math.max(0, Math.min(delayNanos, remainingNanos))), this::handleTimer);
+  }
+
+  private void handleTimer() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - deadlineNanos >= 0 || route.getHedgeBudget().tryHedge(holderNodeId, nowNanos)) {
+      timedAttemptCount++;
+      sendAttempt();
+    } else {
+      scheduleAttempt(RETRY_DELAY_NANOS);
+    }
   }
 }

@@ -16,6 +16,7 @@ final class ShardRoute {
   private final int shardId;
   private final ClusterHealth health;
   private final DuplicationPolicy duplication;
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
@@ -80,9 +81,15 @@ final class ShardRoute {
     }
   }
 
-  /** Within a region a lost packet is resent quickly, so nothing is duplicated there. */
+  /** Nothing is duplicated within a region, where resending is quick, or to an overloaded shard. */
   boolean shouldDuplicate(long nowNanos) {
-    return minLatencyNanos > DuplicationPolicy.STALL_NANOS && duplication.shouldDuplicate(nowNanos);
+    return minLatencyNanos > DuplicationPolicy.STALL_NANOS
+        && meanLatencyNanos < 2 * minLatencyNanos
+        && duplication.shouldDuplicate(nowNanos);
+  }
+
+  HedgeBudget getHedgeBudget() {
+    return hedgeBudget;
   }
 
   DuplicationPolicy getDuplication() {
