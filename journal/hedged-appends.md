@@ -26,4 +26,5 @@ The pause misses the target of 280 ms on that machine, where the run without a f
 ## What went wrong
 
 - With one floor of 20 ms for all chunks, a cold cluster hedged once per 5 MB upload, and a warm one never. Hedges then add load exactly when the machine is short of CPU. Chunks of large uploads now have a floor of 60 ms; its gain was not measured by itself. Small uploads hedge 2 to 8% of the time on an overloaded machine and not at all at a low rate.
+- The adaptive delay alone did not protect a gateway that was short of CPU in a full-size run: to it every node looks late. Hedges now also draw on a budget of a tenth of the chunks. Its effect at that size is not part of the figures above.
 - Each attempt to register standby extents first had a new random token. When a reply was lost, the catalog held open extents that their writer did not know, until the session ended. Registrations now carry a sequence number and are repeated until they are answered.

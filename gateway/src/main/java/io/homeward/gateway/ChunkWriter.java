@@ -22,6 +22,9 @@ final class ChunkWriter implements Append.Listener {
   private static final int MAX_CONCURRENT_APPENDS_PER_CHUNK = 3;
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** After this time a chunk gets its first hedge even if the budget is spent. */
+  private static final long MAX_UNHEDGED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** How long a chunk waits for an extent before an unreachable home region fails it. */
   private static final long REGISTRATION_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -42,6 +45,7 @@ final class ChunkWriter implements Append.Listener {
   private final Map<String, RegionExtents> extentsByRegion = new LinkedHashMap<>();
   private final Map<Lane, HedgeDelay> hedgeDelays = new EnumMap<>(Lane.class);
   private final HedgeDelay relayedHedgeDelay = new HedgeDelay(MIN_RELAYED_HEDGE_DELAY);
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final Set<Chunk> unfinishedChunks = new LinkedHashSet<>();
 
   /** One timer serves all chunks, since a timer per chunk would cost a wake-up per upload. */
@@ -78,6 +82,7 @@ final class ChunkWriter implements Append.Listener {
 
   void writeChunk(Chunk chunk) {
     chunk.createdNanos = context.getNanoTime();
+    hedgeBudget.recordChunk();
     unfinishedChunks.add(chunk);
     if (session.acceptsUploads()) {
       sendChunk(chunk, chunk.createdNanos);
@@ -154,12 +159,16 @@ final class ChunkWriter implements Append.Listener {
 
   private void hedgeChunk(Chunk chunk, long nowNanos) {
     OpenExtent extent = null;
-    if (chunk.appends.size() < MAX_CONCURRENT_APPENDS_PER_CHUNK) {
+    boolean isStuck =
+        chunk.appends.size() == 1 && nowNanos - chunk.createdNanos >= MAX_UNHEDGED_WAIT_NANOS;
+    if (chunk.appends.size() < MAX_CONCURRENT_APPENDS_PER_CHUNK
+        && (hedgeBudget.allowsHedge() || isStuck)) {
       extent =
           getExtents(chunk.destination.get())
               .selectExtent(getReplicatedLane(chunk), /* allowsLateNodes= */ false, nowNanos);
     }
     if (extent != null) {
+      hedgeBudget.recordHedge();
       metrics.hedges().increment();
     }
     startAppend(chunk, extent, nowNanos);

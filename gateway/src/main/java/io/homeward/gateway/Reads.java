@@ -41,7 +41,7 @@ final class Reads {
   }
 
   private final GatewayContext context;
-  private final Lookups lookups;
+  private final IndexClient index;
   private final IndexAccess indexAccess;
   private final SourceReader sources;
   private final Cache<CacheKey, FirstBytes> cache;
@@ -53,7 +53,7 @@ final class Reads {
       IndexAccess indexAccess,
       SourceReader sources) {
     this.context = context;
-    lookups = new Lookups(context.getScheduler(), index);
+    this.index = index;
     this.indexAccess = indexAccess;
     this.sources = sources;
     cache =
@@ -80,7 +80,7 @@ final class Reads {
                   .setMaxInlineBytes(isInlined ? MAX_INLINE_BYTES : 0)
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();
-          return lookups
+          return index
               .lookUpObject(bucket, request)
               .thenApply(response -> createReader(bucket, cacheKey, cached, response));
         });
@@ -120,7 +120,7 @@ final class Reads {
             .setIncludeFragments(true)
             .setRequiredVersion(version)
             .build();
-    return lookups
+    return index
         .lookUpObject(new BucketRef(bucket.bucketId(), bucket.homeRegion(), mapVersion), request)
         .handle(
             (response, failure) -> {

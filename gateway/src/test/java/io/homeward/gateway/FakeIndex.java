@@ -24,7 +24,6 @@ import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.Envelope;
 import io.netty.buffer.Unpooled;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +41,6 @@ final class FakeIndex implements IndexClient {
   /** Returned with a lookup that asks for inline bytes and does not have them cached. */
   byte[] inlineBytes = {};
 
-  boolean isLinkCongested;
   int inlineReplyCount;
   int maxFragmentsPerLookup = 1000;
   CompletableFuture<Resolution> lastResolution;
@@ -87,13 +85,6 @@ final class FakeIndex implements IndexClient {
   @Override
   public CompletableFuture<Envelope<LookupResult>> lookUpObject(
       BucketRef bucket, LookupRequest request) {
-    if (isLinkCongested && request.getMaxInlineBytes() > 0) {
-      return Futures.sleep(scheduler, Duration.ofSeconds(4))
-          .thenApply(
-              _ -> {
-                throw new IndexException(IndexStatus.INDEX_STATUS_UNAVAILABLE, "");
-              });
-    }
     return waitForRoundTrip().thenApply(_ -> findObject(request));
   }
 

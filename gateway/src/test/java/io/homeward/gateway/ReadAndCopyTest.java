@@ -11,7 +11,6 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,20 +64,6 @@ class ReadAndCopyTest {
     fixture.index.inlineBytes = new byte[0];
 
     assertThat(fixture.getObject("key")).isEqualTo(newContent);
-  }
-
-  @Test
-  void readsWithoutInlineBytesWhileLinkIsCongested() {
-    fixture.putObject("key", content);
-    fixture.index.isLinkCongested = true;
-    assertThat(fixture.getObject("key")).isEqualTo(content);
-
-    fixture.index.isLinkCongested = false;
-    fixture.getObject("key");
-    assertThat(fixture.index.inlineReplyCount).isZero();
-    fixture.scheduler.runFor(Duration.ofSeconds(5));
-    fixture.getObject("key");
-    assertThat(fixture.index.inlineReplyCount).isEqualTo(1);
   }
 
   @Test

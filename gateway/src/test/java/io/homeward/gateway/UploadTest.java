@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,20 @@ class UploadTest {
       assertThat(fixture.listNodeIds("key")).doesNotContain(nodeId);
       fixture.scheduler.runFor(Duration.ofSeconds(1));
     }
+    fixture.assertNoByteIsLeaked();
+  }
+
+  @Test
+  void limitsHedgesButLeavesNoChunkOnPausedNode() {
+    fixture.putObject("before", thumbnail);
+    fixture.processes.get(fixture.findOtherNodeId("before")).pause(Duration.ofSeconds(20));
+    var puts =
+        IntStream.range(0, 300).mapToObj(i -> fixture.startPut("key" + i, thumbnail)).toList();
+
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(puts).filteredOn(CompletableFuture::isDone).hasSize(128);
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(puts).allSatisfy(put -> assertThat(put).isCompleted());
     fixture.assertNoByteIsLeaked();
   }
 
