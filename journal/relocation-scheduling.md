@@ -55,5 +55,11 @@ deletes once, from memory, and inventory is the only guarantee.
 - **A nearly full home region stalled.** Candidates were filtered by the replica size of the widest
   code, and the code then narrowed to their number, so its larger replicas did not fit. The choice
   now repeats until size and count agree.
+- **All extents finished together.** Five workers each shared their window equally between two
+  extents. Of a 1,398 MB backlog at 500 Mbps, 1,292 MB were still pending after 15 s at full rate,
+  and then went in 9 s. With seven eighths of the window for the first transfer, 934 MB of 1,376 MB
+  were pending after 14 s at full rate (one run each, loaded machine). The total rate is the same;
+  nearby space comes back sooner. Fewer extents in flight would need a limit across workers, which
+  was not built.
 - **An urgent copy home** for ship-home-first buckets was built and removed: the gateway writes such
   uploads straight to the home region, which saves the seal, the lease and the nearby copies.
