@@ -66,7 +66,8 @@ public final class HomewardCommand {
             (failure, command, _) -> {
               command
                   .getErr()
-                  .println(command.getCommandSpec().qualifiedName() + ": " + describe(failure));
+                  .println(
+                      command.getCommandSpec().qualifiedName() + ": " + describeFailure(failure));
               if (System.getenv("HOMEWARD_DEBUG") != null) {
                 failure.printStackTrace(command.getErr());
               }
@@ -75,9 +76,9 @@ public final class HomewardCommand {
             });
   }
 
-  private static String describe(Throwable failure) {
+  private static String describeFailure(Throwable failure) {
     return switch (Futures.unwrap(failure)) {
-      case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
+      case UncheckedIOException e when e.getCause() != null -> describeFailure(e.getCause());
       case NoSuchFileException e -> e.getFile() + " does not exist";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
       case Throwable e -> e.getMessage() == null ? e.toString() : e.getMessage();

@@ -13,6 +13,10 @@ import java.util.function.IntConsumer;
 public interface ClusterHealth {
   NodeHealth getHealth(int nodeId);
 
+  default boolean isDown(int nodeId) {
+    return getHealth(nodeId).liveness() == NodeHealth.Liveness.DOWN;
+  }
+
   /** Returns whether reports from {@code region} arrive. This node's region is reachable. */
   boolean isRegionReachable(String region);
 

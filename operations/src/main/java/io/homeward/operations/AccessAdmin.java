@@ -39,7 +39,7 @@ final class AccessAdmin {
     this.context = context;
   }
 
-  void register(AdminRouter router) {
+  void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.LIST_KEYS, _ -> listKeys());
     router.addMethod(AdminMethods.CREATE_KEY, this::createKey);
     router.addMethod(AdminMethods.ROTATE_KEY, this::rotateKey);

@@ -56,12 +56,12 @@ public final class OperationsNode {
             context
                 .callReplication(admin -> admin.checkConsistency(request.verifyBlocks()))
                 .join());
-    new AccessAdmin(context).register(router);
-    new NodeOperations(context).register(router);
-    new RegionOperations(context).register(router);
-    new GroupOperations(context).register(router);
-    new RollingRestart(context).register(router);
-    Console.register(router, context);
+    new AccessAdmin(context).registerRoutes(router);
+    new NodeOperations(context).registerRoutes(router);
+    new RegionOperations(context).registerRoutes(router);
+    new GroupOperations(context).registerRoutes(router);
+    new RollingRestart(context).registerRoutes(router);
+    Console.registerRoutes(router, context);
   }
 
   /** Opens the admin port, with HTTPS if {@code tls} is present. The caller closes the server. */

@@ -52,7 +52,9 @@ public final class ReplicationAdmin {
             snapshot.getShards(),
             shard -> addStatistics(shard, statistics).exceptionally(_ -> null))
         .thenCompose(
-            _ -> new StatusCollector(snapshot, health, scheduler, storage, statistics).collect());
+            _ ->
+                new ReplicationStatusCollector(snapshot, health, scheduler, storage, statistics)
+                    .collect());
   }
 
   /** Checks the index against the disks. With {@code verifiesBlocks}, every block is read. */

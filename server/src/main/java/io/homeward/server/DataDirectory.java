@@ -3,6 +3,7 @@ package io.homeward.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.homeward.common.DurableFiles;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
 import io.homeward.server.config.YamlFiles;
@@ -73,7 +74,7 @@ public final class DataDirectory implements Closeable {
       createDurably(parent);
       // Unlike createDirectory, this tolerates a node that creates a shared parent concurrently.
       Files.createDirectories(directory);
-      PrivateFiles.syncDirectory(parent);
+      DurableFiles.syncPath(parent);
     }
   }
 

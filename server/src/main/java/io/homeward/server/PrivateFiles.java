@@ -3,8 +3,8 @@ package io.homeward.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.homeward.common.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -29,12 +29,6 @@ public final class PrivateFiles {
     Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
     Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
-    syncDirectory(directory);
-  }
-
-  static void syncDirectory(Path directory) throws IOException {
-    try (var channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    DurableFiles.syncPath(directory);
   }
 }

@@ -3,7 +3,6 @@ package io.homeward.storage;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
-import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class ClusterStorageTopology implements StorageTopology {
 
   @Override
   public boolean isLive(int nodeId) {
-    return health.getHealth(nodeId).liveness() != Liveness.DOWN;
+    return !health.isDown(nodeId);
   }
 
   @Override

@@ -44,13 +44,4 @@ public record StorageSettings(
     return new StorageSettings(
         capacityBytes, interval, scrubBytesPerSecond, scrubPause, cacheRetention);
   }
-
-  public StorageSettings withScrubbing(long bytesPerSecond, Duration pause) {
-    return new StorageSettings(capacityBytes, syncInterval, bytesPerSecond, pause, cacheRetention);
-  }
-
-  public StorageSettings withCacheRetention(Duration retention) {
-    return new StorageSettings(
-        capacityBytes, syncInterval, scrubBytesPerSecond, scrubPause, retention);
-  }
 }

@@ -20,7 +20,6 @@ public final class InMemoryClusterHealth implements ClusterHealth {
 
   private final Map<Integer, NodeHealth> healthByNodeId = new ConcurrentHashMap<>();
   private final Map<String, Boolean> reachabilityByRegion = new ConcurrentHashMap<>();
-  private final Map<String, Duration> roundTripTimes = new ConcurrentHashMap<>();
   private final Listeners<Integer> listeners = new Listeners<>();
 
   public void setHealth(int nodeId, NodeHealth health) {
@@ -44,10 +43,6 @@ public final class InMemoryClusterHealth implements ClusterHealth {
     reachabilityByRegion.put(region, isReachable);
   }
 
-  public void setRoundTripTime(String region, Duration roundTripTime) {
-    roundTripTimes.put(region, roundTripTime);
-  }
-
   @Override
   public NodeHealth getHealth(int nodeId) {
     return healthByNodeId.getOrDefault(nodeId, HEALTHY);
@@ -60,7 +55,7 @@ public final class InMemoryClusterHealth implements ClusterHealth {
 
   @Override
   public Optional<Duration> findRoundTripTime(String region) {
-    return Optional.ofNullable(roundTripTimes.get(region));
+    return Optional.empty();
   }
 
   @Override

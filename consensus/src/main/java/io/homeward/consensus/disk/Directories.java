@@ -3,31 +3,15 @@ package io.homeward.consensus.disk;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Directory operations that survive a power loss. */
+/** Lists and deletes directories that may be absent. */
 final class Directories {
   private Directories() {}
-
-  static void createSynced(Path directory) throws IOException {
-    Path parent = directory.toAbsolutePath().getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createSynced(parent);
-      Files.createDirectories(directory);
-      sync(parent);
-    }
-  }
-
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
-  }
 
   static void deleteIfExists(Path path) throws IOException {
     if (Files.exists(path)) {

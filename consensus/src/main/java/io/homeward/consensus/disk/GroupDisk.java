@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import io.homeward.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ public final class GroupDisk {
 
   /** Opens the rows as they were last flushed, or empty ones if they are missing or damaged. */
   public RocksKeyValueStore openRows() throws IOException {
-    Directories.createSynced(getSnapshotDirectory());
+    DurableFiles.createDirectories(getSnapshotDirectory());
     Path current = directory.resolve(ROWS_PREFIX + findLastRowsNumber());
     for (Path child : Directories.listChildren(directory)) {
       if (!child.equals(current) && !child.equals(getSnapshotDirectory())) {
@@ -91,20 +92,20 @@ public final class GroupDisk {
   /** Opens a copy of {@code checkpoint}, which from now on is the replica's current rows. */
   public RocksKeyValueStore restoreRows(Path checkpoint) throws IOException {
     // JRaft does not sync the directory of a download, and ignores a failed sync of its files.
-    Directories.sync(checkpoint);
+    DurableFiles.syncPath(checkpoint);
     Path temporary = directory.resolve("restoring");
     Directories.deleteIfExists(temporary);
     Files.createDirectory(temporary);
     for (Path source : Directories.listChildren(checkpoint)) {
-      Directories.sync(source);
+      DurableFiles.syncPath(source);
       Path target = temporary.resolve(source.getFileName());
       if (source.toString().endsWith(".sst")) {
         Files.createLink(target, source);
       } else {
-        Directories.sync(Files.copy(source, target));
+        DurableFiles.syncPath(Files.copy(source, target));
       }
     }
-    Directories.sync(temporary);
+    DurableFiles.syncPath(temporary);
     return openStore(
         Files.move(temporary, directory.resolve(ROWS_PREFIX + (findLastRowsNumber() + 1))));
   }
@@ -123,7 +124,7 @@ public final class GroupDisk {
       Directories.deleteIfExists(erased);
       // The rename is atomic, so a crash leaves no partial snapshot behind.
       Files.move(directory, erased);
-      Directories.sync(parent);
+      DurableFiles.syncPath(parent);
       Directories.deleteIfExists(erased);
     }
     if (log.findFirstEntry() != null) {

@@ -1,5 +1,6 @@
 package io.homeward.consensus.disk;
 
+import io.homeward.common.DurableFiles;
 import io.homeward.consensus.ConsensusSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ public final class NodeDisk implements AutoCloseable {
   /** Opens or creates {@code directory}. */
   public NodeDisk(Path directory, ConsensusSettings settings) throws IOException {
     this.directory = directory;
-    Directories.createSynced(directory.resolve("log"));
+    DurableFiles.createDirectories(directory.resolve("log"));
     resources = new RocksResources(settings);
     syncedWrite = new WriteOptions().setSync(true);
     try {

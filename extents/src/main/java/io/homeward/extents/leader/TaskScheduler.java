@@ -155,12 +155,12 @@ final class TaskScheduler {
         .thenApply(
             result -> {
               CatalogResponse.Builder response = createResponse(task.lane());
-              result.getRowsList().forEach(leased -> response.setTask(describe(leased, task)));
+              result.getRowsList().forEach(leased -> response.setTask(describeTask(leased, task)));
               return response.build();
             });
   }
 
-  private RelocationTask describe(ExtentRow row, Task task) {
+  private RelocationTask describeTask(ExtentRow row, Task task) {
     TaskLease lease = row.getLease();
     RelocationTask.Builder description =
         RelocationTask.newBuilder()

@@ -2,7 +2,6 @@ package io.homeward.index.client;
 
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.NodeHealth;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.ShardLeader;
 import java.time.Duration;
@@ -50,7 +49,7 @@ final class ShardRoute {
 
   /** Returns the presumed leader, or another replica if that is down. */
   int getPreferredNodeId() {
-    return isDown(leaderNodeId) ? getNodeIdAfter(leaderNodeId) : leaderNodeId;
+    return health.isDown(leaderNodeId) ? getNodeIdAfter(leaderNodeId) : leaderNodeId;
   }
 
   /** Returns the next replica in rotation, and skips those that are down unless all are. */
@@ -58,7 +57,7 @@ final class ShardRoute {
     int index = hostNodeIds.indexOf(nodeId);
     for (int distance = 1; distance < hostNodeIds.size(); distance++) {
       int candidate = hostNodeIds.get((index + distance) % hostNodeIds.size());
-      if (!isDown(candidate)) {
+      if (!health.isDown(candidate)) {
         return candidate;
       }
     }
@@ -76,7 +75,7 @@ final class ShardRoute {
 
   /** Moves on from a presumed leader that did not answer as one. */
   void doubtLeader(int nodeId) {
-    if (leaderNodeId == nodeId || isDown(leaderNodeId)) {
+    if (leaderNodeId == nodeId || health.isDown(leaderNodeId)) {
       leaderNodeId = getNodeIdAfter(nodeId);
     }
   }
@@ -115,9 +114,5 @@ final class ShardRoute {
   long getHedgeDelayNanos() {
     return (meanLatencyNanos == 0 ? INITIAL_LATENCY_NANOS : meanLatencyNanos)
         + Math.max(MIN_HEDGE_MARGIN_NANOS, 4 * latencyDeviationNanos);
-  }
-
-  private boolean isDown(int nodeId) {
-    return health.getHealth(nodeId).liveness() == NodeHealth.Liveness.DOWN;
   }
 }

@@ -26,7 +26,7 @@ public final class Console {
   private Console() {}
 
   /** Adds the console to the admin port. Every route needs an admin key. */
-  public static void register(AdminRouter router, OperationsContext context) {
+  public static void registerRoutes(AdminRouter router, OperationsContext context) {
     router.addPage("/", () -> loadAsset("index.html"));
     ASSET_NAMES.forEach(name -> router.addPage("/console/" + name, () -> loadAsset(name)));
     router.addMethod(UploadSurvey.METHOD, _ -> UploadSurvey.collectReport(context));

@@ -47,7 +47,6 @@ public final class AdminServer implements AutoCloseable {
   private final AdminRouter router;
   private final Semaphore requestPermits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
   private final ChannelGroup channels;
-  private final InetSocketAddress boundAddress;
 
   /** Listens on {@code address}, with HTTPS if {@code tls} is present. */
   public AdminServer(
@@ -73,11 +72,6 @@ public final class AdminServer implements AutoCloseable {
             .syncUninterruptibly()
             .channel();
     channels.add(listener);
-    boundAddress = (InetSocketAddress) listener.localAddress();
-  }
-
-  public InetSocketAddress getAddress() {
-    return boundAddress;
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class GroupOperations {
     this.context = context;
   }
 
-  public void register(AdminRouter router) {
+  public void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.MOVE_VOTER, this::moveVoter);
     router.addMethod(AdminMethods.FORCE_RESUME, this::forceResume);
     router.addMethod(

@@ -25,7 +25,7 @@ public final class NodeOperations {
     topology = context.cluster().getTopology();
   }
 
-  public void register(AdminRouter router) {
+  public void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.ADD_NODE, this::addNode);
     router.addMethod(AdminMethods.DECOMMISSION_NODE, this::decommissionNode);
     router.addMethod(AdminMethods.CANCEL_DECOMMISSION, this::cancelDecommission);

@@ -31,7 +31,7 @@ public final class RegionOperations {
     topology = context.cluster().getTopology();
   }
 
-  public void register(AdminRouter router) {
+  public void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.ADD_REGION, this::addRegion);
     router.addMethod(AdminMethods.REMOVE_REGION, this::removeRegion);
     router.addMethod(AdminMethods.CANCEL_REGION_REMOVAL, this::cancelRemoval);

@@ -29,7 +29,7 @@ public final class RollingRestart {
     this.context = context;
   }
 
-  public void register(AdminRouter router) {
+  public void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.ROLLING_RESTART, this::runStep);
     router.addMethod(
         AdminMethods.CANCEL_ROLLING_RESTART,

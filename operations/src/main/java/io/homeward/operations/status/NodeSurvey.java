@@ -1,7 +1,6 @@
 package io.homeward.operations.status;
 
 import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;
@@ -36,7 +35,7 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
     CompletableFuture<?>[] calls =
         snapshot.getNodes().stream()
             .map(Node::getId)
-            .filter(nodeId -> health.getHealth(nodeId).liveness() != Liveness.DOWN)
+            .filter(nodeId -> !health.isDown(nodeId))
             .map(
                 nodeId ->
                     context

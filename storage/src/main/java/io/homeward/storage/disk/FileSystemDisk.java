@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.homeward.common.DurableFiles;
 import io.homeward.common.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -64,7 +65,7 @@ public final class FileSystemDisk implements Disk {
     this.directory = directory.toAbsolutePath();
     this.scheduler = scheduler;
     try {
-      createDurableDirectory(this.directory);
+      DurableFiles.createDirectories(this.directory);
       usesDirectIo = prefersDirectIo && supportsDirectIo();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the storage directory=" + directory, e);
@@ -81,15 +82,6 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private static void createDurableDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurableDirectory(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
-    }
-  }
-
   private boolean supportsDirectIo() throws IOException {
     Path probe = directory.resolve("direct-io-probe");
     try {
@@ -100,12 +92,6 @@ public final class FileSystemDisk implements Disk {
       return false;
     } finally {
       Files.deleteIfExists(probe);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
     }
   }
 
@@ -242,7 +228,7 @@ public final class FileSystemDisk implements Disk {
 
     private void syncName() throws IOException {
       if (mode != WriteMode.UNSYNCED && !isNameSynced) {
-        syncDirectory(directory);
+        DurableFiles.syncPath(directory);
         isNameSynced = true;
       }
     }

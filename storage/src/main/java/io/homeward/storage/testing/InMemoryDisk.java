@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk for tests and simulations. It can lose power, fill up, fail syncs and flip bits. */
 public final class InMemoryDisk implements Disk {
+  private static final Duration LATENCY = Duration.ofMillis(1);
+
   private static final int SECTOR_SIZE = 512;
 
   private static final class StoredFile {
@@ -52,7 +54,6 @@ public final class InMemoryDisk implements Disk {
   private final Map<String, StoredFile> durableFiles = new TreeMap<>();
 
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
-  private Duration latency = Duration.ofMillis(1);
   private long deviceSize = Long.MAX_VALUE;
   private boolean isFailingWrites;
   private boolean hasPower = true;
@@ -94,10 +95,6 @@ public final class InMemoryDisk implements Disk {
     source.forEach((name, file) -> copy.files.put(name, file.copy()));
     copy.durableFiles.putAll(copy.files);
     return copy;
-  }
-
-  public void setLatency(Duration latency) {
-    this.latency = latency;
   }
 
   public void setDeviceSize(long deviceSize) {
@@ -239,7 +236,7 @@ public final class InMemoryDisk implements Disk {
   private <T> CompletableFuture<T> runLater(Callable<@Nullable T> operation) {
     var result = new CompletableFuture<T>();
     scheduler.schedule(
-        latency.plusNanos(random.nextLong(latency.toNanos() / 2 + 1)),
+        LATENCY.plusNanos(random.nextLong(LATENCY.toNanos() / 2 + 1)),
         () -> {
           if (hasPower) {
             try {

@@ -2,7 +2,6 @@ package io.homeward.replication;
 
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.NodeHealth;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentIds;
@@ -33,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
  * Builds one {@link ReplicationStatus}. Shards count the sealed extents; the length of an open
  * extent is known only to its storage nodes, which are asked afterwards.
  */
-final class StatusCollector {
+final class ReplicationStatusCollector {
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClusterSnapshot snapshot;
@@ -45,7 +44,7 @@ final class StatusCollector {
   private final Set<Integer> answeredNodeIds = new HashSet<>();
 
   /** {@code statisticsByShardId} lacks the shards that did not answer. */
-  StatusCollector(
+  ReplicationStatusCollector(
       ClusterSnapshot snapshot,
       ClusterHealth health,
       Scheduler scheduler,
@@ -71,7 +70,7 @@ final class StatusCollector {
     }
     List<CompletableFuture<Void>> inspections =
         keysByNodeId.entrySet().stream()
-            .filter(entry -> !isDown(entry.getKey()))
+            .filter(entry -> !health.isDown(entry.getKey()))
             .map(entry -> inspect(entry.getKey(), entry.getValue()))
             .toList();
     return CompletableFuture.anyOf(
@@ -173,11 +172,7 @@ final class StatusCollector {
   }
 
   private boolean hasDownReplica(ExtentRow row) {
-    return listNodeIds(row).stream().anyMatch(this::isDown);
-  }
-
-  private boolean isDown(int nodeId) {
-    return health.getHealth(nodeId).liveness() == NodeHealth.Liveness.DOWN;
+    return listNodeIds(row).stream().anyMatch(health::isDown);
   }
 
   private static List<Integer> listNodeIds(ExtentRow row) {
