@@ -38,6 +38,10 @@ collision with the absent voter's terms.
 - `RandomVoterFaultsTest` found that closing a replica did not wait for the deletion of superseded rows,
   and its logs showed cancelled snapshot downloads outliving their replica. After both fixes, four seeds
   of 360 faults each passed, all at once on two cores of a loaded machine.
+- The status called a group whole as soon as the leader had appended the entry that adds a voter. JRaft
+  uses a joint configuration even for one voter, so cutting off two other voters in the next
+  milliseconds left no majority of the old four, and `ReturningVoterTest` timed out on a loaded machine.
+  The status now counts a change once it is committed.
 
 ## Restart and rebuild
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,7 @@ public final class MembershipReconciler {
   private final RaftNode node;
   private final Supplier<AppliedState> getAppliedState;
   private final Map<Integer, Joiner> joinersByNodeId = new TreeMap<>();
-  private boolean isChanging;
+  private @Nullable Change runningChange;
   private boolean isClosed;
 
   public MembershipReconciler(
@@ -84,9 +85,14 @@ public final class MembershipReconciler {
     return joinersByNodeId.values().stream().anyMatch(joiner -> !joiner.isCaughtUp);
   }
 
+  /** Returns the voters, with the change that JRaft has not committed yet. */
+  public VoterState getVoterState() {
+    return new VoterState(node.listVoters(), node.listLiveVoters(), runningChange);
+  }
+
   /** Starts the next change, if one is due and none is running. */
   public void reconcile() {
-    if (isChanging || isClosed) {
+    if (runningChange != null || isClosed) {
       return;
     }
     List<Integer> targetNodeIds = getAppliedState.get().getTargetVoterNodeIdsList();
@@ -119,7 +125,7 @@ public final class MembershipReconciler {
   }
 
   private void startChange(Change change) {
-    isChanging = true;
+    runningChange = change;
     CompletableFuture<Void> result =
         switch (change) {
           case SetLearners(var learners) -> node.setLearners(learners);
@@ -132,7 +138,7 @@ public final class MembershipReconciler {
     Futures.completeOn(scheduler, result)
         .whenComplete(
             (_, failure) -> {
-              isChanging = false;
+              runningChange = null;
               if (failure == null) {
                 reconcile();
                 return;

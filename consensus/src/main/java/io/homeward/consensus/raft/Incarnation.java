@@ -10,6 +10,7 @@ import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.consensus.jraft.RaftListener;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.consensus.membership.MembershipReconciler;
+import io.homeward.consensus.membership.VoterState;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
 import io.homeward.protocol.consensus.Member;
@@ -84,6 +85,11 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
 
   int getForcedResumeCount() {
     return forcedResumeCount;
+  }
+
+  /** Returns null unless this replica leads. */
+  @Nullable VoterState findVoterState() {
+    return reconciler == null ? null : reconciler.getVoterState();
   }
 
   JoinResponse handleJoin(JoinRequest request) {

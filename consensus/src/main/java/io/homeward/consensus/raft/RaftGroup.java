@@ -19,6 +19,7 @@ import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.membership.GroupFinder;
 import io.homeward.consensus.membership.GroupPeers;
 import io.homeward.consensus.membership.LocalReplica;
+import io.homeward.consensus.membership.VoterState;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.consensus.AppliedState;
 import io.homeward.protocol.consensus.JoinRequest;
@@ -235,14 +236,15 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   public GroupStatus getStatus() {
     List<Integer> targetNodeIds = getAppliedState().getTargetVoterNodeIdsList();
     Incarnation<C, R> incarnation = lifecycle.findRunning();
+    VoterState voterState = incarnation == null ? null : incarnation.findVoterState();
     State state = isVoter() ? State.FOLLOWER : State.JOINING;
     List<Integer> unavailableNodeIds = List.of();
     if (hasFailed) {
       state = State.FAILED;
-    } else if (incarnation != null && getLeadership().isLeader()) {
+    } else if (voterState != null) {
       state = State.LEADER;
-      List<Integer> liveNodeIds = listNodeIds(incarnation.getNode().listLiveVoters());
-      unavailableNodeIds = targetNodeIds.stream().filter(id -> !liveNodeIds.contains(id)).toList();
+      unavailableNodeIds =
+          targetNodeIds.stream().filter(id -> !voterState.isAvailable(id)).toList();
     } else if (getLeadership().leaderNodeId() == Leadership.NO_LEADER
         && finder.findAwaitedNodeIds().isPresent()) {
       state = State.AWAITING_VOTERS;
@@ -252,7 +254,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         state,
         getLeadership(),
         getAppliedState().getAppliedIndex(),
-        listNodeIds(listVoters()),
+        listNodeIds(voterState == null ? listVoters() : voterState.listVoters()),
         targetNodeIds,
         unavailableNodeIds);
   }
