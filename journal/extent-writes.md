@@ -3,12 +3,12 @@
 ## Problem
 
 Every upload waits for three synced appends, so their p99 and CPU are a large part of both main
-numbers. The design proposed group commit per replica file. But each gateway event loop has its own
+numbers. The obvious option is group commit per replica file. But each gateway event loop has its own
 open extents: at 60,000 uploads/s over 160 loops an extent gets 375 appends/s, so a group would hold
 about one append, and every copy of every object would pay for a sync.
 
 All figures are from a 32-core virtual machine (ext4 without a journal, mounted with `discard`)
-that other builds were using, at a load average of 5 to 15. CPU figures include the wake-up of the
+that was shared with other work, at a load average of 5 to 15. CPU figures include the wake-up of the
 event loop, which is expensive there.
 
 ## The cost of one sync

@@ -26,7 +26,7 @@ little. They were not, even with G1's pause goal.
 ## Decision
 
 - **Real nodes use ZGC.** It is the only option whose pauses fit the budget. Its barriers and
-  concurrent threads cost CPU, which this machine was too noisy to measure. The first GiB is touched
+  concurrent threads cost CPU, which the test machine was too noisy to measure. The first GiB is touched
   at the start, so that a restarted node does not take page faults during requests. The limit is a
   fixed 4 GiB, not a share of the machine, so that several nodes can share one.
 - **The local cluster uses the serial collector** with a fixed heap, half of it young. It needs the
