@@ -36,6 +36,8 @@ final class RaftTestCluster implements AutoCloseable {
 
   private static final int GROUP_ID = 7;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Set<GroupStatus.State> VOTING_STATES =
+      Set.of(GroupStatus.State.LEADER, GroupStatus.State.FOLLOWER);
   private static final ConsensusSettings SETTINGS =
       new ConsensusSettings(Duration.ofMillis(500), Duration.ZERO, 16 << 10, 8 << 20, 1 << 20);
 
@@ -152,16 +154,22 @@ final class RaftTestCluster implements AutoCloseable {
   /** Waits until exactly {@code nodeIds} are live voters, and returns their leader. */
   int awaitVoters(List<Integer> nodeIds) {
     return awaitWithTimeout()
-        .until(
-            () -> getStatus(awaitLeader()),
+        .until(() -> findLeaderOfVoters(nodeIds), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Asks the leader last: until a restarted node joins, its old identity may count as live. */
+  private Optional<Integer> findLeaderOfVoters(List<Integer> nodeIds) {
+    if (!nodeIds.stream().allMatch(id -> VOTING_STATES.contains(getStatus(id).state()))) {
+      return Optional.empty();
+    }
+    return Optional.of(getStatus(awaitLeader()))
+        .filter(
             status ->
                 status.state() == GroupStatus.State.LEADER
                     && status.voterNodeIds().equals(nodeIds)
-                    && status.unavailableNodeIds().isEmpty()
-                    && nodeIds.stream()
-                        .allMatch(id -> getStatus(id).state() != GroupStatus.State.JOINING))
-        .leadership()
-        .leaderNodeId();
+                    && status.unavailableNodeIds().isEmpty())
+        .map(status -> status.leadership().leaderNodeId());
   }
 
   /** Proposes {@code count} new values to each supposed leader, and does not wait. */
