@@ -42,6 +42,9 @@ collision with the absent voter's terms.
   uses a joint configuration even for one voter, so cutting off two other voters in the next
   milliseconds left no majority of the old four, and `ReturningVoterTest` timed out on a loaded machine.
   The status now counts a change once it is committed.
+- In an idle group, adding a voter could hang until the next write. JRaft starts the replicator before
+  it waits for the voter to catch up, and checks only when an append is answered. The leader now
+  proposes an empty entry once a second while an addition is pending.
 
 ## Restart and rebuild
 

@@ -90,6 +90,10 @@ public final class MembershipReconciler {
     return new VoterState(node.listVoters(), node.listLiveVoters(), runningChange);
   }
 
+  public boolean isAddingVoter() {
+    return runningChange instanceof AddVoter;
+  }
+
   /** Starts the next change, if one is due and none is running. */
   public void reconcile() {
     if (runningChange != null || isClosed) {

@@ -102,6 +102,11 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   /** Runs about once a second. */
   void runMaintenance() {
     if (reconciler != null) {
+      // JRaft notices that a new voter has caught up only in the response to an append. It misses
+      // a response that arrives before it starts to wait, and an idle group sends no other.
+      if (reconciler.isAddingVoter()) {
+        proposals.requestEntry();
+      }
       reconciler.reconcile();
     }
     if (context.backoff().decay(scheduler.getNanoTime())) {

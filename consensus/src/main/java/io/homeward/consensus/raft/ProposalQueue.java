@@ -98,6 +98,11 @@ final class ProposalQueue<C extends MessageLite, R> {
     return proposal.completion.copy();
   }
 
+  /** Makes the log grow by an entry, which is empty unless commands are waiting. */
+  void requestEntry() {
+    getOpenProposal();
+  }
+
   /** Fails the commands that JRaft has not seen. Those in flight may still be committed. */
   void failWaiting() {
     ConsensusException failure = tracker.createNotLeaderError();
