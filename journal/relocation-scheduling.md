@@ -63,3 +63,12 @@ deletes once, from memory, and inventory is the only guarantee.
   was not built.
 - **An urgent copy home** for ship-home-first buckets was built and removed: the gateway writes such
   uploads straight to the home region, which saves the seal, the lease and the nearby copies.
+
+## Changes to the fault tests
+
+- `NodeLossIT` first ran with a `repair_delay` of 3 s, and now with 10 s. It had not failed. It
+  asserts that a woken worker leaves an extent's nodes unchanged, and on a starved machine a node
+  that stalls for 3 s would rightly be repaired away. The longer delay leaves extents degraded for
+  longer, and no assertion changed.
+- The lost-region test was removed as a duplicate of `RegionOperationsIT`, and restored when a review
+  showed that only it runs under load and checks the keys after the region's return.

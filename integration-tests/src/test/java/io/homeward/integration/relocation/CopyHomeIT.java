@@ -17,12 +17,16 @@ import io.homeward.bench.workload.CheckedWorkload;
 import io.homeward.integration.harness.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Writes and partitions while bytes are on their way home. */
+/** Writes, partitions and the loss of a region while bytes are on their way home. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CopyHomeIT {
   private static final List<String> REGIONS = List.of("sin", "usw", "fra");
 
@@ -85,6 +89,37 @@ class CopyHomeIT {
     objects.assertReadableFrom("fra");
   }
 
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void keysOfLostRegionAreListedAndNeverFallBackEvenIfItReturns() {
+    var safeObjects = new ObjectSet(CLUSTER);
+    safeObjects.put("usw", "home", 200_000);
+    putOldVersionAtHomeAndNewVersionInUsw();
+    try (CheckedWorkload load = startLoad(readTarget(CLUSTER).withoutRegion("usw"))) {
+      CLUSTER.partition("usw", "sin");
+      CLUSTER.partition("usw", "fra");
+
+      // The command refuses a region that still answers.
+      waitUntil(
+          "the region to be fenced",
+          () -> CLUSTER.run("region", "remove-lost", "usw", "--accept-data-loss").assertSuccess());
+
+      assertLostKeys(objects.getKey("clip"));
+      assertReadFails("fra");
+      CLUSTER.setBandwidth("usw", "sin", FAST_LINK);
+      CLUSTER.heal();
+      load.awaitAcknowledgedWrites(20);
+      assertLostKeys(objects.getKey("clip"));
+      objects.put("fra", "clip", 30_000);
+      load.finish().assertConsistent();
+    }
+    objects.assertReadableFrom("sin");
+    safeObjects.assertReadableFrom("fra");
+    assertLostKeys();
+    CLUSTER.waitForDrain();
+    CLUSTER.waitForCleanFsck();
+  }
+
   private void putOldVersionAtHomeAndNewVersionInUsw() {
     objects.put("usw", "clip", 30_000);
     CLUSTER.waitForDrain();
@@ -102,5 +137,10 @@ class CopyHomeIT {
                     .getObjectAsBytes(
                         request -> request.bucket(BUCKET).key(objects.getKey("clip"))))
         .matches(error -> !(error instanceof S3Exception answer) || answer.statusCode() == 503);
+  }
+
+  private static void assertLostKeys(String... expectedKeys) {
+    assertThat(CLUSTER.run("lost-keys").assertSuccess().output().lines())
+        .zipSatisfy(List.of(expectedKeys), (line, key) -> assertThat(line).contains(key));
   }
 }

@@ -33,6 +33,7 @@ class NodeLossIT {
           "--home-nodes=7",
           "--set=extents.grace_period=3s",
           "--set=" + ClusterProbes.LOG_COPIES,
+          // Longer than a stall on a loaded machine, which must not move an intact replica.
           "--set=extents.repair_delay=10s");
 
   private final ObjectSet objects = new ObjectSet(CLUSTER);
