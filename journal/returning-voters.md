@@ -45,6 +45,8 @@ collision with the absent voter's terms.
 - In an idle group, adding a voter could hang until the next write. JRaft starts the replicator before
   it waits for the voter to catch up, and checks only when an append is answered. The leader now
   proposes an empty entry once a second while an addition is pending.
+- After a failed append, JRaft's log thread no longer answers the question for the last log id, so a
+  vote blocked its thread, and the replica's shutdown, forever. The shutdown now interrupts such threads.
 
 ## Restart and rebuild
 

@@ -47,6 +47,7 @@ public final class RaftNode {
   /** Held for reading while a request may touch the disk, which is closed after {@link #stop}. */
   private final ReadWriteLock stopLock = new ReentrantReadWriteLock();
 
+  private final RunningTasks blockingRequests = new RunningTasks();
   private volatile boolean isStopped;
 
   public RaftNode(
@@ -106,6 +107,7 @@ public final class RaftNode {
     } catch (InterruptedException e) {
       throw new IllegalStateException("Interrupted while stopping " + node.getNodeId(), e);
     }
+    blockingRequests.interruptAll();
     stopLock.writeLock().lock();
     try {
       NodeManager.getInstance().removeAddress(node.getServerId().getEndpoint());
@@ -137,7 +139,9 @@ public final class RaftNode {
     if (request.getKind() == RaftRequest.Kind.KIND_APPEND_ENTRIES) {
       receiver.handleRequest(request, response);
     } else {
-      runtime.getBlockingExecutor().execute(() -> handleBlockingRequest(request, response));
+      runtime
+          .getBlockingExecutor()
+          .execute(() -> blockingRequests.runTask(() -> handleBlockingRequest(request, response)));
     }
     return response;
   }

@@ -33,7 +33,7 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new SleepingTimer(CHECKS_PER_ELECTION_TIMEOUT);
+    return new SleepingTimer(CHECKS_PER_ELECTION_TIMEOUT, new RunningTasks());
   }
 
   @Override
@@ -53,7 +53,7 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
 
   @Override
   public Timer createTimer(String name) {
-    return new SleepingTimer(1);
+    return new SleepingTimer(1, new RunningTasks());
   }
 
   @Override
@@ -74,24 +74,33 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
     return executor;
   }
 
-  private record SleepingTimer(int delayDivisor) implements Timer {
+  private record SleepingTimer(int delayDivisor, RunningTasks runningTasks) implements Timer {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
       var timeout = new CompletableFuture<Timeout>();
       Future<?> future =
           ELECTIONS.schedule(
-              () -> {
-                task.run(timeout.join());
-                return null;
-              },
+              () -> runningTasks.runTask(() -> runTimerTask(task, timeout.join())),
               unit.toNanos(delay) / delayDivisor,
               TimeUnit.NANOSECONDS);
       timeout.complete(new FutureTimeout(this, task, future));
       return timeout.join();
     }
 
+    private static void runTimerTask(TimerTask task, Timeout timeout) {
+      try {
+        task.run(timeout);
+      } catch (Exception e) {
+        throw new IllegalStateException("A JRaft timer task failed", e);
+      }
+    }
+
+    /**
+     * JRaft calls it when a node shuts down. A blocked task would keep a thread from all groups.
+     */
     @Override
     public Set<Timeout> stop() {
+      runningTasks.interruptAll();
       return Set.of();
     }
   }
