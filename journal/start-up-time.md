@@ -48,3 +48,8 @@ The JDK builds its P-256 multiplication table for the first certificate check, w
 the event loop's samples. Turning off the replay of the training run's compilations made no
 measurable difference with C1 alone; it stays off because C2 would compile everything that was hot
 in the training run.
+
+With the final options, two runs took 24.4 and 24.0 s (load averages 52 and 86). Twenty seconds later
+the idle cluster used 0.69 and 0.64 cores, or about 4% of a core per process. Three quarters of that
+is the event loops, which we did not profile further. A nearby node wakes 34
+times a second, and an index node with five groups 249 times.
