@@ -25,8 +25,10 @@ final class ChunkWriter implements Append.Listener {
   /** After this time a chunk gets its first hedge even if the budget is spent. */
   private static final long MAX_UNHEDGED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** How long a chunk waits for an extent before an unreachable home region fails it. */
-  private static final long REGISTRATION_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  /**
+   * How long a chunk waits for an extent or an append before an unreachable home region fails it.
+   */
+  private static final long CUT_OFF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
@@ -197,12 +199,16 @@ final class ChunkWriter implements Append.Listener {
               ? Admission.createDisksFull(region)
               : Failures.createUnavailable(
                   "Too few storage nodes answer in region %s.".formatted(region.getName())));
-    } else if (waitedNanos >= REGISTRATION_TIMEOUT_NANOS
-        && !index.isReachable(session.getHomeRegion())) {
+    } else if (isCutOff(chunk, nowNanos)) {
       failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion()));
     } else {
       sendChunk(chunk, nowNanos);
     }
+  }
+
+  private boolean isCutOff(Chunk chunk, long nowNanos) {
+    return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
+        && !index.isReachable(session.getHomeRegion());
   }
 
   private void sendWaitingChunks() {
@@ -226,6 +232,8 @@ final class ChunkWriter implements Append.Listener {
       }
       if (chunk.appends.isEmpty()) {
         retryChunk(chunk, nowNanos);
+      } else if (isCutOff(chunk, nowNanos)) {
+        failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion()));
       } else {
         hedgeChunk(chunk, nowNanos);
       }

@@ -164,6 +164,22 @@ class UploadTest {
   }
 
   @Test
+  void failsUploadWhoseAppendsHangOnceHomeIsUnreachable() {
+    for (int nodeId = GATEWAY_NODE_ID + 1; nodeId <= LAST_NODE_ID; nodeId++) {
+      fixture.processes.get(nodeId).pause(Duration.ofMinutes(1));
+    }
+    var put = fixture.startPut("key", thumbnail);
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(put).isNotDone();
+
+    fixture.catalog.isReachable = false;
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(put).isDone();
+    assertThat(fixture.awaitFailure(put)).isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  @Test
   void writesToNextRegionWithFewerThanThreeLiveNodes() {
     for (int nodeId = GATEWAY_NODE_ID + 2; nodeId <= LAST_NODE_ID; nodeId++) {
       fixture.network.removeNode(nodeId);
