@@ -30,6 +30,9 @@ final class ChunkWriter implements Append.Listener {
    */
   private static final long CUT_OFF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Leaves room for a 503 within 5 s of the last byte. */
+  private static final Duration MAX_INDEX_SILENCE = Duration.ofMillis(4500);
+
   /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
 
@@ -104,6 +107,11 @@ final class ChunkWriter implements Append.Listener {
   void maintainExtents() {
     long nowNanos = context.getNanoTime();
     extentsByRegion.values().forEach(extents -> extents.maintainExtents(nowNanos));
+    unfinishedChunks.stream()
+        .filter(chunk -> isCutOff(chunk, nowNanos))
+        .toList()
+        .forEach(
+            chunk -> failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion())));
   }
 
   void failAllChunks() {
@@ -199,8 +207,6 @@ final class ChunkWriter implements Append.Listener {
               ? Admission.createDisksFull(region)
               : Failures.createUnavailable(
                   "Too few storage nodes answer in region %s.".formatted(region.getName())));
-    } else if (isCutOff(chunk, nowNanos)) {
-      failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion()));
     } else {
       sendChunk(chunk, nowNanos);
     }
@@ -208,7 +214,7 @@ final class ChunkWriter implements Append.Listener {
 
   private boolean isCutOff(Chunk chunk, long nowNanos) {
     return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
-        && !index.isReachable(session.getHomeRegion());
+        && !index.hasAnsweredWithin(session.getHomeRegion(), MAX_INDEX_SILENCE);
   }
 
   private void sendWaitingChunks() {
@@ -232,8 +238,6 @@ final class ChunkWriter implements Append.Listener {
       }
       if (chunk.appends.isEmpty()) {
         retryChunk(chunk, nowNanos);
-      } else if (isCutOff(chunk, nowNanos)) {
-        failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion()));
       } else {
         hedgeChunk(chunk, nowNanos);
       }

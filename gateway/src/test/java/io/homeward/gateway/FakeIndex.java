@@ -24,6 +24,7 @@ import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.Envelope;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -115,7 +116,7 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
-  public boolean isReachable(String homeRegion) {
+  public boolean hasAnsweredWithin(String homeRegion, Duration age) {
     return catalog.isReachable;
   }
 

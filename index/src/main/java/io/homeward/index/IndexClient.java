@@ -15,6 +15,7 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.rpc.Envelope;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -69,5 +70,12 @@ public interface IndexClient {
   CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query);
 
   /** Returns whether every shard of {@code homeRegion} has had a leader in the last seconds. */
-  boolean isReachable(String homeRegion);
+  default boolean isReachable(String homeRegion) {
+    return hasAnsweredWithin(homeRegion, Duration.ofSeconds(6));
+  }
+
+  /**
+   * Returns whether every shard's leader has answered within {@code age}. Each is asked every 2 s.
+   */
+  boolean hasAnsweredWithin(String homeRegion, Duration age);
 }

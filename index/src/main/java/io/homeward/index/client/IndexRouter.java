@@ -36,8 +36,6 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   /** Leaves room for a leader election, and for a 503 within 5 s of an upload's last byte. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(3500);
 
-  private static final Duration MAX_REACHABLE_SILENCE = Duration.ofSeconds(6);
-
   private final RpcClient rpcClient;
   private final ClusterView clusterView;
   private final RouteTable routes;
@@ -154,8 +152,8 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return Optional.ofNullable(routes.findRoute(shardId)).map(ShardRoute::getClock);
   }
 
-  boolean isReachable(int shardId) {
-    long oldestNanos = getScheduler().getNanoTime() - MAX_REACHABLE_SILENCE.toNanos();
+  boolean hasAnsweredWithin(int shardId, Duration age) {
+    long oldestNanos = getScheduler().getNanoTime() - age.toNanos();
     return findClock(shardId).filter(clock -> clock.hasSampleSince(oldestNanos)).isPresent();
   }
 

@@ -34,6 +34,7 @@ import io.homeward.rpc.Envelope;
 import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -171,9 +172,9 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
-  public boolean isReachable(String homeRegion) {
+  public boolean hasAnsweredWithin(String homeRegion, Duration age) {
     for (Shard shard : getSnapshot().getShards(homeRegion)) {
-      if (!router.isReachable(shard.getId())) {
+      if (!router.hasAnsweredWithin(shard.getId(), age)) {
         return false;
       }
     }
