@@ -94,3 +94,11 @@ The same model read each change of an existing fault test up to `6eba7c8`.
 | `SpaceReclamationIT` | Sums the bytes of running nodes. The earlier version was never committed. | Sound: every running node must report |
 | `AdminIT`, revocation | Waits, still partitioned, if the command reports an unreachable shard | Matches the documented promise, but no longer requires enforcement on return |
 | `PowerLossTest`, `StorageNodeTest`, `DrainTest` | Add reused files and cases | As strict |
+
+## After the check
+
+The first fix left up to 6 s, because it waited for the index to count as unreachable and looked
+only when a hedge was due. A stalled chunk now fails once the index has been silent for 4.2 s, checked
+every 500 ms. With three of five home nodes of a local cluster paused, the longest wait for the 503
+was 6.6 s before either fix, and 2.9 and 2.7 s with this one at a limit of 4.5 s. The check on
+separate machines has not been repeated since.

@@ -30,8 +30,8 @@ final class ChunkWriter implements Append.Listener {
    */
   private static final long CUT_OFF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Leaves room for a 503 within 5 s of the last byte. */
-  private static final Duration MAX_INDEX_SILENCE = Duration.ofMillis(4500);
+  /** With the 500 ms between checks, gives a 503 within 5 s of the last byte. */
+  private static final Duration MAX_INDEX_SILENCE = Duration.ofMillis(4200);
 
   /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
