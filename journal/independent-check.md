@@ -73,7 +73,7 @@ No process exited by itself.
    took 3.6 s. Commit `6f084fa` addresses this, and came after the run. A one-minute
    repetition on `22c01e5`, with empty disks and two such splits, had no consistency violation in
    4,295 operations. Six 503s still took 5.1 to 5.6 s, which is within the 6 s that the guarantees
-   now state for this case, but above the original 5 s. The full check was not repeated.
+   then stated for this case, but above the original 5 s. The full check was not repeated.
 2. On the link capped at 4 Mbps, connections between nodes timed out, `status` showed three `usw`
    nodes as `UNKNOWN`, and `fsck` could not check that region. It recovered without an operator.
 
