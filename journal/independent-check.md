@@ -102,3 +102,6 @@ only when a hedge was due. A stalled chunk now fails once the index has been sil
 every 500 ms. With three of five home nodes of a local cluster paused, the longest wait for the 503
 was 6.6 s before either fix, and 2.9 and 2.7 s with this one at a limit of 4.5 s. The check on
 separate machines has not been repeated since.
+
+`RandomFaults` has its original workload again, in which any link may be cut. Seed 1 then cuts only
+`usw`–`fra`; `IndexFaultsIT` and `CopyHomeIT` cut the home links.

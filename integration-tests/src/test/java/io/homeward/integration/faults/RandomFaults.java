@@ -11,6 +11,8 @@ import java.util.Random;
 
 /** Injects faults of which each stays within the promise: at most two disks are lost at a time. */
 final class RandomFaults {
+  private static final List<String> REGIONS = List.of("sin", "usw", "fra");
+
   enum Kind {
     KILL,
     PAUSE,
@@ -60,8 +62,7 @@ final class RandomFaults {
     Kind kind = remainingKinds.removeLast();
     String[] nodes =
         kind == Kind.OLD_DISK ? oldDisks.keySet().toArray(String[]::new) : pickNodePair();
-    // Commits and copies cross only the links of the home region.
-    List<String> regions = shuffle(List.of("sin", pickNearbyRegion()));
+    List<String> regions = shuffle(REGIONS);
     String first = regions.get(0);
     String second = regions.get(1);
     return switch (kind) {
@@ -123,12 +124,8 @@ final class RandomFaults {
    * Returns two nodes of one region, where they share the most data. Half are in the home region.
    */
   private String[] pickNodePair() {
-    String region = random.nextBoolean() ? "sin" : pickNearbyRegion();
+    String region = random.nextBoolean() ? "sin" : REGIONS.get(random.nextInt(1, REGIONS.size()));
     return shuffle(cluster.listNodeNames(region)).subList(0, 2).toArray(String[]::new);
-  }
-
-  private String pickNearbyRegion() {
-    return random.nextBoolean() ? "usw" : "fra";
   }
 
   private List<String> shuffle(List<String> names) {
