@@ -72,6 +72,11 @@ public final class ClusterSnapshot implements PeerDirectory {
     return map.getVersion();
   }
 
+  /** Returns the cluster's {@link FeatureVersion}, which every node supports. */
+  public int featureVersion() {
+    return Math.max(FeatureVersion.V1, map.getFeatureVersion());
+  }
+
   /** Returns whether every shard refuses maps from before the last withdrawal of access. */
   public boolean isAccessEnforced() {
     return map.getEnforcedVersion() >= map.getRequiredVersion();

@@ -37,6 +37,7 @@ public final class InitialMap {
     ClusterMap.Builder map =
         ClusterMap.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
+            .setFeatureVersion(FeatureVersion.LATEST)
             .setClusterId(clusterId)
             .setVersion(1)
             .setDefaultHomeRegion(defaultHomeRegion)
