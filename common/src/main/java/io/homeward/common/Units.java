@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses and formats sizes, rates and durations. Case, and space before a unit, do not matter. */
+/** Parses and formats sizes, rates and durations. Space before a unit does not matter. */
 public final class Units {
   private static final Pattern QUANTITY =
       Pattern.compile("\\h*(\\d{1,20}(?:\\.\\d{1,12})?)\\h*([a-zA-Z/]*)\\h*");
@@ -46,19 +46,29 @@ public final class Units {
   }
 
   /**
-   * Returns the bits per second in a rate such as {@code 10Gbps} or {@code 100 Mbit/s}. A rate in
-   * bytes is written {@code MB/s}; {@code Mb/s} and {@code MBps} are refused as ambiguous.
+   * Returns the bits per second in a rate such as {@code 10Gbps}, {@code 100 Mbit/s} or {@code
+   * 100mb/s}. Only the capital B of {@code MB/s} and {@code MBps} means bytes.
    */
   public static long parseBitsPerSecond(String text) {
     String expected = "a rate such as 100Mbps, 10Gbit/s or 50MB/s";
     Matcher quantity = matchQuantity(text, expected);
-    boolean isBytes = quantity.group(2).endsWith("B/s");
+    boolean isBytes = quantity.group(2).matches(".*B(/[sS]|ps)");
     String unit = getUnit(quantity);
-    String prefix = unit.replaceFirst(isBytes ? "b/s$" : "(bps|bit/s|bit)$", "");
-    if (prefix.equals(unit) || quantity.group(2).endsWith("Bps")) {
+    String prefix = unit.replaceFirst("(b/s|bps|bit/s|bit)$", "");
+    if (prefix.equals(unit)) {
       throw createError(text, expected);
     }
     return scale(quantity, SIZE_PREFIXES, prefix, expected) * (isBytes ? 8 : 1);
+  }
+
+  /**
+   * Returns the bytes per second in a rate such as {@code 50MB/s}, {@code 50mb/s}, {@code 50MB} or
+   * {@code 400Mbps}. Only {@code bps} and {@code bit} mean bits.
+   */
+  public static long parseBytesPerSecond(String text) {
+    return text.strip().matches("(?i).*(bps|bit|bit/s)")
+        ? parseBitsPerSecond(text) / 8
+        : parseSize(text.strip().replaceFirst("/[sS]$", ""));
   }
 
   /** Returns a duration such as {@code 180ms}, {@code 1.5s}, {@code 10min} or {@code 7d}. */

@@ -17,17 +17,35 @@ class UnitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"10Gbps", "10 gbps", "10GBPS", "10 Gbit/s", "1250MB/s", " 10000Mbps\r"})
+  @ValueSource(
+      strings = {
+        "10Gbps",
+        "10 gbps",
+        "10GBPS",
+        "10 Gbit/s",
+        "10gb/s",
+        "10Gb/s",
+        "1250MB/s",
+        "1250MBps",
+        " 10000Mbps\r"
+      })
   void parsesRates(String text) {
     assertThat(Units.parseBitsPerSecond(text)).isEqualTo(10_000_000_000L);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"10", "10G", "10Gb/s", "10GBps", "-1Gbps", "1,5Gbps", ""})
+  @ValueSource(strings = {"10", "10G", "10GB", "-1Gbps", "1,5Gbps", ""})
   void refusesAmbiguousRates(String text) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Units.parseBitsPerSecond(text))
         .withMessageContaining("'" + text + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"50MB/s", "50mb/s", "50MB", "50MBps", "400Mbps", "400 mbit/s", "50000000"})
+  void parsesByteRates(String text) {
+    assertThat(Units.parseBytesPerSecond(text)).isEqualTo(50_000_000L);
   }
 
   @Test

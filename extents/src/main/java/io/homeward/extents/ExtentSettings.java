@@ -38,8 +38,8 @@ public record ExtentSettings(
         gracePeriod);
     checkArgument(
         sessionTimeout.compareTo(ExtentCatalogClient.RENEWAL_INTERVAL) > 0,
-        "sessionTimeout=%s must exceed the renewal interval of %s",
+        "sessionTimeout=%s must exceed the renewal interval of %sms",
         sessionTimeout,
-        ExtentCatalogClient.RENEWAL_INTERVAL);
+        ExtentCatalogClient.RENEWAL_INTERVAL.toMillis());
   }
 }

@@ -50,8 +50,8 @@ public final class RecordBinder {
                 .formatted(prefix, name, String.join(", ", names)));
       }
     }
+    var values = new Object[components.length];
     try {
-      var values = new Object[components.length];
       var types = new Class<?>[components.length];
       for (int index = 0; index < components.length; index++) {
         RecordComponent component = components[index];
@@ -68,10 +68,25 @@ public final class RecordBinder {
       return type.getDeclaredConstructor(types).newInstance(values);
     } catch (InvocationTargetException e) {
       String location = prefix.isEmpty() ? "" : prefix.substring(0, prefix.length() - 1) + ": ";
-      throw new ConfigurationException(location + requireNonNull(e.getCause()).getMessage(), e);
+      String message = String.valueOf(requireNonNull(e.getCause()).getMessage());
+      for (int index = 0; index < components.length; index++) {
+        message = useSettingSyntax(message, components[index], values[index], section);
+      }
+      throw new ConfigurationException(location + message, e);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(type + " must be a public record", e);
     }
+  }
+
+  /** Rewrites {@code eraseDeadline=PT168H} in a constructor's message as the file would say it. */
+  private static String useSettingSyntax(
+      String message, RecordComponent component, Object value, Section section) {
+    String name = getSettingName(component);
+    Object text =
+        section.entries().get(name) instanceof String given
+            ? given
+            : RecordPrinter.formatValue(name, value);
+    return message.replace(component.getName() + "=" + value, name + "=" + text);
   }
 
   private Object getAbsentValue(String path, Class<?> type) {

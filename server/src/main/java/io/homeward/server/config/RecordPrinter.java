@@ -35,15 +35,21 @@ public final class RecordPrinter {
       case Optional<?> optional ->
           optional.ifPresentOrElse(
               present -> collect(path, present, values), () -> values.put(path, "not set"));
-      case Duration duration -> values.put(path, formatDuration(duration));
-      case Number size when path.endsWith("bytes") ->
-          values.put(path, formatSize(size.longValue()));
-      case Number rate when path.endsWith("bytes_per_second") ->
-          values.put(path, formatSize(rate.longValue()) + "/s");
-      case Number rate when path.endsWith("bits_per_second") -> values.put(path, rate + "bps");
-      case Enum<?> constant -> values.put(path, constant.name().toLowerCase(Locale.ROOT));
-      default -> values.put(path, value.toString());
+      default -> values.put(path, formatValue(path, value));
     }
+  }
+
+  /** The end of {@code name} selects the unit of a number. */
+  static String formatValue(String name, Object value) {
+    return switch (value) {
+      case Duration duration -> formatDuration(duration);
+      case Number size when name.endsWith("bytes") -> formatSize(size.longValue());
+      case Number rate when name.endsWith("bytes_per_second") ->
+          formatSize(rate.longValue()) + "/s";
+      case Number rate when name.endsWith("bits_per_second") -> rate + "bps";
+      case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+      default -> value.toString();
+    };
   }
 
   private static void collectComponents(String prefix, Record section, Map<String, String> values) {

@@ -58,7 +58,7 @@ record ScalarParser(Path baseDirectory) {
       return Units.parseSize(text);
     }
     if (name.endsWith("bytes_per_second")) {
-      return Units.parseSize(text.replaceFirst("/s$", ""));
+      return Units.parseBytesPerSecond(text);
     }
     if (name.endsWith("bits_per_second")) {
       return Units.parseBitsPerSecond(text);

@@ -34,6 +34,11 @@ class YamlFilesTest {
 
     public Limits {
       checkArgument(count > 0, "count=%s must be positive", count);
+      checkArgument(
+          timeout.toDays() < 7 || capacityBytes > 0,
+          "timeout=%s needs a capacityBytes=%s above 0",
+          timeout,
+          capacityBytes);
     }
   }
 
@@ -87,6 +92,7 @@ class YamlFilesTest {
           {limits: {count: 1}}                       | the setting region is missing
           {region: a, region: b}                     | duplicate key region
           {region: a, limits: {count: 0}}            | limits: count=0 must be positive
+          {region: a, limits: {timeout: 168 h}}      | timeout=168 h needs a capacity_bytes=0B above
           {region: a, limits: {count: 1.5}}          | limits.count: '1.5' is not a whole number
           {region: a, limits: {count: 3000000000}}   | limits.count: '3000000000' exceeds
           {region: a, limits: {timeout: 30}}         | limits.timeout: '30' is not a duration
