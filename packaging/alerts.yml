@@ -18,6 +18,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Region {{ $labels.region }} is cut off."}
+      - alert: HomewardLinkDown
+        expr: max by (from, to) (homeward_cluster_link_up) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The link from {{ $labels.from }} to {{ $labels.to }} is down."}
       - alert: HomewardExtentsLost
         expr: max(homeward_cluster_lost_extents) > 0
         labels: {severity: page}

@@ -28,6 +28,7 @@ public record ClusterStatus(
    * @param pendingBytes live bytes here that are not home yet, once each, with open extents
    * @param storedBytes written extent bytes on the region's disks, with all copies
    * @param capacityBytes of the nodes that answered, like {@code freeBytes}
+   * @param uploadedBytes accepted by the gateways that answered, since their start
    */
   public record RegionStatus(
       String state,
@@ -37,7 +38,8 @@ public record ClusterStatus(
       @Nullable Long storedBytes,
       @Nullable Long capacityBytes,
       @Nullable Long freeBytes,
-      @Nullable Double oldestPendingSeconds) {}
+      @Nullable Double oldestPendingSeconds,
+      @Nullable Long uploadedBytes) {}
 
   /**
    * One node that is not removed.
@@ -87,11 +89,13 @@ public record ClusterStatus(
   /**
    * One direction of the link between two regions.
    *
+   * @param isUp whether the two regions exchange messages; null if neither of them answered
    * @param transferredBytes background copies and remote reads, since the senders' start
    */
   public record LinkStatus(
       String from,
       String to,
+      @Nullable Boolean isUp,
       @Nullable Double roundTripMillis,
       @Nullable Long transferredBytes,
       @Nullable Double queueMillis) {}

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Describes this node to load balancers and to the node that collects the cluster's status. */
 public final class LocalState {
+  private static final String UPLOAD_COUNTER_NAME = "homeward.gateway.uploaded.bytes";
   private static final String LINK_COUNTER_NAME = "homeward.link.paced.bytes";
   private static final String LINK_QUEUE_GAUGE_NAME = "homeward.link.queue.seconds";
 
@@ -59,9 +60,12 @@ public final class LocalState {
       cluster
           .getHealth()
           .findRoundTripTime(region)
+          .filter(_ -> cluster.getHealth().isRegionReachable(region))
           .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
     }
     addLinks(state);
+    Counter uploadCounter = meters.find(UPLOAD_COUNTER_NAME).counter();
+    state.setUploadedBytes(uploadCounter == null ? 0 : (long) uploadCounter.count());
     return Futures.collectAll(
             cluster.getGroups().getGroupIds().stream().map(this::describeGroup).toList())
         .thenApply(groups -> state.addAllGroups(groups).build());

@@ -5,9 +5,11 @@ import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.GroupState;
+import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateRequest;
 import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.rpc.CallOptions;
@@ -112,6 +114,40 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         getNames(placement.getVoterNodeIdsList()),
         getNames(unavailable),
         getNames(placement.getLeavingNodeIdsList()));
+  }
+
+  /** Describes one direction of a link from the reports of the nodes at both of its ends. */
+  public LinkStatus describeLink(String source, String target) {
+    List<NodeStateResponse> senders = getStates(source);
+    if (senders.isEmpty() && getStates(target).isEmpty()) {
+      return new LinkStatus(source, target, null, null, null, null);
+    }
+    Double roundTripMillis =
+        findRoundTripMillis(source, target)
+            .or(() -> findRoundTripMillis(target, source))
+            .orElse(null);
+    if (senders.isEmpty() || roundTripMillis == null) {
+      return new LinkStatus(source, target, roundTripMillis != null, roundTripMillis, null, null);
+    }
+    List<LinkActivity> activities =
+        senders.stream()
+            .flatMap(state -> state.getLinksList().stream())
+            .filter(link -> link.getTargetRegion().equals(target))
+            .toList();
+    return new LinkStatus(
+        source,
+        target,
+        true,
+        roundTripMillis,
+        activities.stream().mapToLong(LinkActivity::getSentBytes).sum(),
+        activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000);
+  }
+
+  private Optional<Double> findRoundTripMillis(String source, String target) {
+    return getStates(source).stream()
+        .filter(state -> state.containsRoundTripMicrosByRegion(target))
+        .map(state -> state.getRoundTripMicrosByRegionOrThrow(target) / 1000.0)
+        .min(Double::compare);
   }
 
   private static boolean isVoting(int nodeId, GroupState leader) {

@@ -11,7 +11,6 @@ import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
-import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.replication.ReplicationAdmin;
 import io.homeward.replication.ReplicationStatus;
@@ -54,7 +53,7 @@ public final class StatusCollector {
       regions.put(region, describeRegion(region));
       snapshot.getRegionNames().stream()
           .filter(target -> !target.equals(region))
-          .forEach(target -> links.add(describeLink(region, target)));
+          .forEach(target -> links.add(survey.describeLink(region, target)));
     }
     List<NodeStatus> nodes = snapshot.getNodes().stream().map(this::describeNode).toList();
     List<GroupStatus> groups = survey.describeGroups();
@@ -69,7 +68,7 @@ public final class StatusCollector {
         groups,
         links,
         Warnings.listWarnings(
-            regions, nodes, groups, lostCount.orElse(0L), snapshot.isAccessEnforced()));
+            regions, nodes, groups, links, lostCount.orElse(0L), snapshot.isAccessEnforced()));
   }
 
   private RegionStatus describeRegion(String name) {
@@ -86,7 +85,8 @@ public final class StatusCollector {
         hasEveryDisk ? sumOverRegion(name, NodeStateResponse::getStoredBytes) : null,
         sumOverRegion(name, NodeStateResponse::getCapacityBytes),
         sumOverRegion(name, NodeStateResponse::getFreeBytes),
-        backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null));
+        backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null),
+        sumOverRegion(name, NodeStateResponse::getUploadedBytes));
   }
 
   private @Nullable Long sumOverRegion(String region, ToLongFunction<NodeStateResponse> getValue) {
@@ -117,28 +117,6 @@ public final class StatusCollector {
             .totals()
             .map(totals -> totals.replicaCountsByNodeId().getOrDefault(node.getId(), 0L))
             .orElse(null));
-  }
-
-  private LinkStatus describeLink(String source, String target) {
-    List<NodeStateResponse> senders = survey.getStates(source);
-    if (senders.isEmpty() || survey.getStates(target).isEmpty()) {
-      return new LinkStatus(source, target, null, null, null);
-    }
-    List<LinkActivity> activities =
-        senders.stream()
-            .flatMap(state -> state.getLinksList().stream())
-            .filter(link -> link.getTargetRegion().equals(target))
-            .toList();
-    return new LinkStatus(
-        source,
-        target,
-        senders.stream()
-            .filter(state -> state.containsRoundTripMicrosByRegion(target))
-            .map(state -> state.getRoundTripMicrosByRegionOrThrow(target) / 1000.0)
-            .min(Double::compare)
-            .orElse(null),
-        activities.stream().mapToLong(LinkActivity::getSentBytes).sum(),
-        activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000);
   }
 
   /** Turns a constant such as {@code NODE_STATE_ACTIVE} into its last word. */

@@ -2,6 +2,7 @@ package io.homeward.operations.status;
 
 import io.homeward.operations.api.ClusterStatus;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -31,6 +32,13 @@ public final class StatusGauges {
                     Tags.of("node", node.name(), "region", node.region()),
                     node.health().equals("ALIVE")));
     status.groups().forEach(gauges::addGroup);
+    status.links().forEach(gauges::addLink);
+  }
+
+  private void addLink(LinkStatus link) {
+    if (link.isUp() != null) {
+      addFlag("link.up", Tags.of("from", link.from(), "to", link.to()), link.isUp());
+    }
   }
 
   private void addRegion(Tags tags, RegionStatus region) {

@@ -3,11 +3,13 @@ package io.homeward.operations.status;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
+import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Says in sentences what in a status needs an operator's attention. */
 final class Warnings {
@@ -17,6 +19,7 @@ final class Warnings {
       Map<String, RegionStatus> regions,
       List<NodeStatus> nodes,
       List<GroupStatus> groups,
+      List<LinkStatus> links,
       long lostExtentCount,
       boolean isAccessEnforced) {
     List<String> warnings = new ArrayList<>();
@@ -26,6 +29,11 @@ final class Warnings {
             warnings.add("Region %s is unreachable from the node that answered.".formatted(name));
           }
         });
+    for (LinkStatus link : links) {
+      if (Objects.equals(link.isUp(), false) && link.from().compareTo(link.to()) < 0) {
+        warnings.add("The link between %s and %s is down.".formatted(link.from(), link.to()));
+      }
+    }
     List<String> downNames =
         nodes.stream()
             .filter(node -> node.health().equals(Liveness.DOWN.name()))
