@@ -29,7 +29,7 @@ bench_pid=$!
 sleep 5
 start_seconds=$SECONDS
 # The extra gateway comes last, and the command refuses it.
-run_homeward rolling-restart --command \
+run_homeward rolling-restart --drain-time 0 --command \
   "[ \$HOMEWARD_NODE != usw-6 ] && '$homeward' dev restart \$HOMEWARD_NODE --dir '$cluster_directory'" \
   >"$cluster_directory/restart.log" 2>&1 || grep -q 'failed for node=usw-6' "$cluster_directory/restart.log"
 echo "Ten nodes restarted in $((SECONDS - start_seconds)) s"

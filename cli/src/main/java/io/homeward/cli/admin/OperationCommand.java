@@ -64,7 +64,7 @@ abstract class OperationCommand extends AdminCommand {
     }
   }
 
-  private static boolean hasElapsed(long startNanos, Duration duration) {
+  static boolean hasElapsed(long startNanos, Duration duration) {
     return System.nanoTime() - startNanos >= duration.toNanos();
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMethods;
@@ -11,6 +12,7 @@ import io.homeward.operations.api.Progress;
 import io.homeward.operations.api.Progress.RestartTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,14 +37,47 @@ public final class RollingRestartCommand extends OperationCommand {
   @Option(names = "--cancel", description = "End an unfinished rolling restart.")
   private boolean isCancellation;
 
+  @Option(
+      names = "--drain-time",
+      paramLabel = "DURATION",
+      converter = ToDuration.class,
+      defaultValue = "45s",
+      description = {
+        "How long a gateway serves on after it turns unready (default: ${DEFAULT-VALUE}).",
+        "Allow for the health check to notice, plus the DNS TTL."
+      })
+  private Duration drainTime;
+
+  private @Nullable RestartTarget drainingTarget;
+  private long drainStartNanos;
   private @Nullable RestartTarget lastTarget;
 
   @Override
   Progress runStep(AdminClient client, long checkpoint) {
     checkArgument(isCancellation == (command == null), "Give either --command or --cancel");
-    return client.call(
-        isCancellation ? AdminMethods.CANCEL_ROLLING_RESTART : AdminMethods.ROLLING_RESTART,
-        new Step(region, checkpoint));
+    Progress progress =
+        client.call(
+            isCancellation ? AdminMethods.CANCEL_ROLLING_RESTART : AdminMethods.ROLLING_RESTART,
+            new Step(region, checkpoint));
+    RestartTarget target = progress.nodeToRestart();
+    // The steps go on during the drain, so a failure elsewhere still postpones the restart.
+    return target == null || isDrained(client, target)
+        ? progress
+        : Progress.createRunning(
+            target.name() + ": Serving until clients have moved to other gateways.",
+            progress.checkpoint());
+  }
+
+  private boolean isDrained(AdminClient client, RestartTarget target) {
+    if (!target.equals(drainingTarget)) {
+      if (client.getStatus().nodes().stream()
+          .noneMatch(node -> node.name().equals(target.name()) && node.endpoint() != null)) {
+        return true;
+      }
+      drainingTarget = target;
+      drainStartNanos = System.nanoTime();
+    }
+    return hasElapsed(drainStartNanos, drainTime);
   }
 
   @Override
