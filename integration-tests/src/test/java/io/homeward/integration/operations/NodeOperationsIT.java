@@ -39,6 +39,7 @@ class NodeOperationsIT {
                   CLUSTER
                       .run(
                           "rolling-restart",
+                          "--drain-time=0",
                           "--region",
                           "sin",
                           "--command",
@@ -49,7 +50,8 @@ class NodeOperationsIT {
               .contains("--command failed for node=sin-3");
           Long firstNodePid = CLUSTER.getNode("sin-1").pid();
 
-          operator.runOperation("rolling-restart", "--region", "sin", "--command", restart);
+          operator.runOperation(
+              "rolling-restart", "--drain-time=0", "--region", "sin", "--command", restart);
 
           assertThat(CLUSTER.getNode("sin-1").pid()).isEqualTo(firstNodePid);
         });
