@@ -6,7 +6,18 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
-import io.homeward.gateway.Upload.Committer;
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.placement.RegionSelector;
+import io.homeward.gateway.read.ReadService;
+import io.homeward.gateway.read.SourceReader;
+import io.homeward.gateway.read.VersionReader;
+import io.homeward.gateway.upload.Committers;
+import io.homeward.gateway.upload.CopyService;
+import io.homeward.gateway.upload.Upload.Committer;
+import io.homeward.gateway.upload.UploadService;
 import io.homeward.index.IndexClient;
 import io.homeward.index.IndexException;
 import io.homeward.objectapi.BucketAccess;
@@ -52,10 +63,10 @@ public final class Gateway implements ObjectStore {
   private final BucketClient buckets;
   private final IndexClient index;
   private final IndexAccess indexAccess;
-  private final Regions regions;
-  private final Uploads uploads;
-  private final Reads reads;
-  private final Copies copies;
+  private final RegionSelector regions;
+  private final UploadService uploads;
+  private final ReadService reads;
+  private final CopyService copies;
   private Cancellable maintenanceTimer = () -> {};
   private volatile boolean isReadyForUploads;
   private volatile boolean isReadyForReads;
@@ -72,10 +83,11 @@ public final class Gateway implements ObjectStore {
     this.buckets = buckets;
     this.index = index;
     indexAccess = new IndexAccess(context);
-    regions = new Regions(context);
-    uploads = new Uploads(settings, context, index, indexAccess, catalog, regions);
-    reads = new Reads(settings, context, index, indexAccess, new SourceReader(reader, catalog));
-    copies = new Copies(context, regions, uploads);
+    regions = new RegionSelector(context);
+    uploads = new UploadService(settings, context, index, indexAccess, catalog, regions);
+    reads =
+        new ReadService(settings, context, index, indexAccess, new SourceReader(reader, catalog));
+    copies = new CopyService(context, regions, uploads);
   }
 
   /** Starts opening sessions and registering extents. Any thread may call it. */

@@ -2,6 +2,7 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.ObjectInfo;

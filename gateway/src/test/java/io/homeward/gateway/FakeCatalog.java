@@ -8,6 +8,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
+import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;

@@ -2,6 +2,7 @@ package io.homeward.gateway;
 
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexClient;
 import io.homeward.index.IndexException;

@@ -12,6 +12,10 @@ import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.common.AsyncLoops;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.relay.Relay;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.Digests;
@@ -125,7 +129,7 @@ final class GatewayFixture {
 
   static CompletableFuture<Void> writeContent(UploadSink<?> sink, byte[] content) {
     ByteBuf remaining = Unpooled.wrappedBuffer(content);
-    return Loops.repeatWhile(
+    return AsyncLoops.repeatWhile(
         remaining::isReadable,
         () ->
             sink.write(

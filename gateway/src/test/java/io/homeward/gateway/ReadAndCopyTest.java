@@ -3,6 +3,8 @@ package io.homeward.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.common.Futures;
+import io.homeward.gateway.common.AsyncLoops;
+import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -35,7 +37,8 @@ class ReadAndCopyTest {
     try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
       fixture.index.objects.remove("key");
 
-      var reading = Loops.repeatWhile(() -> true, () -> reader.read().thenAccept(b -> b.release()));
+      var reading =
+          AsyncLoops.repeatWhile(() -> true, () -> reader.read().thenAccept(b -> b.release()));
 
       assertThat(fixture.awaitFailure(reading)).isEqualTo(Reason.UNAVAILABLE);
     }

@@ -5,6 +5,7 @@ import static io.homeward.gateway.GatewayFixture.GATEWAY_NODE_ID;
 import static io.homeward.gateway.GatewayFixture.LAST_NODE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.UploadSink;

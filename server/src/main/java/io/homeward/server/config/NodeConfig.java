@@ -4,7 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.extents.ExtentSettings;
-import io.homeward.gateway.GatewaySettings;
+import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.index.host.IndexSettings;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.s3.S3Settings;

@@ -1,0 +1,33 @@
+package io.homeward.gateway.common;
+
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.ClusterView;
+import io.homeward.common.Scheduler;
+import io.homeward.rpc.RpcClient;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/**
+ * The node and the event loop on which a gateway runs.
+ *
+ * @param loopIndex distinguishes the {@code loopCount} gateways of one node
+ * @param rpc belongs to the gateway's scheduler
+ */
+public record GatewayContext(
+    int nodeId,
+    String region,
+    int loopIndex,
+    int loopCount,
+    RpcClient rpc,
+    ClusterView clusterView,
+    ClusterHealth health,
+    RandomGenerator random,
+    MeterRegistry meters) {
+  public Scheduler getScheduler() {
+    return rpc.getScheduler();
+  }
+
+  public long getNanoTime() {
+    return rpc.getScheduler().getNanoTime();
+  }
+}

@@ -1,0 +1,74 @@
+package io.homeward.gateway.common;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The tunables of uploads and reads.
+ *
+ * @param maxExtentBytes the size at which an extent is sealed; on small disks it is sealed earlier
+ * @param maxExtentAge how long after its first write an extent is sealed
+ * @param extentIdleTimeout how long after its last write an extent is sealed
+ * @param minHedgeDelay the least wait before a late chunk is also sent to other nodes
+ * @param maxBufferedBytes the memory for upload bodies, per event loop
+ * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
+ * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
+ * @param nearbyCoding whether uploads above 1 MiB are written with a 4+2 Reed-Solomon code instead
+ *     of three copies, in regions other than home that have at least eight live storage nodes
+ * @param firstBytesCacheBytes the memory for the first bytes of objects that were read from another
+ *     region, per event loop
+ */
+public record GatewaySettings(
+    long maxExtentBytes,
+    Duration maxExtentAge,
+    Duration extentIdleTimeout,
+    Duration minHedgeDelay,
+    long maxBufferedBytes,
+    double softWatermark,
+    Duration maxAdmissionDelay,
+    boolean nearbyCoding,
+    long firstBytesCacheBytes) {
+  /** The fill ratio of a region's disks at which new large uploads are refused. */
+  public static final double NEW_UPLOAD_WATERMARK = 0.9;
+
+  public static final GatewaySettings DEFAULTS =
+      new GatewaySettings(
+          128L << 20,
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(2),
+          Duration.ofMillis(20),
+          128L << 20,
+          0.7,
+          Duration.ofSeconds(3),
+          /* nearbyCoding= */ true,
+          16L << 20);
+
+  public GatewaySettings {
+    checkArgument(
+        maxExtentBytes >= 1 << 20, "maxExtentBytes=%s must be at least 1 MiB", maxExtentBytes);
+    checkArgument(
+        maxBufferedBytes >= 8 << 20,
+        "maxBufferedBytes=%s must be at least 8 MiB",
+        maxBufferedBytes);
+    checkArgument(minHedgeDelay.isPositive(), "minHedgeDelay=%s must be positive", minHedgeDelay);
+    checkArgument(
+        softWatermark >= 0 && softWatermark < NEW_UPLOAD_WATERMARK,
+        "softWatermark=%s must be at least 0 and below %s",
+        softWatermark,
+        NEW_UPLOAD_WATERMARK);
+  }
+
+  public GatewaySettings withNearbyCoding(boolean isEnabled) {
+    return new GatewaySettings(
+        maxExtentBytes,
+        maxExtentAge,
+        extentIdleTimeout,
+        minHedgeDelay,
+        maxBufferedBytes,
+        softWatermark,
+        maxAdmissionDelay,
+        isEnabled,
+        firstBytesCacheBytes);
+  }
+}

@@ -1,0 +1,101 @@
+package io.homeward.gateway.common;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Futures;
+import io.homeward.index.BucketRef;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.index.IndexStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs an index request under the current cluster map. When a shard refuses that map or has closed
+ * the bucket, the request had no effect: it is authorized again with a fresh map, and repeated.
+ */
+public final class IndexAccess {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** The wait for a deletion attempt, which reopens a bucket that is not empty, to end. */
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final GatewayContext context;
+
+  public IndexAccess(GatewayContext context) {
+    this.context = context;
+  }
+
+  public static ObjectStoreException createNoSuchBucket(String name) {
+    return new ObjectStoreException(
+        Reason.NO_SUCH_BUCKET, "The bucket %s does not exist.".formatted(name));
+  }
+
+  /** Returns a map with every change that completed before this call. */
+  public CompletableFuture<ClusterSnapshot> refreshMap() {
+    return Failures.translate(
+        Futures.completeOn(context.getScheduler(), context.clusterView().refresh()));
+  }
+
+  public <T> CompletableFuture<T> call(
+      BucketAccess access, Function<BucketRef, CompletableFuture<T>> request) {
+    return attemptCall(access, request, 1);
+  }
+
+  private <T> CompletableFuture<T> attemptCall(
+      BucketAccess access, Function<BucketRef, CompletableFuture<T>> request, int attemptNumber) {
+    BucketRef bucket;
+    try {
+      bucket = authorizeAccess(access, context.clusterView().getSnapshot());
+    } catch (ObjectStoreException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return request
+        .apply(bucket)
+        .exceptionallyCompose(
+            failure -> {
+              boolean needsNewMap =
+                  Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_STALE_MAP)
+                      || Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
+              if (!needsNewMap || attemptNumber == MAX_ATTEMPT_COUNT) {
+                return CompletableFuture.failedFuture(Failures.translate(failure));
+              }
+              return Futures.sleep(
+                      context.getScheduler(), RETRY_DELAY.multipliedBy(attemptNumber - 1))
+                  .thenCompose(_ -> refreshMap())
+                  .thenCompose(_ -> attemptCall(access, request, attemptNumber + 1));
+            });
+  }
+
+  /**
+   * The map is no older than the one that authorized the request, so a bucket that it lacks was
+   * deleted while the request ran, or was found deleted by a linearizable read.
+   */
+  private static BucketRef authorizeAccess(BucketAccess access, ClusterSnapshot snapshot) {
+    String name = access.bucket().getName();
+    Bucket bucket = snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name));
+    if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())) {
+      throw Failures.createUnavailable(
+          "The bucket %s was created again in another region.".formatted(name));
+    }
+    AccessKey key = access.accessKey();
+    boolean isGranted =
+        key == null
+            ? bucket.getPolicyJson().equals(access.bucket().getPolicyJson())
+            : snapshot.findAccessKey(key.getId()).filter(now -> grantsSame(now, key)).isPresent();
+    if (!isGranted) {
+      throw new ObjectStoreException(
+          Reason.ACCESS_WITHDRAWN, "Access was withdrawn while the request ran.");
+    }
+    return new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
+  }
+
+  private static boolean grantsSame(AccessKey current, AccessKey original) {
+    return current.getIsAdmin() == original.getIsAdmin()
+        && current.getSecretBytes().equals(original.getSecretBytes())
+        && current.getGrantsList().equals(original.getGrantsList());
+  }
+}

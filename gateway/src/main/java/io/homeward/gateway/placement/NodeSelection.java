@@ -1,0 +1,58 @@
+package io.homeward.gateway.placement;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Chooses the nodes of a new extent. */
+public final class NodeSelection {
+  /** How much fuller than average the gateway's own disk may be and still be preferred. */
+  private static final double LOCAL_FILL_TOLERANCE = 0.05;
+
+  private record RankedNode(NodeStatus node, boolean isAvoided, double rank) {}
+
+  private NodeSelection() {}
+
+  /**
+   * Returns {@code count} of {@code candidates}. In order of importance: failure domains are used
+   * evenly; {@code avoidedIds} are left out; the gateway's own node is included, which saves one
+   * transfer; the others are drawn in proportion to their free space.
+   */
+  public static List<Integer> selectNodeIds(
+      List<NodeStatus> candidates,
+      int count,
+      Set<Integer> avoidedIds,
+      int localNodeId,
+      RandomGenerator random) {
+    double meanFillRatio =
+        candidates.stream().mapToDouble(NodeStatus::getFillRatio).average().orElse(0);
+    List<RankedNode> remaining = new ArrayList<>();
+    for (NodeStatus node : candidates) {
+      boolean isPreferred =
+          node.getId() == localNodeId
+              && node.getFillRatio() <= meanFillRatio + LOCAL_FILL_TOLERANCE;
+      double freeBytes = Math.max(1, node.getCapacityBytes() * (1 - node.getFillRatio()));
+      double rank = isPreferred ? 0 : random.nextExponential() / freeBytes;
+      remaining.add(new RankedNode(node, avoidedIds.contains(node.getId()), rank));
+    }
+    Multiset<String> usedDomains = HashMultiset.create();
+    Comparator<RankedNode> order =
+        Comparator.<RankedNode>comparingInt(
+                ranked -> usedDomains.count(ranked.node().getFailureDomain()))
+            .thenComparing(RankedNode::isAvoided)
+            .thenComparingDouble(RankedNode::rank);
+    List<Integer> selectedIds = new ArrayList<>();
+    while (selectedIds.size() < count) {
+      RankedNode best = Collections.min(remaining, order);
+      remaining.remove(best);
+      usedDomains.add(best.node().getFailureDomain());
+      selectedIds.add(best.node().getId());
+    }
+    return selectedIds;
+  }
+}

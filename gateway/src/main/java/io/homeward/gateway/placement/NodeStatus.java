@@ -1,0 +1,99 @@
+package io.homeward.gateway.placement;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.storage.AppendResponse;
+import io.homeward.protocol.storage.AppendStatus;
+import java.time.Duration;
+
+/** What one gateway knows about a node to which it may write. Times are the scheduler's. */
+public final class NodeStatus {
+  private static final long FAILURE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** For this long, the fill ratio of an append's response is newer than the health report's. */
+  private static final long RESPONSE_VALIDITY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final int id;
+  private String failureDomain = "";
+  private boolean isLive;
+  private boolean isRestartImminent;
+  private long capacityBytes;
+  private double fillRatio;
+  private long responseValidUntilNanos;
+  private long backoffUntilNanos;
+  private int lateAppendCount;
+
+  NodeStatus(int id, long nowNanos) {
+    this.id = id;
+    responseValidUntilNanos = nowNanos;
+    backoffUntilNanos = nowNanos;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  String getFailureDomain() {
+    return failureDomain;
+  }
+
+  public boolean isLive() {
+    return isLive;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  double getFillRatio() {
+    return fillRatio;
+  }
+
+  /** Returns whether an append to this node is overdue, or the node is about to restart. */
+  public boolean isLate() {
+    return lateAppendCount > 0 || isRestartImminent;
+  }
+
+  /** Returns whether the node is live, has not just failed, and is below {@code maxFillRatio}. */
+  public boolean isWritable(double maxFillRatio, long nowNanos) {
+    return isLive && fillRatio < maxFillRatio && nowNanos - backoffUntilNanos >= 0;
+  }
+
+  void markAbsent() {
+    isLive = false;
+  }
+
+  void markLive(Node node, DiskUsage disk, long nowNanos) {
+    isLive = true;
+    isRestartImminent = node.getIsRestartImminent();
+    failureDomain = ClusterSnapshot.getFailureDomain(node);
+    capacityBytes = disk.capacityBytes();
+    if (nowNanos - responseValidUntilNanos >= 0) {
+      fillRatio = capacityBytes == 0 ? 0 : 1 - (double) disk.freeBytes() / capacityBytes;
+    }
+  }
+
+  public void addLateAppends(int count) {
+    lateAppendCount += count;
+  }
+
+  public void recordResponse(AppendResponse response, long nowNanos) {
+    if (response.getStatus() == AppendStatus.APPEND_STATUS_OK) {
+      fillRatio = response.getFillRatio();
+    } else if (response.getStatus() == AppendStatus.APPEND_STATUS_NO_SPACE) {
+      fillRatio = 1;
+    } else {
+      // CLOSED concerns one replica, usually after an earlier failure, and not the node.
+      if (response.getStatus() != AppendStatus.APPEND_STATUS_CLOSED) {
+        recordFailure(nowNanos);
+      }
+      return;
+    }
+    responseValidUntilNanos = nowNanos + RESPONSE_VALIDITY_NANOS;
+  }
+
+  public void recordFailure(long nowNanos) {
+    backoffUntilNanos = nowNanos + FAILURE_BACKOFF_NANOS;
+  }
+}

@@ -1,0 +1,164 @@
+package io.homeward.gateway.read;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.IndexAccess;
+import io.homeward.index.BucketRef;
+import io.homeward.index.IndexClient;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ByteSelection.Span;
+import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.rpc.Envelope;
+import io.homeward.storage.Placements;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens objects. Every read asks the home index for the current version (I4). The first bytes come
+ * with that reply and are kept, so that those of a popular object cross the link only once.
+ */
+public final class ReadService {
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+  private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
+
+  private record CacheKey(long bucketId, String key, ByteSelection selection) {}
+
+  /** The bytes at the start of a fragment never change (I5), so the fragment validates them. */
+  private record FirstBytes(long version, Fragment firstFragment, byte[] bytes) {
+    boolean belongsTo(LookupResult lookup) {
+      return lookup.getInfo().getVersion() == version
+          && lookup.getFragmentsCount() > 0
+          && lookup.getFragments(0).equals(firstFragment);
+    }
+  }
+
+  private final GatewayContext context;
+  private final IndexClient index;
+  private final IndexAccess indexAccess;
+  private final SourceReader sources;
+  private final Cache<CacheKey, FirstBytes> cache;
+
+  public ReadService(
+      GatewaySettings settings,
+      GatewayContext context,
+      IndexClient index,
+      IndexAccess indexAccess,
+      SourceReader sources) {
+    this.context = context;
+    this.index = index;
+    this.indexAccess = indexAccess;
+    this.sources = sources;
+    cache =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(settings.firstBytesCacheBytes())
+            .<CacheKey, FirstBytes>weigher(
+                (_, entry) -> entry.bytes().length + CACHE_ENTRY_OVERHEAD_BYTES)
+            .build();
+  }
+
+  public CompletableFuture<ObjectReader> openObject(
+      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+    return indexAccess.call(
+        access,
+        bucket -> {
+          var cacheKey = new CacheKey(bucket.bucketId(), key, selection);
+          boolean isInlined =
+              intent == ReadIntent.PREFETCH && !bucket.homeRegion().equals(context.region());
+          FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
+          LookupRequest request =
+              createRequest(key, selection)
+                  .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
+                  .setMaxInlineBytes(isInlined ? MAX_INLINE_BYTES : 0)
+                  .setCachedVersion(cached == null ? 0 : cached.version())
+                  .build();
+          return index
+              .lookUpObject(bucket, request)
+              .thenApply(response -> createReader(bucket, cacheKey, cached, response));
+        });
+  }
+
+  private ObjectReader createReader(
+      BucketRef bucket,
+      CacheKey cacheKey,
+      @Nullable FirstBytes cached,
+      Envelope<LookupResult> response) {
+    LookupResult lookup = response.message();
+    long version = lookup.getInfo().getVersion();
+    ByteBuf firstBytes = response.payload();
+    if (!firstBytes.isReadable() && cached != null && cached.belongsTo(lookup)) {
+      firstBytes = Unpooled.wrappedBuffer(cached.bytes());
+    } else if (firstBytes.isReadable()) {
+      cache.put(
+          cacheKey,
+          new FirstBytes(version, lookup.getFragments(0), ByteBufUtil.getBytes(firstBytes)));
+    }
+    return new VersionReader(
+        sources,
+        lookup,
+        resolveSpan(cacheKey.selection(), lookup),
+        firstBytes,
+        span -> lookUpSpan(bucket, cacheKey.key(), version, span));
+  }
+
+  /** The read was authorized when it began, so a later revocation does not cut it off. */
+  private CompletableFuture<LookupResult> lookUpSpan(
+      BucketRef bucket, String key, long version, Span span) {
+    long mapVersion = context.clusterView().getSnapshot().getVersion();
+    LookupRequest request =
+        LookupRequest.newBuilder()
+            .setKey(key)
+            .setRange(Placements.createRange(span.offset(), span.length()))
+            .setIncludeFragments(true)
+            .setRequiredVersion(version)
+            .build();
+    return index
+        .lookUpObject(new BucketRef(bucket.bucketId(), bucket.homeRegion(), mapVersion), request)
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                throw Failures.createUnavailable(
+                    "The object changed during the read, or its home region is unreachable.");
+              }
+              return response.message();
+            });
+  }
+
+  private static LookupRequest.Builder createRequest(String key, ByteSelection selection) {
+    LookupRequest.Builder request = LookupRequest.newBuilder().setKey(key);
+    return switch (selection) {
+      case ByteSelection.All _ -> request;
+      case ByteSelection.Range(long first, long last) ->
+          request.setRange(
+              Placements.createRange(first, Math.min(last, Long.MAX_VALUE - 1) - first + 1));
+      case ByteSelection.Suffix(long length) -> request.setSuffixLength(length);
+      case ByteSelection.Part(int partNumber) -> request.setPartNumber(partNumber);
+    };
+  }
+
+  private static Optional<Span> resolveSpan(ByteSelection selection, LookupResult lookup) {
+    if (!(selection instanceof ByteSelection.Part(int partNumber))
+        || lookup.getInfo().getPartCount() == 0) {
+      return selection.resolve(lookup.getInfo().getSize());
+    }
+    if (lookup.hasRange()) {
+      return Optional.of(new Span(lookup.getRange().getOffset(), lookup.getRange().getLength()));
+    }
+    // Only the last part can be empty.
+    return partNumber == lookup.getInfo().getPartCount()
+        ? Optional.of(new Span(lookup.getInfo().getSize(), 0))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,30 @@
+package io.homeward.gateway.read;
+
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.common.Failures;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.ExtentReader;
+import io.homeward.storage.ExtentStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads fragments, and asks the index for the location of an extent that has moved. */
+public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
+  public ExtentStream openStream(List<Fragment> fragments, List<ExtentLocation> knownLocations) {
+    return reader.openStream(fragments, knownLocations, this::resolveLocation);
+  }
+
+  /** An extent vanishes only after its objects were replaced, which is never a 404 for a reader. */
+  private CompletableFuture<ExtentLocation> resolveLocation(long extentId) {
+    return catalog
+        .locateExtents(List.of(extentId))
+        .thenApply(
+            locations -> {
+              if (locations.isEmpty()) {
+                throw Failures.createObjectChanged();
+              }
+              return locations.getFirst();
+            });
+  }
+}

@@ -1,0 +1,151 @@
+package io.homeward.gateway.relay;
+
+import io.homeward.common.Futures;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.common.AsyncLoops;
+import io.homeward.gateway.read.FragmentCursor;
+import io.homeward.gateway.read.SourceReader;
+import io.homeward.objectapi.ContentDigester;
+import io.homeward.protocol.gateway.DigestRequest;
+import io.homeward.protocol.gateway.DigestResponse;
+import io.homeward.protocol.gateway.RelayAppendRequest;
+import io.homeward.protocol.gateway.RelayAppendResponse;
+import io.homeward.protocol.gateway.ReplicaOutcome;
+import io.homeward.protocol.gateway.SourceBytes;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.storage.ExtentReader;
+import io.homeward.storage.ExtentStream;
+import io.homeward.storage.StorageClient;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Works on this region's disks for the gateways of other regions. An upload's bytes then cross the
+ * link once instead of once per replica, and a copy's bytes not at all. The caller keeps the
+ * session and sends the commit, so a relay that fails or stalls can never change an object.
+ */
+public final class Relay {
+  public static final RpcMethod<RelayAppendRequest, RelayAppendResponse> APPEND =
+      new RpcMethod<>(
+          700, "gateway.append", RelayAppendRequest.parser(), RelayAppendResponse.parser());
+  public static final RpcMethod<DigestRequest, DigestResponse> DIGEST =
+      new RpcMethod<>(701, "gateway.digest", DigestRequest.parser(), DigestResponse.parser());
+
+  /** Shorter than the caller's timeout, so that the caller learns which replica is silent. */
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
+
+  private final StorageClient storage;
+  private final SourceReader sources;
+
+  /** Completes when an extent's latest append was sent. Reads may finish out of order. */
+  private final Map<Long, CompletableFuture<?>> lastSendsByExtentId = new HashMap<>();
+
+  private Relay(RpcClient rpc, SourceReader sources) {
+    storage = new StorageClient(rpc);
+    this.sources = sources;
+  }
+
+  /** Serves relay calls on the scheduler of {@code rpc}. Call it once per gateway node. */
+  public static void register(
+      RpcServer server, RpcClient rpc, ExtentReader reader, ExtentCatalogClient catalog) {
+    var relay = new Relay(rpc, new SourceReader(reader, catalog));
+    server.registerWithPayload(
+        APPEND,
+        rpc.getScheduler(),
+        (_, request) -> relay.handleAppend(request).thenApply(Envelope::of));
+    server.register(DIGEST, rpc.getScheduler(), (_, request) -> relay.computeDigests(request));
+  }
+
+  private CompletableFuture<RelayAppendResponse> handleAppend(
+      Envelope<RelayAppendRequest> envelope) {
+    RelayAppendRequest request = envelope.message();
+    if (!request.hasSource()) {
+      return appendBytes(request, envelope.payload());
+    }
+    long extentId = request.getExtent().getExtentId();
+    CompletableFuture<ByteBuf> read = readSource(request.getSource());
+    CompletableFuture<CompletableFuture<RelayAppendResponse>> sent =
+        lastSendsByExtentId
+            .getOrDefault(extentId, CompletableFuture.completedFuture(null))
+            .thenCompose(_ -> read)
+            .handle(
+                (bytes, failure) ->
+                    failure == null
+                        ? appendBytes(request, bytes)
+                        : CompletableFuture.completedFuture(
+                            RelayAppendResponse.getDefaultInstance()));
+    lastSendsByExtentId.put(extentId, sent);
+    sent.thenRun(() -> lastSendsByExtentId.remove(extentId, sent));
+    return sent.thenCompose(response -> response);
+  }
+
+  private CompletableFuture<RelayAppendResponse> appendBytes(
+      RelayAppendRequest request, ByteBuf bytes) {
+    TrafficClass trafficClass =
+        request.getIsSmall() ? TrafficClass.SMALL_WRITE : TrafficClass.WRITE;
+    var options = new CallOptions(trafficClass, APPEND_TIMEOUT);
+    List<CompletableFuture<ReplicaOutcome>> outcomes =
+        storage.append(request.getExtent(), request.getOffset(), bytes, options).stream()
+            .map(
+                append ->
+                    append
+                        .thenApply(
+                            response -> ReplicaOutcome.newBuilder().setResponse(response).build())
+                        .exceptionally(_ -> ReplicaOutcome.getDefaultInstance()))
+            .toList();
+    return Futures.collectAll(outcomes)
+        .thenApply(all -> RelayAppendResponse.newBuilder().addAllOutcomes(all).build());
+  }
+
+  private CompletableFuture<ByteBuf> readSource(SourceBytes source) {
+    int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
+    ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(length);
+    return consumeSource(source, bytes::writeBytes)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                bytes.release();
+              }
+            })
+        .thenApply(_ -> bytes);
+  }
+
+  private CompletableFuture<DigestResponse> computeDigests(DigestRequest request) {
+    var digester = new ContentDigester(request.getChecksumAlgorithm());
+    return consumeSource(request.getSource(), digester::update)
+        .thenApply(_ -> finishDigests(digester));
+  }
+
+  public static DigestResponse finishDigests(ContentDigester digester) {
+    return DigestResponse.newBuilder()
+        .setMd5(digester.finishMd5())
+        .setChecksum(digester.finishChecksum())
+        .build();
+  }
+
+  private CompletableFuture<Void> consumeSource(SourceBytes source, Consumer<ByteBuf> consumer) {
+    ExtentStream stream = sources.openStream(source.getFragmentsList(), source.getLocationsList());
+    return AsyncLoops.repeatWhile(
+            stream::hasNext,
+            () ->
+                stream
+                    .readNext()
+                    .thenAccept(
+                        bytes -> {
+                          consumer.accept(bytes);
+                          bytes.release();
+                        }))
+        .whenComplete((_, _) -> stream.close());
+  }
+}

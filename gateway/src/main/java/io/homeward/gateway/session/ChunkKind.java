@@ -1,0 +1,32 @@
+package io.homeward.gateway.session;
+
+import io.homeward.rpc.TrafficClass;
+
+/** A kind of chunk. Each kind has its own extents, so that none waits behind another. */
+public enum ChunkKind {
+  /** A whole upload of at most 1 MiB. */
+  SMALL(TrafficClass.SMALL_WRITE, 1),
+  /** A chunk of a larger upload, stored as three copies. */
+  LARGE(TrafficClass.WRITE, 0.96),
+  /** A chunk of a larger upload, stored under a Reed-Solomon code. */
+  CODED(TrafficClass.WRITE, 0.96),
+  /** A chunk of a copy, which a relay reads in the source's region. */
+  COPY(TrafficClass.WRITE, 0.96);
+
+  private final TrafficClass trafficClass;
+  private final double maxFillRatio;
+
+  ChunkKind(TrafficClass trafficClass, double maxFillRatio) {
+    this.trafficClass = trafficClass;
+    this.maxFillRatio = maxFillRatio;
+  }
+
+  TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  /** Returns how far this kind may fill a disk. The rest is kept for small uploads. */
+  double getMaxFillRatio() {
+    return maxFillRatio;
+  }
+}

@@ -1,0 +1,292 @@
+package io.homeward.gateway.session;
+
+import io.homeward.common.Cancellable;
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewayMetrics;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.placement.RegionStatus;
+import io.homeward.gateway.session.Chunk.StoredRange;
+import io.homeward.index.IndexClient;
+import io.homeward.objectapi.ObjectStoreException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores chunks in the extents of one session. A failed append is repeated on another extent, and a
+ * late one is hedged to an extent without the late nodes. The first complete append wins.
+ */
+public final class ChunkWriter implements Append.Listener {
+  private static final int MAX_CONCURRENT_APPENDS_PER_CHUNK = 3;
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** After this time a chunk gets its first hedge even if the budget is spent. */
+  private static final long MAX_UNHEDGED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * How long a chunk waits for an extent or an append before an unreachable home region fails it.
+   */
+  private static final long CUT_OFF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** With the 500 ms between checks, gives a 503 within 5 s of the last byte. */
+  private static final Duration MAX_INDEX_SILENCE = Duration.ofMillis(4200);
+
+  /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
+
+  /** A large upload's chunk waits behind those before it, and is costly to send twice. */
+  private static final int LARGE_HEDGE_DELAY_FACTOR = 3;
+
+  /** A relayed append includes a round trip, and waits in the link's queue. */
+  private static final Duration MIN_RELAYED_HEDGE_DELAY = Duration.ofSeconds(3);
+
+  private final GatewaySettings settings;
+  private final GatewayContext context;
+  private final GatewayMetrics metrics;
+  private final IndexClient index;
+  private final Session session;
+  private final Map<String, RegionExtents> extentsByRegion = new LinkedHashMap<>();
+  private final Map<ChunkKind, HedgeDelay> hedgeDelays = new EnumMap<>(ChunkKind.class);
+  private final HedgeDelay relayedHedgeDelay = new HedgeDelay(MIN_RELAYED_HEDGE_DELAY);
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final Set<Chunk> unfinishedChunks = new LinkedHashSet<>();
+
+  /** One timer serves all chunks, since a timer per chunk would cost a wake-up per upload. */
+  private @Nullable Cancellable timer;
+
+  private long timerDueNanos;
+
+  public ChunkWriter(
+      GatewaySettings settings,
+      GatewayContext context,
+      GatewayMetrics metrics,
+      IndexClient index,
+      Session session) {
+    this.settings = settings;
+    this.context = context;
+    this.metrics = metrics;
+    this.index = index;
+    this.session = session;
+  }
+
+  public Session getSession() {
+    return session;
+  }
+
+  public RegionExtents getExtents(RegionStatus region) {
+    RegionExtents extents = extentsByRegion.get(region.getName());
+    if (extents == null) {
+      extents = new RegionExtents(settings, context, session, region, this::sendWaitingChunks);
+      extentsByRegion.put(region.getName(), extents);
+      extents.maintainExtents(context.getNanoTime());
+    }
+    return extents;
+  }
+
+  public void writeChunk(Chunk chunk) {
+    chunk.createdNanos = context.getNanoTime();
+    hedgeBudget.recordChunk();
+    unfinishedChunks.add(chunk);
+    if (session.acceptsUploads()) {
+      sendChunk(chunk, chunk.createdNanos);
+    } else {
+      failChunk(chunk, Failures.createSessionEnded());
+    }
+  }
+
+  /** Ends a chunk without calling its listener. Has no effect on a chunk that has ended. */
+  public void cancelChunk(Chunk chunk) {
+    if (unfinishedChunks.remove(chunk)) {
+      chunk.appends.forEach(Append::abandon);
+      chunk.bytes.release();
+    }
+  }
+
+  public void maintainExtents() {
+    long nowNanos = context.getNanoTime();
+    extentsByRegion.values().forEach(extents -> extents.maintainExtents(nowNanos));
+    unfinishedChunks.stream()
+        .filter(chunk -> isCutOff(chunk, nowNanos))
+        .toList()
+        .forEach(
+            chunk -> failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion())));
+  }
+
+  void failAllChunks() {
+    List.copyOf(unfinishedChunks).forEach(chunk -> failChunk(chunk, Failures.createSessionEnded()));
+  }
+
+  /** Seals every extent and closes the session. */
+  CompletableFuture<Void> close() {
+    session.close();
+    failAllChunks();
+    extentsByRegion.values().forEach(RegionExtents::closeAll);
+    return session.getEnded();
+  }
+
+  @Override
+  public void onSynced(Append append, StoredRange range) {
+    Chunk chunk = append.getChunk();
+    getHedgeDelay(chunk, range.extent()).addSample(context.getNanoTime() - range.sentNanos());
+    cancelChunk(chunk);
+    chunk.listener.onStored(chunk, range);
+  }
+
+  @Override
+  public void onAppendFailed(Append append) {
+    metrics.failedAppends().increment();
+    Chunk chunk = append.getChunk();
+    chunk.appends.remove(append);
+    if (chunk.appends.isEmpty()) {
+      retryChunk(chunk, context.getNanoTime());
+    }
+  }
+
+  @Override
+  public void onSourceUnreadable(Append append) {
+    failChunk(append.getChunk(), Failures.createSourceUnreachable());
+  }
+
+  /** Starts the chunk's only attempt, on late nodes if there are no others. */
+  private void sendChunk(Chunk chunk, long nowNanos) {
+    RegionExtents extents = getExtents(chunk.destination.get());
+    OpenExtent extent = null;
+    if (chunk.kind == ChunkKind.CODED && extents.isCodingEnabled()) {
+      extent = extents.selectExtent(ChunkKind.CODED, /* allowsLateNodes= */ false, nowNanos);
+    }
+    if (extent == null) {
+      extent =
+          extents.selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ false, nowNanos);
+    }
+    if (extent == null) {
+      extent =
+          extents.selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ true, nowNanos);
+    }
+    startAppend(chunk, extent, nowNanos);
+  }
+
+  private void hedgeChunk(Chunk chunk, long nowNanos) {
+    OpenExtent extent = null;
+    boolean isStuck =
+        chunk.appends.size() == 1 && nowNanos - chunk.createdNanos >= MAX_UNHEDGED_WAIT_NANOS;
+    if (chunk.appends.size() < MAX_CONCURRENT_APPENDS_PER_CHUNK
+        && (hedgeBudget.allowsHedge() || isStuck)) {
+      extent =
+          getExtents(chunk.destination.get())
+              .selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ false, nowNanos);
+    }
+    if (extent != null) {
+      hedgeBudget.recordHedge();
+      metrics.hedges().increment();
+    }
+    startAppend(chunk, extent, nowNanos);
+  }
+
+  /** Without an extent, the chunk is looked at again shortly. */
+  private void startAppend(Chunk chunk, @Nullable OpenExtent extent, long nowNanos) {
+    if (extent == null) {
+      setDueTime(chunk, nowNanos + RETRY_INTERVAL_NANOS, nowNanos);
+      return;
+    }
+    var append = new Append(context, chunk, extent, this, nowNanos);
+    chunk.appends.add(append);
+    long delayNanos = getHedgeDelay(chunk, extent).getNanos() * chunk.appends.size();
+    setDueTime(chunk, nowNanos + delayNanos, nowNanos);
+    append.send();
+  }
+
+  private void retryChunk(Chunk chunk, long nowNanos) {
+    long waitedNanos = nowNanos - chunk.createdNanos;
+    if (waitedNanos >= STALL_TIMEOUT_NANOS) {
+      RegionStatus region = chunk.destination.get();
+      failChunk(
+          chunk,
+          region.getFillRatio() >= GatewaySettings.NEW_UPLOAD_WATERMARK
+              ? Failures.createDisksFull(region.getName(), region.getFillRatio())
+              : Failures.createUnavailable(
+                  "Too few storage nodes answer in region %s.".formatted(region.getName())));
+    } else {
+      sendChunk(chunk, nowNanos);
+    }
+  }
+
+  private boolean isCutOff(Chunk chunk, long nowNanos) {
+    return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
+        && !index.hasAnsweredWithin(session.getHomeRegion(), MAX_INDEX_SILENCE);
+  }
+
+  private void sendWaitingChunks() {
+    long nowNanos = context.getNanoTime();
+    for (Chunk chunk : List.copyOf(unfinishedChunks)) {
+      if (chunk.appends.isEmpty() && unfinishedChunks.contains(chunk)) {
+        sendChunk(chunk, nowNanos);
+      }
+    }
+  }
+
+  private void handleDueChunks() {
+    timer = null;
+    long nowNanos = context.getNanoTime();
+    List<Chunk> dueChunks =
+        unfinishedChunks.stream().filter(chunk -> nowNanos - chunk.dueNanos >= 0).toList();
+    dueChunks.forEach(chunk -> chunk.appends.forEach(Append::markLate));
+    for (Chunk chunk : dueChunks) {
+      if (!unfinishedChunks.contains(chunk)) {
+        continue;
+      }
+      if (chunk.appends.isEmpty()) {
+        retryChunk(chunk, nowNanos);
+      } else {
+        hedgeChunk(chunk, nowNanos);
+      }
+    }
+    unfinishedChunks.forEach(chunk -> setDueTime(chunk, chunk.dueNanos, nowNanos));
+  }
+
+  private void setDueTime(Chunk chunk, long dueNanos, long nowNanos) {
+    chunk.dueNanos = dueNanos;
+    if (timer != null) {
+      if (dueNanos - timerDueNanos >= 0) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerDueNanos = dueNanos;
+    timer =
+        context
+            .getScheduler()
+            .schedule(Duration.ofNanos(Math.max(0, dueNanos - nowNanos)), this::handleDueChunks);
+  }
+
+  private void failChunk(Chunk chunk, ObjectStoreException failure) {
+    if (unfinishedChunks.contains(chunk)) {
+      cancelChunk(chunk);
+      chunk.listener.onFailed(failure);
+    }
+  }
+
+  private HedgeDelay getHedgeDelay(Chunk chunk, OpenExtent extent) {
+    if (!extent.getLocation().getRegion().equals(context.region())) {
+      return relayedHedgeDelay;
+    }
+    return hedgeDelays.computeIfAbsent(
+        chunk.kind,
+        kind ->
+            new HedgeDelay(
+                settings
+                    .minHedgeDelay()
+                    .multipliedBy(kind == ChunkKind.SMALL ? 1 : LARGE_HEDGE_DELAY_FACTOR)));
+  }
+
+  /** Three copies need the fewest nodes, so they stand in for a code. */
+  private static ChunkKind getReplicatedKind(Chunk chunk) {
+    return chunk.kind == ChunkKind.CODED ? ChunkKind.LARGE : chunk.kind;
+  }
+}

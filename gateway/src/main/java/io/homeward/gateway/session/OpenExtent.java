@@ -1,0 +1,174 @@
+package io.homeward.gateway.session;
+
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.placement.NodeStatus;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.Placements;
+import io.homeward.storage.StorageClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An extent from its first append until it is settled. It accounts for every range that it hands
+ * out: a range is <i>pending</i> until it is either discarded or stored, and a stored range is
+ * later either committed or released.
+ *
+ * <p>Once the extent is closed and no range is pending, it is sealed at the prefix that every
+ * replica acknowledged. Once no range is merely stored either, it is settled.
+ */
+public final class OpenExtent {
+  private final Session session;
+  private final StorageClient storage;
+  private final ExtentLocation location;
+  private final List<NodeStatus> nodes;
+  private final @Nullable NodeStatus relay;
+  private final long firstWriteNanos;
+
+  /** Ranges to release, once the sealed length shows which of them exist. */
+  private final List<Fragment> unusedRanges = new ArrayList<>();
+
+  private long lastWriteNanos;
+  private long nextOffset;
+  private long acknowledgedLength;
+  private int pendingRangeCount;
+  private int storedRangeCount;
+  private boolean isClosed;
+  private boolean isSealed;
+
+  OpenExtent(
+      Session session,
+      StorageClient storage,
+      ExtentLocation location,
+      List<NodeStatus> nodes,
+      @Nullable NodeStatus relay,
+      long nowNanos) {
+    this.session = session;
+    this.storage = storage;
+    this.location = location;
+    this.nodes = nodes;
+    this.relay = relay;
+    firstWriteNanos = nowNanos;
+    lastWriteNanos = nowNanos;
+  }
+
+  public ExtentLocation getLocation() {
+    return location;
+  }
+
+  /** Returns the replicas' nodes, in the placement's order. */
+  List<NodeStatus> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the gateway through which appends reach another region's replicas. */
+  @Nullable NodeStatus getRelay() {
+    return relay;
+  }
+
+  public long getLength() {
+    return nextOffset;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean hasOnlyNodes(Predicate<NodeStatus> condition) {
+    for (NodeStatus node : nodes) {
+      if (!condition.test(node)) {
+        return false;
+      }
+    }
+    return relay == null || condition.test(relay);
+  }
+
+  boolean isExpired(GatewaySettings settings, long nowNanos) {
+    return nowNanos - firstWriteNanos >= settings.maxExtentAge().toNanos()
+        || nowNanos - lastWriteNanos >= settings.extentIdleTimeout().toNanos();
+  }
+
+  /** Returns the offset of a new pending range. */
+  long allocateRange(int length, long nowNanos) {
+    long offset = nextOffset;
+    nextOffset += Placements.getPaddedLength(location.getPlacement().getLayout(), length);
+    if (nextOffset > offset + length) {
+      unusedRanges.add(createFragment(offset + length, nextOffset - offset - length));
+    }
+    lastWriteNanos = nowNanos;
+    pendingRangeCount++;
+    return offset;
+  }
+
+  /** Records that every replica has synced a pending range, and so all bytes before it. */
+  void storeRange(long offset, int length) {
+    long endOffset =
+        offset + Placements.getPaddedLength(location.getPlacement().getLayout(), length);
+    acknowledgedLength = Math.max(acknowledgedLength, endOffset);
+    pendingRangeCount--;
+    storedRangeCount++;
+    sealIfDrained();
+  }
+
+  /** Gives up a pending range, whatever its replicas may still answer. */
+  void discardRange(long offset, int length) {
+    unusedRanges.add(createFragment(offset, length));
+    pendingRangeCount--;
+    sealIfDrained();
+  }
+
+  /** Records that the index owns a stored range. */
+  public void commitRange() {
+    storedRangeCount--;
+    settleIfResolved();
+  }
+
+  /** Frees a stored range for which no commit was accepted or can still be accepted. */
+  public void releaseRange(long offset, int length) {
+    if (isSealed) {
+      session.releaseRange(createFragment(offset, length));
+    } else {
+      unusedRanges.add(createFragment(offset, length));
+    }
+    storedRangeCount--;
+    settleIfResolved();
+  }
+
+  /** Ends the appends. A second call has no effect. */
+  void close() {
+    isClosed = true;
+    sealIfDrained();
+  }
+
+  private void sealIfDrained() {
+    if (!isClosed || isSealed || pendingRangeCount > 0) {
+      return;
+    }
+    isSealed = true;
+    for (Fragment range : unusedRanges) {
+      if (range.getOffset() < acknowledgedLength) {
+        session.releaseRange(range);
+      }
+    }
+    unusedRanges.clear();
+    session.sealExtent(location.getExtentId(), acknowledgedLength);
+    storage.seal(location);
+    settleIfResolved();
+  }
+
+  private void settleIfResolved() {
+    if (isSealed && storedRangeCount == 0 && acknowledgedLength > 0) {
+      session.settleExtent(location.getExtentId());
+    }
+  }
+
+  private Fragment createFragment(long offset, long length) {
+    return Fragment.newBuilder()
+        .setExtentId(location.getExtentId())
+        .setOffset(offset)
+        .setLength(length)
+        .build();
+  }
+}

@@ -1,0 +1,106 @@
+package io.homeward.gateway.upload;
+
+import io.homeward.common.Futures;
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewayMetrics;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.placement.RegionStatus;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides, before its body is read, whether an upload starts now, later or not at all.
+ *
+ * <p>Above the soft watermark, the admitted rate is proportional to the space left below the hard
+ * watermark. The disks therefore settle at the level where that rate equals the drain's, which no
+ * gateway needs to know. Uploads wait for their turn, and are refused if the wait is too long.
+ */
+final class Admission {
+  private static final long MAX_SMALL_UPLOAD_BYTES = 128 << 10;
+
+  /** The admitted rate would fill the remaining space in about this time. */
+  private static final double FILL_HORIZON_SECONDS = 10;
+
+  /** Each priority has its own queue and its own limits, so a lower one cannot starve it. */
+  private enum Priority {
+    NEW_UPLOAD(GatewaySettings.NEW_UPLOAD_WATERMARK, 0.875),
+    LATER_PART(0.94, 0.875),
+    SMALL_UPLOAD(0.995, 1);
+
+    private final double hardWatermark;
+    private final double maxBufferRatio;
+
+    Priority(double hardWatermark, double maxBufferRatio) {
+      this.hardWatermark = hardWatermark;
+      this.maxBufferRatio = maxBufferRatio;
+    }
+  }
+
+  private final GatewaySettings settings;
+  private final GatewayContext context;
+  private final GatewayMetrics metrics;
+  private final BufferBudget buffers;
+  private final Map<Priority, Long> nextStartNanos = new EnumMap<>(Priority.class);
+
+  Admission(
+      GatewaySettings settings,
+      GatewayContext context,
+      GatewayMetrics metrics,
+      BufferBudget buffers) {
+    this.settings = settings;
+    this.context = context;
+    this.metrics = metrics;
+    this.buffers = buffers;
+  }
+
+  /** Completes when the upload may start, or fails with {@code SLOW_DOWN}. */
+  CompletableFuture<Void> admitUpload(RegionStatus region, long size, boolean isLaterPart) {
+    Priority priority =
+        size <= MAX_SMALL_UPLOAD_BYTES
+            ? Priority.SMALL_UPLOAD
+            : isLaterPart ? Priority.LATER_PART : Priority.NEW_UPLOAD;
+    if (buffers.getUsedRatio() >= priority.maxBufferRatio) {
+      return refuseUpload(
+          new ObjectStoreException(Reason.SLOW_DOWN, "The gateway's upload buffers are full."));
+    }
+    if (size == 0 || region.getFillRatio() <= settings.softWatermark()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long nowNanos = context.getNanoTime();
+    long maxDelayNanos = settings.maxAdmissionDelay().toNanos();
+    long delayNanos = Math.max(0, nextStartNanos.getOrDefault(priority, nowNanos) - nowNanos);
+    if (region.getFillRatio() >= priority.hardWatermark || delayNanos > maxDelayNanos) {
+      return refuseUpload(Failures.createDisksFull(region.getName(), region.getFillRatio()));
+    }
+    // A huge upload is held back by the disks once it runs, so it occupies the queue only briefly.
+    long costNanos =
+        (long) Math.min((double) maxDelayNanos, 1e9 * size / getBytesPerSecond(region, priority));
+    nextStartNanos.put(priority, nowNanos + delayNanos + costNanos);
+    if (delayNanos == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    metrics.delayedUploads().increment();
+    return Futures.sleep(context.getScheduler(), Duration.ofNanos(delayNanos));
+  }
+
+  /** Returns this gateway's share: unlimited at the soft watermark, and 0 at the hard one. */
+  private double getBytesPerSecond(RegionStatus region, Priority priority) {
+    double remainingRatio = priority.hardWatermark - region.getFillRatio();
+    double remainingBytes = remainingRatio * region.getCapacityBytes() / RegionStatus.COPY_COUNT;
+    double progress =
+        (region.getFillRatio() - settings.softWatermark())
+            / (priority.hardWatermark - settings.softWatermark());
+    int gatewayCount = Math.max(1, region.getGatewayNodes().size()) * context.loopCount();
+    return remainingBytes / (FILL_HORIZON_SECONDS * progress) / gatewayCount;
+  }
+
+  private CompletableFuture<Void> refuseUpload(ObjectStoreException failure) {
+    metrics.refusedUploads().increment();
+    return CompletableFuture.failedFuture(failure);
+  }
+}

@@ -1,0 +1,68 @@
+package io.homeward.gateway.upload;
+
+import io.homeward.gateway.upload.Upload.Committer;
+import io.homeward.index.IndexClient;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.WriteCondition;
+
+/** The index writes that make an upload's content an object or a part. */
+public final class Committers {
+  private Committers() {}
+
+  public static Committer<ObjectInfo> forObject(
+      IndexClient index, String key, ObjectMetadata metadata, WriteCondition condition) {
+    return (sessionId, bucket, content) -> {
+      var info =
+          ObjectInfo.newBuilder()
+              .setSize(content.size())
+              .setMd5(content.md5())
+              .setMetadata(metadata);
+      if (isPresent(content.checksum())) {
+        info.setChecksum(content.checksum());
+      }
+      return index.putObject(
+          sessionId,
+          bucket,
+          PutObject.newBuilder()
+              .setKey(key)
+              .setInfo(info)
+              .addAllFragments(content.fragments())
+              .setCondition(condition)
+              .setVerifyDurability(content.isOld())
+              .build());
+    };
+  }
+
+  public static Committer<PartInfo> forPart(
+      IndexClient index, String key, String uploadId, int partNumber) {
+    return (sessionId, bucket, content) -> {
+      var part =
+          PartInfo.newBuilder()
+              .setPartNumber(partNumber)
+              .setSize(content.size())
+              .setMd5(content.md5());
+      if (isPresent(content.checksum())) {
+        part.setChecksum(content.checksum());
+      }
+      return index.putPart(
+          sessionId,
+          bucket,
+          PutPart.newBuilder()
+              .setKey(key)
+              .setUploadId(uploadId)
+              .setPart(part)
+              .addAllFragments(content.fragments())
+              .setVerifyDurability(content.isOld())
+              .build());
+    };
+  }
+
+  private static boolean isPresent(Checksum checksum) {
+    return !checksum.getValue().isEmpty();
+  }
+}

@@ -1,0 +1,122 @@
+package io.homeward.gateway.upload;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewayMetrics;
+import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.session.Session;
+import io.homeward.index.BucketRef;
+import io.homeward.index.PendingWrite;
+import io.homeward.index.PendingWrite.Resolution;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.storage.Fragment;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** An admitted upload of an object or a part: it stores the body, and then commits it (I1). */
+public final class Upload<T> implements UploadSink<T> {
+  /** The index checks that bytes older than this still survive two losses. */
+  private static final long MAX_UNVERIFIED_AGE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** What an upload has stored. */
+  record Content(
+      long size, ByteString md5, Checksum checksum, List<Fragment> fragments, boolean isOld) {}
+
+  /** Sends the index write that hands over an upload's ranges. */
+  @FunctionalInterface
+  public interface Committer<T> {
+    PendingWrite<T> submitWrite(long sessionId, BucketRef bucket, Content content);
+  }
+
+  private final GatewayContext context;
+  private final GatewayMetrics metrics;
+  private final IndexAccess indexAccess;
+  private final Session session;
+  private final BucketAccess access;
+  private final UploadBody body;
+  private final Committer<T> committer;
+
+  /** Of the latest write. A write is repeated only after the one before it was rejected. */
+  private CompletableFuture<Resolution> resolution =
+      CompletableFuture.completedFuture(Resolution.REJECTED);
+
+  Upload(
+      GatewayContext context,
+      GatewayMetrics metrics,
+      IndexAccess indexAccess,
+      Session session,
+      BucketAccess access,
+      UploadBody body,
+      Committer<T> committer) {
+    this.context = context;
+    this.metrics = metrics;
+    this.indexAccess = indexAccess;
+    this.session = session;
+    this.access = access;
+    this.body = body;
+    this.committer = committer;
+  }
+
+  UploadBody getBody() {
+    return body;
+  }
+
+  @Override
+  public CompletableFuture<Void> write(ByteBuf bytes) {
+    return body.writeBytes(bytes);
+  }
+
+  @Override
+  public CompletableFuture<T> commit(ByteString md5, Checksum checksum) {
+    long lastByteNanos = context.getNanoTime();
+    return body.finish().thenCompose(_ -> commitStoredBody(md5, checksum, lastByteNanos));
+  }
+
+  @Override
+  public void abort() {
+    body.abort();
+  }
+
+  private CompletableFuture<T> commitStoredBody(
+      ByteString md5, Checksum checksum, long lastByteNanos) {
+    long syncedNanos = context.getNanoTime();
+    metrics.syncWait().record(syncedNanos - lastByteNanos, NANOSECONDS);
+    return indexAccess
+        .call(access, bucket -> submitWrite(bucket, md5, checksum))
+        .whenComplete(
+            (_, failure) -> {
+              resolution.thenAccept(this::resolveRanges);
+              if (failure == null) {
+                metrics.commitWait().record(context.getNanoTime() - syncedNanos, NANOSECONDS);
+                metrics.uploadedBytes().increment((double) body.getSize());
+              }
+            });
+  }
+
+  private CompletableFuture<T> submitWrite(BucketRef bucket, ByteString md5, Checksum checksum) {
+    if (!session.acceptsUploads()) {
+      return CompletableFuture.failedFuture(Failures.createSessionEnded());
+    }
+    boolean isOld = body.hasBytesSentBefore(context.getNanoTime() - MAX_UNVERIFIED_AGE_NANOS);
+    var content = new Content(body.getSize(), md5, checksum, body.listFragments(), isOld);
+    PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
+    resolution = write.resolution();
+    return session.watchForExpiry(write.answer());
+  }
+
+  /** An unknown resolution leaves the extents unsettled, so that recovery decides (I7). */
+  private void resolveRanges(Resolution outcome) {
+    if (outcome == Resolution.ACCEPTED) {
+      body.commitRanges();
+    } else if (outcome == Resolution.REJECTED) {
+      body.releaseRanges();
+    }
+  }
+}

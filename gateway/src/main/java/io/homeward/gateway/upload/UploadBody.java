@@ -1,0 +1,273 @@
+package io.homeward.gateway.upload;
+
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.placement.RegionStatus;
+import io.homeward.gateway.read.FragmentCursor;
+import io.homeward.gateway.session.Chunk;
+import io.homeward.gateway.session.Chunk.StoredRange;
+import io.homeward.gateway.session.ChunkKind;
+import io.homeward.gateway.session.ChunkWriter;
+import io.homeward.protocol.gateway.SourceBytes;
+import io.homeward.protocol.storage.Fragment;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts an upload's bytes into chunks and stores them while more arrive. It holds the stored ranges
+ * until the caller either commits or releases them.
+ */
+final class UploadBody implements Chunk.Listener {
+  /** A multiple of the nearby code's stripe size. */
+  static final int CHUNK_BYTES = 1 << 20;
+
+  /** A shorter chunk would waste too much of its last stripe. */
+  private static final int MIN_CODED_CHUNK_BYTES = 256 << 10;
+
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
+  private static final int LOCAL_WINDOW_BYTES = 4 << 20;
+
+  /** Covers the bandwidth-delay product of a long link. */
+  private static final int REMOTE_WINDOW_BYTES = 24 << 20;
+
+  private final ChunkWriter writer;
+  private final BufferBudget buffers;
+  private final Supplier<RegionStatus> destination;
+  private final long maxSize;
+  private final int windowBytes;
+  private final List<Chunk> chunksInFlight = new ArrayList<>();
+  private final TreeMap<Integer, StoredRange> rangesByChunkIndex = new TreeMap<>();
+
+  /** Completes when the body has ended and is stored, and fails as soon as any chunk does. */
+  private final CompletableFuture<Void> stored = new CompletableFuture<>();
+
+  private @Nullable ByteBuf partialChunk;
+  private @Nullable CompletableFuture<Void> windowOpened;
+  private int chunkCount;
+  private long sentBytes;
+  private long bytesInFlight;
+  private boolean hasEnded;
+
+  UploadBody(
+      ChunkWriter writer, BufferBudget buffers, Supplier<RegionStatus> destination, long maxSize) {
+    this.writer = writer;
+    this.buffers = buffers;
+    this.destination = destination;
+    this.maxSize = maxSize;
+    windowBytes = destination.get().isLocal() ? LOCAL_WINDOW_BYTES : REMOTE_WINDOW_BYTES;
+    buffers.addUploads(1);
+  }
+
+  /** Takes ownership of {@code bytes}. The future completes when more bytes are welcome. */
+  CompletableFuture<Void> writeBytes(ByteBuf bytes) {
+    while (bytes.isReadable() && !stored.isDone()) {
+      int chunkLength = Math.clamp(maxSize - sentBytes, 1, CHUNK_BYTES);
+      if (partialChunk == null && bytes.readableBytes() >= chunkLength) {
+        buffers.addBytes(chunkLength);
+        sendBytes(bytes.readRetainedSlice(chunkLength));
+      } else {
+        fillPartialChunk(bytes, chunkLength);
+      }
+    }
+    bytes.release();
+    return awaitWindow();
+  }
+
+  /** Adds stored bytes of the destination's region, at most {@link #CHUNK_BYTES} of them. */
+  CompletableFuture<Void> writeSource(SourceBytes source) {
+    if (!stored.isDone()) {
+      int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
+      sendChunk(length, Unpooled.EMPTY_BUFFER, source, ChunkKind.COPY);
+    }
+    return awaitWindow();
+  }
+
+  /** Ends the body. The future completes when every byte is synced on all its replicas. */
+  CompletableFuture<Void> finish() {
+    sendPartialChunk();
+    markEnded();
+    if (chunksInFlight.isEmpty()) {
+      stored.complete(null);
+    }
+    return stored;
+  }
+
+  /** Returns the number of bytes written so far. */
+  long getSize() {
+    return sentBytes + (partialChunk == null ? 0 : partialChunk.readableBytes());
+  }
+
+  /** Returns the stored ranges in order, with adjacent ones merged. */
+  List<Fragment> listFragments() {
+    List<Fragment> fragments = new ArrayList<>(rangesByChunkIndex.size());
+    for (StoredRange range : rangesByChunkIndex.values()) {
+      long extentId = range.extent().getLocation().getExtentId();
+      Fragment last = fragments.isEmpty() ? Fragment.getDefaultInstance() : fragments.getLast();
+      boolean isAdjacent =
+          last.getExtentId() == extentId && last.getOffset() + last.getLength() == range.offset();
+      long mergedLength = isAdjacent ? fragments.removeLast().getLength() : 0;
+      fragments.add(
+          Fragment.newBuilder()
+              .setExtentId(extentId)
+              .setOffset(range.offset() - mergedLength)
+              .setLength(mergedLength + range.length())
+              .build());
+    }
+    return fragments;
+  }
+
+  boolean hasBytesSentBefore(long limitNanos) {
+    for (StoredRange range : rangesByChunkIndex.values()) {
+      if (range.sentNanos() - limitNanos < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Records that the index has accepted the ranges. */
+  void commitRanges() {
+    rangesByChunkIndex.values().forEach(range -> range.extent().commitRange());
+    rangesByChunkIndex.clear();
+  }
+
+  /** Frees every range. No commit may have been accepted, or still be acceptable (I7). */
+  void releaseRanges() {
+    rangesByChunkIndex
+        .values()
+        .forEach(range -> range.extent().releaseRange(range.offset(), range.length()));
+    rangesByChunkIndex.clear();
+  }
+
+  /** Discards a body that was never submitted for a commit. */
+  void abort() {
+    onFailed(Failures.createUnavailable("The upload was aborted."));
+  }
+
+  @Override
+  public void onStored(Chunk chunk, StoredRange range) {
+    chunksInFlight.remove(chunk);
+    forgetChunk(chunk);
+    rangesByChunkIndex.put(chunk.index, range);
+    if (hasEnded && chunksInFlight.isEmpty()) {
+      stored.complete(null);
+    }
+    CompletableFuture<Void> opened = windowOpened;
+    if (opened != null && isWindowOpen()) {
+      windowOpened = null;
+      opened.complete(null);
+    }
+  }
+
+  @Override
+  public void onFailed(Throwable failure) {
+    if (stored.isDone()) {
+      return;
+    }
+    markEnded();
+    if (partialChunk != null) {
+      buffers.addBytes(-partialChunk.capacity());
+      partialChunk.release();
+      partialChunk = null;
+    }
+    for (Chunk chunk : chunksInFlight) {
+      writer.cancelChunk(chunk);
+      forgetChunk(chunk);
+    }
+    chunksInFlight.clear();
+    releaseRanges();
+    stored.completeExceptionally(failure);
+    if (windowOpened != null) {
+      windowOpened.completeExceptionally(failure);
+    }
+  }
+
+  /** The buffer grows with the bytes received, so that a stalled client holds little memory. */
+  private void fillPartialChunk(ByteBuf bytes, int chunkLength) {
+    boolean isUnderPressure = buffers.isUnderPressure();
+    ByteBuf buffer = partialChunk;
+    int oldCapacity = buffer == null ? 0 : buffer.capacity();
+    int filledLength = buffer == null ? 0 : buffer.readableBytes();
+    int copiedLength = Math.min(bytes.readableBytes(), chunkLength - filledLength);
+    int neededCapacity = filledLength + copiedLength;
+    if (buffer == null || neededCapacity > oldCapacity) {
+      long capacity = isUnderPressure ? 2L * neededCapacity : 16 * (sentBytes + neededCapacity);
+      int newCapacity = (int) Math.min(capacity, chunkLength);
+      buffer =
+          buffer == null
+              ? ByteBufAllocator.DEFAULT.directBuffer(newCapacity)
+              : buffer.capacity(newCapacity);
+      buffers.addBytes(buffer.capacity() - oldCapacity);
+    }
+    partialChunk = buffer.writeBytes(bytes, copiedLength);
+    // Chunks grow with the upload even under pressure, which bounds the number of fragments.
+    long pressureLength =
+        Math.max(buffers.getFairShareBytes(), Math.max(MIN_CHUNK_BYTES, sentBytes / 1000));
+    if (neededCapacity == chunkLength || (isUnderPressure && neededCapacity >= pressureLength)) {
+      sendPartialChunk();
+    }
+  }
+
+  private void sendPartialChunk() {
+    ByteBuf bytes = partialChunk;
+    if (bytes != null) {
+      partialChunk = null;
+      buffers.addBytes(bytes.readableBytes() - bytes.capacity());
+      sendBytes(bytes);
+    }
+  }
+
+  private void sendBytes(ByteBuf bytes) {
+    int length = bytes.readableBytes();
+    ChunkKind kind =
+        maxSize <= CHUNK_BYTES
+            ? ChunkKind.SMALL
+            : length >= MIN_CODED_CHUNK_BYTES ? ChunkKind.CODED : ChunkKind.LARGE;
+    sendChunk(length, bytes, null, kind);
+  }
+
+  private void sendChunk(int length, ByteBuf bytes, @Nullable SourceBytes source, ChunkKind kind) {
+    var chunk = new Chunk(chunkCount++, length, bytes, source, kind, destination, this);
+    chunksInFlight.add(chunk);
+    sentBytes += length;
+    bytesInFlight += length;
+    writer.writeChunk(chunk);
+  }
+
+  private void forgetChunk(Chunk chunk) {
+    bytesInFlight -= chunk.length;
+    if (chunk.source == null) {
+      buffers.addBytes(-chunk.length);
+    }
+  }
+
+  private CompletableFuture<Void> awaitWindow() {
+    if (stored.isDone()) {
+      return stored;
+    }
+    if (windowOpened == null) {
+      if (isWindowOpen() || sentBytes >= maxSize) {
+        return CompletableFuture.completedFuture(null);
+      }
+      windowOpened = new CompletableFuture<>();
+    }
+    return windowOpened;
+  }
+
+  private boolean isWindowOpen() {
+    return bytesInFlight == 0 || (bytesInFlight < windowBytes && !buffers.isUnderPressure());
+  }
+
+  private void markEnded() {
+    if (!hasEnded) {
+      hasEnded = true;
+      buffers.addUploads(-1);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.homeward.gateway.upload;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.GatewayMetrics;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.placement.RegionSelector;
+import io.homeward.gateway.placement.RegionStatus;
+import io.homeward.gateway.session.ChunkWriter;
+import io.homeward.gateway.session.HomeSessions;
+import io.homeward.gateway.upload.Upload.Committer;
+import io.homeward.index.BucketRef;
+import io.homeward.index.IndexClient;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.NodeState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Starts a gateway's uploads and other writes, and keeps sessions and extents ready for them. */
+public final class UploadService {
+  private final GatewayContext context;
+  private final GatewayMetrics metrics;
+  private final IndexAccess indexAccess;
+  private final RegionSelector regions;
+  private final BufferBudget buffers;
+  private final Admission admission;
+  private final HomeSessions sessions;
+  private boolean isInService = true;
+
+  public UploadService(
+      GatewaySettings settings,
+      GatewayContext context,
+      IndexClient index,
+      IndexAccess indexAccess,
+      ExtentCatalogClient catalog,
+      RegionSelector regions) {
+    this.context = context;
+    this.indexAccess = indexAccess;
+    this.regions = regions;
+    var gatewayMetrics = GatewayMetrics.register(context.meters());
+    metrics = gatewayMetrics;
+    buffers = new BufferBudget(settings.maxBufferedBytes());
+    admission = new Admission(settings, context, metrics, buffers);
+    sessions =
+        new HomeSessions(
+            context,
+            catalog,
+            index,
+            session -> {
+              var writer = new ChunkWriter(settings, context, gatewayMetrics, index, session);
+              writer.getExtents(regions.selectNearestRegion());
+              return writer;
+            });
+  }
+
+  /** Admits an upload whose bytes go to the region that {@code destination} names at the time. */
+  public <T> CompletableFuture<Upload<T>> beginUpload(
+      BucketAccess access,
+      Supplier<RegionStatus> destination,
+      long maxSize,
+      boolean isLaterPart,
+      Committer<T> committer) {
+    if (!isInService) {
+      return CompletableFuture.failedFuture(
+          Failures.createUnavailable(
+              "This gateway in region %s is being removed.".formatted(context.region())));
+    }
+    return admission
+        .admitUpload(destination.get(), maxSize, isLaterPart)
+        .thenCompose(_ -> sessions.awaitWriter(access.bucket().getHomeRegion()))
+        .thenApply(
+            writer -> {
+              var body = new UploadBody(writer, buffers, destination, maxSize);
+              return new Upload<>(
+                  context, metrics, indexAccess, writer.getSession(), access, body, committer);
+            });
+  }
+
+  /** Runs an index write that hands over no ranges. {@code write} receives the session id. */
+  public <T> CompletableFuture<T> callInSession(
+      BucketAccess access, BiFunction<Long, BucketRef, CompletableFuture<T>> write) {
+    return indexAccess.call(
+        access,
+        bucket ->
+            sessions
+                .awaitWriter(bucket.homeRegion())
+                .thenApply(ChunkWriter::getSession)
+                .thenCompose(
+                    session -> session.watchForExpiry(write.apply(session.getId(), bucket))));
+  }
+
+  /** Does the periodic work, and returns whether a new upload would start without a wait. */
+  public boolean maintainSessions(ClusterSnapshot snapshot, List<String> homeRegions) {
+    isInService =
+        regions.getRegion(context.region()).isActive()
+            && snapshot
+                .findNode(context.nodeId())
+                .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
+                .isPresent();
+    sessions.listWriters().forEach(ChunkWriter::maintainExtents);
+    RegionStatus nearest = regions.selectNearestRegion();
+    boolean isReady = isInService && nearest.getFillRatio() < GatewaySettings.NEW_UPLOAD_WATERMARK;
+    if (isInService) {
+      for (String homeRegion : homeRegions) {
+        ChunkWriter writer = sessions.findWriter(homeRegion);
+        isReady &= writer != null && writer.getExtents(nearest).hasStandby();
+      }
+      snapshot.getBuckets().stream().filter(Bucket::getShipHomeFirst).forEach(this::prepareExtents);
+    }
+    return isReady;
+  }
+
+  public CompletableFuture<Void> closeSessions() {
+    return sessions.closeAll();
+  }
+
+  private void prepareExtents(Bucket bucket) {
+    ChunkWriter writer = sessions.findWriter(bucket.getHomeRegion());
+    if (writer != null) {
+      writer.getExtents(regions.selectRegion(bucket));
+    }
+  }
+}
