@@ -8,6 +8,7 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
+import io.homeward.protocol.extents.CheckRedundancy;
 import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.FragmentList;
@@ -137,7 +138,9 @@ public final class ExtentCatalogClient {
     return callPerShard(
             fragments,
             Fragment::getExtentId,
-            group -> CatalogRequest.newBuilder().setCheckRedundancy(toFragmentList(group)))
+            group ->
+                CatalogRequest.newBuilder()
+                    .setCheckRedundancy(CheckRedundancy.newBuilder().addAllFragments(group)))
         .thenApply(
             responses -> responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK));
   }

@@ -44,6 +44,16 @@ public final class ExtentRows {
     return getLiveBytes(row) > 0 && !row.getLost();
   }
 
+  /** Returns whether the extent is sealed, holds live bytes, and is not known to lack any. */
+  public static boolean hasReadableBytes(ExtentRowOrBuilder row) {
+    return getLiveBytes(row) > 0 && !isLost(row);
+  }
+
+  /** Returns whether some bytes are known to be on no node of the cluster. */
+  public static boolean isLost(ExtentRowOrBuilder row) {
+    return row.getLost() || row.getUnreadable();
+  }
+
   /** Returns the logical bytes that the placement holds, released or not. */
   public static long getStoredBytes(ExtentRowOrBuilder row) {
     Placement placement = getPlacement(row);

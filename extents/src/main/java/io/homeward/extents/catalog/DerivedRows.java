@@ -45,7 +45,7 @@ final class DerivedRows {
           ExtentRows.getReplicaLength(row));
     }
     String region = ExtentRows.getRegion(row);
-    if (ExtentRows.hasLiveBytes(row) && !region.equals(homeRegion)) {
+    if (ExtentRows.hasReadableBytes(row) && !region.equals(homeRegion)) {
       indexKeys.add(CatalogKeys.create(Table.PENDING, region, row.getSealedAtMillis(), extentId));
       addUsage(CatalogKeys.create(Table.REGION_USAGE, region), 1, ExtentRows.getLiveBytes(row));
     }

@@ -39,6 +39,7 @@ public final class ExtentCatalog {
       case MARK_DAMAGED -> relocations.markDamaged(command.getMarkDamaged().getKeysList());
       case MARK_EVICTED -> relocations.markEvicted(command.getMarkEvicted().getKeysList());
       case MARK_LOST -> relocations.markLost(command.getMarkLost());
+      case MARK_UNREADABLE -> relocations.markUnreadable(command.getMarkUnreadable());
       case DROP_EXTENT_ID -> transaction.updateExtent(command.getDropExtentId(), _ -> {});
       case COMMAND_NOT_SET -> transaction.reject();
     }

@@ -15,9 +15,9 @@ public enum ExtentFlag {
     return switch (this) {
       case OPEN -> !row.getSealed();
       case LEASED -> row.hasLease();
-      case DAMAGED -> ExtentRows.hasLiveBytes(row) && row.getDamagedReplicaIdsCount() > 0;
+      case DAMAGED -> ExtentRows.hasReadableBytes(row) && row.getDamagedReplicaIdsCount() > 0;
       case EVICTING -> ExtentRows.hasLiveBytes(row) && row.getEvictedReplicaIdsCount() > 0;
-      case LOST -> row.getLost() && !ExtentRows.isFullyReleased(row);
+      case LOST -> ExtentRows.isLost(row) && !ExtentRows.isFullyReleased(row);
     };
   }
 }

@@ -82,7 +82,7 @@ final class RelocationCommands {
 
   private void swapPlacement(ExtentRow.Builder row, CompleteTask complete) {
     TaskLease lease = row.getLease();
-    ExtentLocation.Builder location = row.clearLease().getLocationBuilder();
+    ExtentLocation.Builder location = row.clearLease().clearUnreadable().getLocationBuilder();
     location.setEpoch(location.getEpoch() + 1);
     if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
       location
@@ -149,6 +149,14 @@ final class RelocationCommands {
         location.getExtentId(),
         row -> row.getSealed() && row.getLocation().getEpoch() == location.getEpoch(),
         row -> row.setLost(true).clearLease());
+  }
+
+  /** Ends the lease of a failed repair, and reports the extent as lost until a repair succeeds. */
+  void markUnreadable(LeaseRef lease) {
+    updateIf(
+        lease.getExtentId(),
+        row -> holdsLease(row, lease) && row.getSealed(),
+        row -> row.setUnreadable(true).clearLease());
   }
 
   private void updateIf(
