@@ -7,20 +7,35 @@ import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
 
 /** The remote operations of this module. */
 public final class ClusterMethods {
   public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
       new RpcMethod<>(
-          200, "cluster.heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
+          200,
+          "cluster.heartbeat",
+          Callers.CERTIFICATE_HOLDERS,
+          HeartbeatRequest.parser(),
+          HeartbeatResponse.parser());
 
   /** Returns any node's copy of the map, which may lag. */
   public static final RpcMethod<MapCopyRequest, ClusterMap> GET_MAP_COPY =
-      new RpcMethod<>(201, "cluster.getMapCopy", MapCopyRequest.parser(), ClusterMap.parser());
+      new RpcMethod<>(
+          201,
+          "cluster.getMapCopy",
+          Callers.CERTIFICATE_HOLDERS,
+          MapCopyRequest.parser(),
+          ClusterMap.parser());
 
   /** Reads or replaces the map at the leader of its group. */
   public static final RpcMethod<MapRequest, MapResponse> ACCESS_MAP =
-      new RpcMethod<>(202, "cluster.accessMap", MapRequest.parser(), MapResponse.parser());
+      new RpcMethod<>(
+          202,
+          "cluster.accessMap",
+          Callers.CERTIFICATE_HOLDERS,
+          MapRequest.parser(),
+          MapResponse.parser());
 
   private ClusterMethods() {}
 }

@@ -5,15 +5,25 @@ import io.homeward.protocol.index.GetLeadersResponse;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
 
 /** The remote operations of an index node. */
 public final class IndexMethods {
   public static final RpcMethod<ShardRequest, ShardResponse> CALL_SHARD =
-      new RpcMethod<>(500, "index.callShard", ShardRequest.parser(), ShardResponse.parser());
+      new RpcMethod<>(
+          500,
+          "index.callShard",
+          ShardCallers::permitsCall,
+          ShardRequest.parser(),
+          ShardResponse.parser());
 
   public static final RpcMethod<GetLeadersRequest, GetLeadersResponse> GET_LEADERS =
       new RpcMethod<>(
-          501, "index.getLeaders", GetLeadersRequest.parser(), GetLeadersResponse.parser());
+          501,
+          "index.getLeaders",
+          Callers.MEMBERS,
+          GetLeadersRequest.parser(),
+          GetLeadersResponse.parser());
 
   private IndexMethods() {}
 }

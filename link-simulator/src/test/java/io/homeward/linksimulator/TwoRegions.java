@@ -13,6 +13,7 @@ import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.NodeTls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -36,7 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class TwoRegions implements AutoCloseable, PeerDirectory {
   static final int HOME_NODE_ID = 4;
   private static final RpcMethod<Int32Value, Int32Value> FETCH =
-      new RpcMethod<>(10, "fetch", Int32Value.parser(), Int32Value.parser());
+      new RpcMethod<>(10, "fetch", Callers.MEMBERS, Int32Value.parser(), Int32Value.parser());
   private static final ByteBuf ZEROS = Unpooled.unreleasableBuffer(Unpooled.directBuffer(1 << 20));
 
   final LinkControl control;

@@ -5,15 +5,24 @@ import io.homeward.protocol.operations.ForceResumeResponse;
 import io.homeward.protocol.operations.NodeStateRequest;
 import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
 
 /** The remote operations of this module. */
 public final class OperationsMethods {
   public static final RpcMethod<NodeStateRequest, NodeStateResponse> GET_NODE_STATE =
       new RpcMethod<>(
-          800, "operations.getNodeState", NodeStateRequest.parser(), NodeStateResponse.parser());
+          800,
+          "operations.getNodeState",
+          Callers.MEMBERS,
+          NodeStateRequest.parser(),
+          NodeStateResponse.parser());
   public static final RpcMethod<ForceResumeRequest, ForceResumeResponse> FORCE_RESUME =
       new RpcMethod<>(
-          801, "operations.forceResume", ForceResumeRequest.parser(), ForceResumeResponse.parser());
+          801,
+          "operations.forceResume",
+          Callers.ADMIN_EXECUTORS,
+          ForceResumeRequest.parser(),
+          ForceResumeResponse.parser());
 
   private OperationsMethods() {}
 }

@@ -26,6 +26,7 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
@@ -123,7 +124,11 @@ final class SimulatedCluster {
 
   private static RpcMethod<CatalogRequest, CatalogResponse> createMethod(int shardId) {
     return new RpcMethod<>(
-        900 + shardId, "test.catalog", CatalogRequest.parser(), CatalogResponse.parser());
+        900 + shardId,
+        "test.catalog",
+        Callers.MEMBERS,
+        CatalogRequest.parser(),
+        CatalogResponse.parser());
   }
 
   ShardRouter createRouter(RpcClient rpc) {

@@ -17,7 +17,6 @@ import java.io.UncheckedIOException;
  * big-endian order, then the message and the payload. The receiver owns {@code payload}.
  */
 record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf payload) {
-  static final int PROTOCOL_VERSION = 1;
   static final int HEADER_SIZE = 19;
   private static final int MESSAGE_SIZE_OFFSET = 11;
   private static final int PAYLOAD_SIZE_OFFSET = 15;

@@ -3,6 +3,11 @@ package io.homeward.rpc;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.rpc.Refusal;
+import io.homeward.rpc.auth.Caller;
+import io.homeward.rpc.auth.PeerAuthorizer;
+import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.auth.RefusalException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,8 +26,18 @@ final class HandlerRegistry implements RpcServer {
           : Futures.startOn(scheduler, () -> invokeHere(sourceNodeId, request));
     }
 
-    CompletableFuture<Envelope<R>> invoke(int sourceNodeId, Frame request) {
-      return invoke(sourceNodeId, request.parse(method.requestParser()));
+    CompletableFuture<Envelope<R>> invoke(Caller caller, Frame frame) {
+      Envelope<Q> request = frame.parse(method.requestParser());
+      int sourceNodeId = caller.identity().nodeId();
+      if (method.callers().permitsCall(caller, request.message())) {
+        return invoke(sourceNodeId, request);
+      }
+      request.payload().release();
+      return CompletableFuture.failedFuture(
+          new RefusalException(
+              Refusal.REFUSAL_NOT_PERMITTED,
+              "nodeId=%d with roles=%s may not make this call of method=%s"
+                  .formatted(sourceNodeId, caller.roles(), method.name())));
     }
 
     private CompletableFuture<Envelope<R>> invokeHere(int sourceNodeId, Envelope<Q> request) {
@@ -36,6 +51,11 @@ final class HandlerRegistry implements RpcServer {
   }
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private final PeerAuthorizer authorizer;
+
+  HandlerRegistry(PeerAuthorizer authorizer) {
+    this.authorizer = authorizer;
+  }
 
   @Override
   public <Q extends MessageLite, R extends MessageLite> void registerWithPayload(
@@ -47,14 +67,22 @@ final class HandlerRegistry implements RpcServer {
     }
   }
 
+  /** Authorizes and runs a call of another node. Every transport passes its requests through it. */
   CompletableFuture<? extends Envelope<? extends MessageLite>> handleFrame(
-      int sourceNodeId, Frame request) {
+      PeerIdentity peer, int supportedFeatureVersion, Frame request) {
+    Caller caller;
+    try {
+      caller = authorizer.admitCaller(peer, supportedFeatureVersion);
+    } catch (RefusalException e) {
+      request.payload().release();
+      return CompletableFuture.failedFuture(e);
+    }
     Registration<?, ?> registration = registrations.get(request.methodId());
     if (registration == null) {
       request.payload().release();
       return refuse(request.methodId());
     }
-    return registration.invoke(sourceNodeId, request);
+    return registration.invoke(caller, request);
   }
 
   @SuppressWarnings("unchecked") // A method's id determines its message types.

@@ -4,11 +4,15 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Futures;
 import io.homeward.protocol.rpc.Hello;
+import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.auth.RefusalException;
 import io.homeward.rpc.tls.NodeTls;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
+import java.util.Objects;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +23,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private final RpcNode node;
   private @Nullable FrameWriter writer;
-  private int sourceNodeId;
+  private @Nullable PeerIdentity peer;
+  private int supportedFeatureVersion;
 
   InboundConnection(RpcNode node) {
     super(Frame.class, /* autoRelease= */ false);
@@ -43,15 +48,18 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void acceptHello(ChannelHandlerContext context, Hello hello) {
-    if (hello.getProtocolVersion() != Frame.PROTOCOL_VERSION
+    int sourceNodeId = hello.getSourceNodeId();
+    SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+    peer = NodeTls.identifyPeer(session, sourceNodeId).orElse(null);
+    if (hello.getProtocolVersion() > node.getAuthorizer().getSupportedFeatureVersion()
         || hello.getTargetNodeId() != node.getOptions().nodeId()
-        || !NodeTls.isPeerNode(context.pipeline().get(SslHandler.class), hello.getSourceNodeId())) {
+        || peer == null) {
       throw new CorruptedFrameException(
           "Refused protocolVersion=%d from sourceNodeId=%d for targetNodeId=%d"
               .formatted(
                   hello.getProtocolVersion(), hello.getSourceNodeId(), hello.getTargetNodeId()));
     }
-    sourceNodeId = hello.getSourceNodeId();
+    supportedFeatureVersion = Math.max(1, hello.getSupportedFeatureVersion());
     writer =
         node.createWriter(
             context.channel(),
@@ -61,13 +69,14 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void serveRequest(ChannelHandlerContext context, FrameWriter output, Frame request) {
+    PeerIdentity caller = Objects.requireNonNull(peer);
     if (output.isFull()) {
       request.payload().release();
-      throw new IllegalStateException("sourceNodeId=" + sourceNodeId + " reads no responses");
+      throw new IllegalStateException("sourceNodeId=" + caller.nodeId() + " reads no responses");
     }
     long callId = request.callId();
     node.getHandlers()
-        .handleFrame(sourceNodeId, request)
+        .handleFrame(caller, supportedFeatureVersion, request)
         .whenComplete(
             (response, failure) -> {
               if (context.executor().inEventLoop()) {
@@ -83,7 +92,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       long callId,
       Envelope<? extends MessageLite> response,
       @Nullable Throwable failure) {
-    if (failure != null) {
+    if (failure instanceof RefusalException refusal) {
+      var message = Envelope.of(StringValue.of(String.valueOf(refusal.getMessage())));
+      output.write(Frame.Type.ERROR, refusal.getRefusal().getNumber(), callId, message);
+    } else if (failure != null) {
       respondWithError(output, callId, Futures.unwrap(failure).toString());
     } else if (Frame.getContentSize(response) > Envelope.MAX_SIZE_BYTES) {
       String error = "Response size=" + Frame.getContentSize(response) + " exceeds the limit";

@@ -3,7 +3,10 @@ package io.homeward.rpc;
 import com.google.protobuf.StringValue;
 import io.homeward.common.EventLoops;
 import io.homeward.protocol.rpc.Hello;
+import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.auth.RefusalException;
 import io.homeward.rpc.tls.NodeTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -19,8 +22,10 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, and the calls that wait on it. Used only on its event loop. */
@@ -40,6 +45,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
+  private @Nullable PeerIdentity identity;
   private boolean isClosed;
   private boolean isResponseDue;
   private int silentCheckCount;
@@ -98,10 +104,28 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       call.failLater("the connection's send buffer is full");
       return;
     }
+    if (writer != null && !checkPeer()) {
+      call.failLater("the node is no longer authorized");
+      return;
+    }
     call.connection = this;
     calls.put(call.id, call);
     if (writer != null) {
       sendRequest(writer, call);
+    }
+  }
+
+  /**
+   * Returns whether the authenticated peer is still authorized, and closes the connection if not.
+   */
+  private boolean checkPeer() {
+    try {
+      node.getAuthorizer().checkPeer(Objects.requireNonNull(identity));
+      return true;
+    } catch (RefusalException e) {
+      String cause = String.valueOf(e.getMessage());
+      Objects.requireNonNull(channel).eventLoop().execute(() -> close(cause));
+      return false;
     }
   }
 
@@ -145,9 +169,13 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     }
     if (!handshake.isSuccess()) {
       close("TLS handshake failed: " + handshake.cause());
-    } else if (!NodeTls.isPeerNode(context.pipeline().get(SslHandler.class), peer.nodeId())) {
+      return;
+    }
+    SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+    identity = NodeTls.identifyPeer(session, peer.nodeId()).orElse(null);
+    if (identity == null) {
       close("the certificate at that address belongs to another node");
-    } else {
+    } else if (checkPeer()) {
       FrameWriter output =
           node.createWriter(context.channel(), peer.nodeId(), peer.region(), trafficClass);
       writer = output;
@@ -158,7 +186,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private Hello createHello() {
     return Hello.newBuilder()
-        .setProtocolVersion(Frame.PROTOCOL_VERSION)
+        .setProtocolVersion(node.getAuthorizer().getFeatureVersion())
+        .setSupportedFeatureVersion(node.getAuthorizer().getSupportedFeatureVersion())
         .setSourceNodeId(node.getOptions().nodeId())
         .setSourceRegion(node.getOptions().region())
         .setTargetNodeId(peer.nodeId())
@@ -184,7 +213,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       if (frame.type() != Frame.Type.ERROR) {
         throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
       }
-      call.fail(Reason.REMOTE_ERROR, frame.parse(StringValue.parser()).message().getValue());
+      call.fail(
+          Reason.REMOTE_ERROR,
+          frame.parse(StringValue.parser()).message().getValue(),
+          Objects.requireNonNullElse(
+              Refusal.forNumber(frame.methodId()), Refusal.REFUSAL_NOT_PERMITTED));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.homeward.rpc;
 
 import com.google.protobuf.MessageLite;
+import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.RpcException.Reason;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,10 @@ final class PendingCall<R extends MessageLite> {
 
   /** Fails the call, with {@link Reason#NOT_SENT} if its request is still here. */
   void fail(Reason reason, String cause) {
+    fail(reason, cause, Refusal.REFUSAL_NONE);
+  }
+
+  void fail(Reason reason, String cause, Refusal refusal) {
     client.forgetCall(this);
     boolean isUnsent = unsentRequest != null;
     if (isUnsent) {
@@ -66,6 +71,7 @@ final class PendingCall<R extends MessageLite> {
     result.completeExceptionally(
         new RpcException(
             isUnsent ? Reason.NOT_SENT : reason,
-            method.name() + " on nodeId=" + nodeId + ": " + cause));
+            method.name() + " on nodeId=" + nodeId + ": " + cause,
+            refusal));
   }
 }

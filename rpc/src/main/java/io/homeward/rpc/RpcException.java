@@ -1,5 +1,7 @@
 package io.homeward.rpc;
 
+import io.homeward.protocol.rpc.Refusal;
+
 /** A call that returned no response. Expected outcomes of an operation belong in its response. */
 public final class RpcException extends RuntimeException {
   /** Why the call failed. */
@@ -10,15 +12,26 @@ public final class RpcException extends RuntimeException {
     CONNECTION_LOST,
     /** No response came in time. The request may have been handled, or may be handled later. */
     TIMEOUT,
-    /** The handler failed, or the node has no handler for the method. */
+    /** The handler failed, or the node refused the call or has no handler for the method. */
     REMOTE_ERROR
   }
 
   private final Reason reason;
+  private final Refusal refusal;
 
   public RpcException(Reason reason, String message) {
+    this(reason, message, Refusal.REFUSAL_NONE);
+  }
+
+  public RpcException(Reason reason, String message, Refusal refusal) {
     super(reason + ": " + message, null, false, false);
     this.reason = reason;
+    this.refusal = refusal;
+  }
+
+  /** Returns why the receiver did not authorize the call, or {@code REFUSAL_NONE}. */
+  public Refusal getRefusal() {
+    return refusal;
   }
 
   public Reason getReason() {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
+import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.pacing.LinkPacer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -27,13 +28,28 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final RpcNodeOptions options;
   private final PeerDirectory peers;
   private final EventLoops eventLoops;
-  private final HandlerRegistry handlers = new HandlerRegistry();
+  private final HandlerRegistry handlers;
+  private final PeerAuthorizer authorizer;
   private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
   private final ChannelGroup serverChannels;
   private final LinkPacer pacer;
 
+  /**
+   * Creates a node of a network without a cluster map; see {@link PeerAuthorizer#CERTIFICATE_ONLY}.
+   */
   public RpcNode(
       RpcNodeOptions options, PeerDirectory peers, EventLoops eventLoops, MeterRegistry metrics) {
+    this(options, peers, PeerAuthorizer.CERTIFICATE_ONLY, eventLoops, metrics);
+  }
+
+  public RpcNode(
+      RpcNodeOptions options,
+      PeerDirectory peers,
+      PeerAuthorizer authorizer,
+      EventLoops eventLoops,
+      MeterRegistry metrics) {
+    this.authorizer = authorizer;
+    handlers = new HandlerRegistry(authorizer);
     this.options = options;
     this.peers = peers;
     this.eventLoops = eventLoops;
@@ -99,6 +115,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
 
   PeerDirectory getPeers() {
     return peers;
+  }
+
+  PeerAuthorizer getAuthorizer() {
+    return authorizer;
   }
 
   HandlerRegistry getHandlers() {

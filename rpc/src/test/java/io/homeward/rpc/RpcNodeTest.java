@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.Int32Value;
 import io.homeward.common.EventLoops;
 import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.auth.Callers;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.rpc.tls.PemCredentials;
@@ -137,7 +138,8 @@ class RpcNodeTest {
   }
 
   private static RpcMethod<Int32Value, Int32Value> createMethod(int id) {
-    return new RpcMethod<>(id, "method" + id, Int32Value.parser(), Int32Value.parser());
+    return new RpcMethod<>(
+        id, "method" + id, Callers.MEMBERS, Int32Value.parser(), Int32Value.parser());
   }
 
   private RpcClient getClient(RpcNode node) {

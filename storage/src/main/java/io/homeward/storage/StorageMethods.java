@@ -14,6 +14,7 @@ import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.SealRequest;
 import io.homeward.protocol.storage.SealResponse;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
 
 /** The remote operations of the storage role. */
 public final class StorageMethods {
@@ -21,23 +22,40 @@ public final class StorageMethods {
   public static final int MAX_READ_BYTES = 8 << 20;
 
   public static final RpcMethod<AppendRequest, AppendResponse> APPEND =
-      new RpcMethod<>(300, "storage.append", AppendRequest.parser(), AppendResponse.parser());
+      new RpcMethod<>(
+          300, "storage.append", Callers.GATEWAYS, AppendRequest.parser(), AppendResponse.parser());
   public static final RpcMethod<SealRequest, SealResponse> SEAL =
-      new RpcMethod<>(301, "storage.seal", SealRequest.parser(), SealResponse.parser());
+      new RpcMethod<>(
+          301, "storage.seal", Callers.GATEWAYS, SealRequest.parser(), SealResponse.parser());
   public static final RpcMethod<ReadRequest, ReadResponse> READ =
-      new RpcMethod<>(302, "storage.read", ReadRequest.parser(), ReadResponse.parser());
+      new RpcMethod<>(
+          302, "storage.read", Callers.MEMBERS, ReadRequest.parser(), ReadResponse.parser());
   public static final RpcMethod<CacheReadRequest, ReadResponse> READ_CACHED =
-      new RpcMethod<>(303, "storage.read_cached", CacheReadRequest.parser(), ReadResponse.parser());
+      new RpcMethod<>(
+          303,
+          "storage.read_cached",
+          Callers.MEMBERS,
+          CacheReadRequest.parser(),
+          ReadResponse.parser());
   public static final RpcMethod<DeleteReplicasRequest, DeleteReplicasResponse> DELETE =
       new RpcMethod<>(
-          304, "storage.delete", DeleteReplicasRequest.parser(), DeleteReplicasResponse.parser());
+          304,
+          "storage.delete",
+          Callers.INDEX_NODES,
+          DeleteReplicasRequest.parser(),
+          DeleteReplicasResponse.parser());
   public static final RpcMethod<ListReplicasRequest, ListReplicasResponse> LIST =
       new RpcMethod<>(
-          305, "storage.list", ListReplicasRequest.parser(), ListReplicasResponse.parser());
+          305,
+          "storage.list",
+          Callers.MEMBERS,
+          ListReplicasRequest.parser(),
+          ListReplicasResponse.parser());
   public static final RpcMethod<InspectReplicasRequest, InspectReplicasResponse> INSPECT =
       new RpcMethod<>(
           306,
           "storage.inspect",
+          Callers.MEMBERS,
           InspectReplicasRequest.parser(),
           InspectReplicasResponse.parser());
 

@@ -8,6 +8,7 @@ import com.google.protobuf.Int32Value;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulatedNetworkTest {
   private static final RpcMethod<Int32Value, Int32Value> COUNT =
-      new RpcMethod<>(1, "count", Int32Value.parser(), Int32Value.parser());
+      new RpcMethod<>(1, "count", Callers.MEMBERS, Int32Value.parser(), Int32Value.parser());
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final SimulatedScheduler serverProcess = scheduler.createProcess(Duration.ZERO);

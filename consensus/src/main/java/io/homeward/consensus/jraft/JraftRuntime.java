@@ -8,6 +8,7 @@ import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /** The threads and the network that the JRaft nodes of one host share. */
 public final class JraftRuntime {
   public static final RpcMethod<RaftRequest, RaftResponse> RAFT_METHOD =
-      new RpcMethod<>(100, "consensus.raft", RaftRequest.parser(), RaftResponse.parser());
+      new RpcMethod<>(
+          100, "consensus.raft", Callers.INDEX_NODES, RaftRequest.parser(), RaftResponse.parser());
 
   static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
 

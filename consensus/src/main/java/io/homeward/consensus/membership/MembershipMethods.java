@@ -7,21 +7,38 @@ import io.homeward.protocol.consensus.ReportRequest;
 import io.homeward.protocol.consensus.ResumeRequest;
 import io.homeward.protocol.consensus.ResumeResponse;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
 
 /** The calls with which replicas find, join and resume their group. */
 public final class MembershipMethods {
   public static final RpcMethod<ReportRequest, ReplicaReport> INSPECT =
-      new RpcMethod<>(101, "consensus.inspect", ReportRequest.parser(), ReplicaReport.parser());
+      new RpcMethod<>(
+          101,
+          "consensus.inspect",
+          Callers.INDEX_NODES,
+          ReportRequest.parser(),
+          ReplicaReport.parser());
 
   /** Stops a replica that knows no leader, reserves a new identity, and reports its final log. */
   public static final RpcMethod<ReportRequest, ReplicaReport> FREEZE =
-      new RpcMethod<>(102, "consensus.freeze", ReportRequest.parser(), ReplicaReport.parser());
+      new RpcMethod<>(
+          102,
+          "consensus.freeze",
+          Callers.INDEX_NODES,
+          ReportRequest.parser(),
+          ReplicaReport.parser());
 
   public static final RpcMethod<ResumeRequest, ResumeResponse> RESUME =
-      new RpcMethod<>(103, "consensus.resume", ResumeRequest.parser(), ResumeResponse.parser());
+      new RpcMethod<>(
+          103,
+          "consensus.resume",
+          Callers.INDEX_NODES,
+          ResumeRequest.parser(),
+          ResumeResponse.parser());
 
   public static final RpcMethod<JoinRequest, JoinResponse> JOIN =
-      new RpcMethod<>(104, "consensus.join", JoinRequest.parser(), JoinResponse.parser());
+      new RpcMethod<>(
+          104, "consensus.join", Callers.INDEX_NODES, JoinRequest.parser(), JoinResponse.parser());
 
   private MembershipMethods() {}
 }

@@ -18,6 +18,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.StorageClient;
@@ -38,9 +39,14 @@ import java.util.function.Consumer;
 public final class Relay {
   public static final RpcMethod<RelayAppendRequest, RelayAppendResponse> APPEND =
       new RpcMethod<>(
-          700, "gateway.append", RelayAppendRequest.parser(), RelayAppendResponse.parser());
+          700,
+          "gateway.append",
+          Callers.GATEWAYS,
+          RelayAppendRequest.parser(),
+          RelayAppendResponse.parser());
   public static final RpcMethod<DigestRequest, DigestResponse> DIGEST =
-      new RpcMethod<>(701, "gateway.digest", DigestRequest.parser(), DigestResponse.parser());
+      new RpcMethod<>(
+          701, "gateway.digest", Callers.GATEWAYS, DigestRequest.parser(), DigestResponse.parser());
 
   /** Shorter than the caller's timeout, so that the caller learns which replica is silent. */
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);

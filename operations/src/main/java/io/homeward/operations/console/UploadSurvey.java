@@ -15,6 +15,7 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
 import io.homeward.s3.operation.UploadActivities;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class UploadSurvey {
       new RpcMethod<>(
           850,
           "console.getUploadActivity",
+          Callers.MEMBERS,
           UploadActivityRequest.parser(),
           UploadActivity.parser());
   private static final CallOptions OPTIONS =

@@ -10,6 +10,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.auth.Callers;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,9 +23,11 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class LinkPacer {
   static final RpcMethod<GrantRequest, GrantResponse> GRANT =
-      new RpcMethod<>(1, "pacer.grant", GrantRequest.parser(), GrantResponse.parser());
+      new RpcMethod<>(
+          1, "pacer.grant", Callers.MEMBERS, GrantRequest.parser(), GrantResponse.parser());
   static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
-      new RpcMethod<>(2, "pacer.probe", ProbeRequest.parser(), ProbeResponse.parser());
+      new RpcMethod<>(
+          2, "pacer.probe", Callers.MEMBERS, ProbeRequest.parser(), ProbeResponse.parser());
 
   private final RpcNodeOptions options;
   private final PeerDirectory peers;

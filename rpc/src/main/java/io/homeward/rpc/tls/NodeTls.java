@@ -2,6 +2,7 @@ package io.homeward.rpc.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.rpc.auth.PeerIdentity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -12,14 +13,17 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Optional;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /** Mutual TLS 1.3 between nodes. A certificate's subject names the node id that it may act as. */
 public final class NodeTls {
   private static final String PROTOCOL = "TLSv1.3";
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
+  private final X509Certificate certificate;
   private final SslContext serverContext;
   private final SslContext clientContext;
 
@@ -28,7 +32,7 @@ public final class NodeTls {
     try {
       // Given PEM text, Netty would load Bouncy Castle's provider, which slows every start.
       PrivateKey key = node.parsePrivateKey();
-      X509Certificate certificate = parseCertificate(node.certificate());
+      certificate = parseCertificate(node.certificate());
       X509Certificate authority = parseCertificate(authorityCertificate);
       serverContext =
           SslContextBuilder.forServer(key, certificate)
@@ -40,7 +44,8 @@ public final class NodeTls {
           SslContextBuilder.forClient()
               .keyManager(key, certificate)
               .trustManager(authority)
-              // isPeerNode replaces host name verification, so that a node can change its address.
+              // identifyPeer replaces host name verification, so that a node can change its
+              // address.
               .endpointIdentificationAlgorithm(null)
               .protocols(PROTOCOL)
               .build();
@@ -57,13 +62,21 @@ public final class NodeTls {
     return createHandler(clientContext, allocator);
   }
 
-  /** Returns whether the finished handshake authenticated the other end as {@code nodeId}. */
-  public static boolean isPeerNode(SslHandler handler, int nodeId) {
+  /** Returns the other end's identity, if the finished handshake authenticated {@code nodeId}. */
+  public static Optional<PeerIdentity> identifyPeer(SSLSession session, int nodeId) {
     try {
-      return handler.engine().getSession().getPeerPrincipal().getName().equals(getSubject(nodeId));
+      var peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
+      return peerCertificate.getSubjectX500Principal().getName().equals(getSubject(nodeId))
+          ? Optional.of(PeerIdentity.of(nodeId, peerCertificate))
+          : Optional.empty();
     } catch (SSLPeerUnverifiedException e) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  /** Returns the identity that other nodes see if this is {@code nodeId}. */
+  public PeerIdentity getOwnIdentity(int nodeId) {
+    return PeerIdentity.of(nodeId, certificate);
   }
 
   static String getSubject(int nodeId) {
