@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>homeward-link-simulator</artifactId>
-  <description>Delay, bandwidth caps and partitions between local regions</description>
+  <description>Delay, bandwidth caps, loss and partitions between local regions</description>
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
@@ -17,6 +17,11 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -15,18 +15,22 @@ final class Flow extends ChannelInboundHandlerAdapter {
   private final Channel source;
   private final Channel target;
   private final LinkQueue link;
+  private final int machineId;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
   private int bufferedBytes;
+  private long lastArrivalNanos = Long.MIN_VALUE;
 
-  private Flow(Channel source, Channel target, LinkQueue link) {
+  private Flow(Channel source, Channel target, LinkQueue link, int machineId) {
     this.source = source;
     this.target = target;
     this.link = link;
+    this.machineId = machineId;
   }
 
   /** Starts to forward {@code firstBytes} and all later bytes of {@code source}. */
-  static void start(Channel source, Channel target, LinkQueue link, ByteBuf firstBytes) {
-    var flow = new Flow(source, target, link);
+  static void start(
+      Channel source, Channel target, LinkQueue link, int machineId, ByteBuf firstBytes) {
+    var flow = new Flow(source, target, link, machineId);
     target
         .pipeline()
         .addFirst(
@@ -49,6 +53,16 @@ final class Flow extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     context.close();
+  }
+
+  int getMachineId() {
+    return machineId;
+  }
+
+  /** Returns when a segment due at {@code dueNanos} is delivered: not before an earlier one. */
+  long orderArrival(long dueNanos) {
+    lastArrivalNanos = Math.max(lastArrivalNanos, dueNanos);
+    return lastArrivalNanos;
   }
 
   boolean hasSegment() {

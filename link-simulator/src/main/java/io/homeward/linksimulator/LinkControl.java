@@ -64,12 +64,32 @@ public final class LinkControl {
     for (List<String> ends : List.of(List.of(regionA, regionB), List.of(regionB, regionA))) {
       String from = ends.getFirst();
       String to = ends.getLast();
-      boolean isPartitioned = findDirection(from, to).map(Direction::partitioned).orElse(false);
+      Optional<Direction> previous = findDirection(from, to);
       directions.removeIf(direction -> direction.connects(from, to));
       directions.add(
-          new Direction(from, to, roundTrip.toNanos() / 2, bitsPerSecond, isPartitioned));
+          new Direction(
+              from,
+              to,
+              roundTrip.toNanos() / 2,
+              bitsPerSecond,
+              previous.map(Direction::partitioned).orElse(false),
+              previous.map(Direction::conditions).orElse(null)));
     }
     apply(directions);
+  }
+
+  /** Sets the conditions of both directions between two regions. */
+  public void setConditions(String regionA, String regionB, LinkConditions conditions) {
+    update(
+        each ->
+            each.connects(regionA, regionB) || each.connects(regionB, regionA)
+                ? each.withConditions(conditions)
+                : each);
+  }
+
+  /** Sets the conditions of every link. */
+  public void setAllConditions(LinkConditions conditions) {
+    update(each -> each.withConditions(conditions));
   }
 
   public Optional<Direction> findDirection(String from, String to) {

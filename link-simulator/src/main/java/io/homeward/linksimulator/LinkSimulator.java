@@ -17,23 +17,30 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /**
- * A loopback TCP proxy that stands for the links between the regions of a local cluster. Each
- * connection starts with a {@link LinkPreamble}. One thread does all the work.
+ * A loopback proxy that stands for the links between the regions of a local cluster. Each
+ * connection starts with a {@link LinkPreamble}, and each datagram with a header. One thread does
+ * all the work.
  */
 public final class LinkSimulator implements AutoCloseable {
   private static final int MAX_PREAMBLE_BYTES = 512;
 
   /** Small, so that a full link pushes back on its senders at once. */
   private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
+
+  private static final int DATAGRAM_RECEIVE_BUFFER_BYTES = 4 << 20;
+  private static final int MAX_DATAGRAM_BYTES = 64 << 10;
 
   private final LinkControl control;
   private final EventLoops eventLoops = new EventLoops("link", 1);
@@ -45,6 +52,14 @@ public final class LinkSimulator implements AutoCloseable {
   public LinkSimulator(Path file) {
     control = new LinkControl(file);
     scheduler.execute(this::reload);
+    new Bootstrap()
+        .group(eventLoops.getGroup())
+        .channel(EventLoops.getDatagramChannelClass())
+        .option(ChannelOption.SO_RCVBUF, DATAGRAM_RECEIVE_BUFFER_BYTES)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES))
+        .handler(new DatagramRelay(this::getQueue))
+        .bind(InetAddress.getLoopbackAddress(), control.read().port())
+        .syncUninterruptibly();
     listener =
         new ServerBootstrap()
             .group(eventLoops.getGroup())
@@ -78,7 +93,8 @@ public final class LinkSimulator implements AutoCloseable {
   private void reload() {
     for (Direction direction : control.read().directions()) {
       queues
-          .computeIfAbsent(direction.getName(), _ -> new LinkQueue(scheduler, direction))
+          .computeIfAbsent(
+              direction.getName(), _ -> new LinkQueue(scheduler, new SplittableRandom(), direction))
           .configure(direction);
     }
   }
@@ -104,6 +120,7 @@ public final class LinkSimulator implements AutoCloseable {
     LinkQueue forward = getQueue(preamble.sourceRegion(), preamble.targetRegion());
     LinkQueue backward = getQueue(preamble.targetRegion(), preamble.sourceRegion());
     ByteBuf firstBytes = input.readRetainedSlice(input.readableBytes());
+    int sourcePort = LinkPreamble.getSourcePort((InetSocketAddress) client.remoteAddress());
     client.config().setAutoRead(false);
     // The TCP handshake of a real connection takes one round trip.
     scheduler.schedule(
@@ -120,8 +137,13 @@ public final class LinkSimulator implements AutoCloseable {
           attempt.addListener(
               _ -> {
                 if (attempt.isSuccess()) {
-                  Flow.start(client, attempt.channel(), forward, firstBytes);
-                  Flow.start(attempt.channel(), client, backward, Unpooled.EMPTY_BUFFER);
+                  Flow.start(client, attempt.channel(), forward, sourcePort, firstBytes);
+                  Flow.start(
+                      attempt.channel(),
+                      client,
+                      backward,
+                      preamble.targetPort(),
+                      Unpooled.EMPTY_BUFFER);
                 } else {
                   firstBytes.release();
                   client.close();

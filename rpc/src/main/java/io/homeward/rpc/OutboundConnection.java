@@ -68,6 +68,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             .group(eventLoop)
             .channel(EventLoops.getSocketChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .localAddress(
+                simulator.isPresent() ? LinkPreamble.getSourceAddress(node.getPort()) : null)
             .handler(new FrameDecoder())
             .connect(
                 simulator.orElseGet(

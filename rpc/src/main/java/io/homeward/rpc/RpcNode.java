@@ -33,6 +33,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
   private final ChannelGroup serverChannels;
   private final LinkPacer pacer;
+  private volatile int port;
 
   /**
    * Creates a node of a network without a cluster map; see {@link PeerAuthorizer#CERTIFICATE_ONLY}.
@@ -88,7 +89,9 @@ public final class RpcNode implements RpcServer, AutoCloseable {
           new IOException(binding.cause()));
     }
     serverChannels.add(binding.channel());
-    return (InetSocketAddress) binding.channel().localAddress();
+    var address = (InetSocketAddress) binding.channel().localAddress();
+    port = address.getPort();
+    return address;
   }
 
   /** Returns the client whose connections and futures belong to {@code scheduler}. */
@@ -111,6 +114,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
 
   RpcNodeOptions getOptions() {
     return options;
+  }
+
+  int getPort() {
+    return port;
   }
 
   PeerDirectory getPeers() {

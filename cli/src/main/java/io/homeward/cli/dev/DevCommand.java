@@ -2,6 +2,7 @@ package io.homeward.cli.dev;
 
 import io.homeward.cli.ClusterFile;
 import io.homeward.cli.DirectoryOption;
+import io.homeward.linksimulator.LinkConditions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -41,6 +42,7 @@ public final class DevCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DirectoryOption directoryOption;
   @Mixin private StartOptions startOptions;
+  @Mixin private LinkConditionOptions conditionOptions;
 
   @Option(
       names = "--detach",
@@ -59,8 +61,10 @@ public final class DevCommand implements Callable<Integer> {
       throw new IOException(directory + " belongs to a real cluster; choose another --dir");
     }
     DevState state = startOptions.createState(previous);
+    LinkConditions conditions = conditionOptions.applyTo(LinkConditions.NONE);
     var cluster = new DevCluster(Files.createDirectories(directory));
     cluster.update(() -> cluster.prepare(state));
+    cluster.getLinks().getControl().setAllConditions(conditions);
 
     // From here on, Ctrl-C or a failure ends every process.
     var stopHook = new Thread(() -> stop(cluster), "stop");

@@ -1,5 +1,6 @@
 package io.homeward.cli.dev;
 
+import io.homeward.linksimulator.LinkConditions;
 import io.homeward.linksimulator.LinkControl;
 import io.homeward.linksimulator.LinkTable.Direction;
 import java.nio.file.Path;
@@ -60,6 +61,10 @@ public final class DevLinks {
 
   long getBitsPerSecond(String first, String second) {
     return getDirection(first, second).bitsPerSecond();
+  }
+
+  LinkConditions getConditions(String first, String second) {
+    return getDirection(first, second).resolveConditions();
   }
 
   private Direction getDirection(String from, String to) {

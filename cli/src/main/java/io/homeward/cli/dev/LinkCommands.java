@@ -3,10 +3,12 @@ package io.homeward.cli.dev;
 import io.homeward.bench.UnitConverters.ToBitsPerSecond;
 import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.common.Units;
+import io.homeward.linksimulator.LinkConditions;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -38,17 +40,22 @@ final class LinkCommands {
         description = "The bandwidth of each direction, such as 100Mbps.")
     private @Nullable Long bitsPerSecond;
 
+    @Mixin private LinkConditionOptions conditionOptions;
+
     @Override
     String apply(DevCluster cluster) throws IOException {
       cluster.readState().checkLink(first, second);
       DevLinks links = cluster.getLinks();
+      LinkConditions conditions = conditionOptions.applyTo(links.getConditions(first, second));
+      links.getControl().setConditions(first, second, conditions);
       links.changeLink(first, second, roundTrip, bitsPerSecond);
-      return "Link %s-%s: %d ms, %s"
+      return "Link %s-%s: %d ms, %s%s"
           .formatted(
               first,
               second,
               links.getRoundTrip(first, second).toMillis(),
-              Units.formatBitsPerSecond((double) links.getBitsPerSecond(first, second)));
+              Units.formatBitsPerSecond((double) links.getBitsPerSecond(first, second)),
+              LinkConditionOptions.describe(conditions));
     }
   }
 

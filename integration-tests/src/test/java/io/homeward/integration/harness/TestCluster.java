@@ -203,6 +203,20 @@ public class TestCluster extends ClusterLifecycle {
     runDevCommand("link", first, second, "--rtt", roundTrip.toMillis() + "ms");
   }
 
+  /** Takes a percentage such as {@code 1%}. A zero {@code meanBurst} loses packets singly. */
+  public void setPacketLoss(String first, String second, String percentage, Duration meanBurst) {
+    runDevCommand(
+        "link", first, second, "--loss", percentage, "--loss-burst", meanBurst.toMillis() + "ms");
+  }
+
+  public void setMachineShares(String first, String second, boolean isEnabled) {
+    runDevCommand("link", first, second, isEnabled ? "--machine-shares" : "--no-machine-shares");
+  }
+
+  public void setUdpBlocked(String first, String second, boolean isBlocked) {
+    runDevCommand("link", first, second, isBlocked ? "--block-udp" : "--no-block-udp");
+  }
+
   public void partition(String first, String second) {
     runDevCommand("partition", first, second);
   }
