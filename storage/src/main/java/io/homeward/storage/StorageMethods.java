@@ -23,7 +23,7 @@ public final class StorageMethods {
 
   public static final RpcMethod<AppendRequest, AppendResponse> APPEND =
       new RpcMethod<>(
-          300, "storage.append", Callers.GATEWAYS, AppendRequest.parser(), AppendResponse.parser());
+          300, "storage.append", Callers.MEMBERS, AppendRequest.parser(), AppendResponse.parser());
   public static final RpcMethod<SealRequest, SealResponse> SEAL =
       new RpcMethod<>(
           301, "storage.seal", Callers.GATEWAYS, SealRequest.parser(), SealResponse.parser());

@@ -2,6 +2,7 @@ package io.homeward.consensus.raft;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.StateMachine;
@@ -139,13 +140,16 @@ final class LogApplier<C extends MessageLite, R> {
 
   @SuppressWarnings("unchecked") // Only this group's ProposalQueue proposes entries.
   private ParsedEntry<C, R> parseEntry(CommittedEntry entry) throws IOException {
-    LogBatch batch = LogBatch.parseFrom(entry.data());
+    LogBatch batch = LogBatch.parseFrom(entry.data().duplicate());
+    MessageSchema.checkKnown(batch, UnsafeByteOperations.unsafeWrap(entry.data()));
     requireVersion("A log entry", batch.getFormatVersion(), ProposalQueue.FORMAT_VERSION);
     var proposal = (ProposalQueue<C, R>.Proposal) entry.proposal();
     List<C> commands = proposal == null ? new ArrayList<>() : proposal.getCommands();
     if (proposal == null) {
-      for (ByteString command : batch.getCommandsList()) {
-        commands.add(stateMachine.getCommandParser().parseFrom(command));
+      for (ByteString encoded : batch.getCommandsList()) {
+        C command = stateMachine.getCommandParser().parseFrom(encoded);
+        MessageSchema.checkKnown(command, encoded);
+        commands.add(command);
       }
     }
     var context =

@@ -2,6 +2,7 @@ package io.homeward.consensus.raft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
@@ -10,6 +11,7 @@ import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.protocol.consensus.LogBatch;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ final class ProposalQueue<C extends MessageLite, R> {
   /** The commands of one entry, and those who wait for them. */
   final class Proposal implements Closure {
     private final List<C> commands = new ArrayList<>();
+    private final List<ByteString> encodedCommands = new ArrayList<>();
     private final List<CompletableFuture<R>> results = new ArrayList<>();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private List<Integer> targetVoterNodeIds = List.of();
@@ -84,11 +87,19 @@ final class ProposalQueue<C extends MessageLite, R> {
       return CompletableFuture.failedFuture(
           new ConsensusException(Reason.OVERLOADED, "waitingEntryCount=" + waiting.size()));
     }
+    ByteString encoded = command.toByteString();
+    try {
+      // Once logged, a command with unknown content would stop every other replica.
+      MessageSchema.checkKnown(command, encoded);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(new IllegalArgumentException(e.getMessage(), e));
+    }
     Proposal proposal = getOpenProposal();
     var result = new CompletableFuture<R>();
     proposal.commands.add(command);
+    proposal.encodedCommands.add(encoded);
     proposal.results.add(result);
-    proposal.byteCount += command.getSerializedSize() + Integer.BYTES;
+    proposal.byteCount += encoded.size() + Integer.BYTES;
     return result;
   }
 
@@ -160,8 +171,8 @@ final class ProposalQueue<C extends MessageLite, R> {
             .setFormatVersion(FORMAT_VERSION)
             .setStampMillis(clock.stampMillis())
             .setEpochMillis(scheduler.getEpochMillis())
-            .addAllTargetVoterNodeIds(proposal.targetVoterNodeIds);
-    proposal.commands.forEach(command -> batch.addCommands(command.toByteString()));
+            .addAllTargetVoterNodeIds(proposal.targetVoterNodeIds)
+            .addAllCommands(proposal.encodedCommands);
     node.propose(clock.term(), batch.build().toByteArray(), proposal);
     scheduleFlush();
   }
