@@ -1,5 +1,6 @@
 package io.homeward.cli;
 
+import io.homeward.operations.api.AdminClient;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,10 @@ import java.util.Optional;
  */
 public record AdminTarget(
     List<URI> endpoints, String accessKey, String secretKey, Optional<Path> caCertificateFile) {
+  public AdminClient createClient() {
+    return new AdminClient(endpoints, accessKey, secretKey, caCertificateFile);
+  }
+
   @Override
   public String toString() {
     return "AdminTarget" + endpoints;

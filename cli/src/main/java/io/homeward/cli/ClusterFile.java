@@ -1,5 +1,6 @@
 package io.homeward.cli;
 
+import io.homeward.server.config.NodeRole;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -54,10 +55,12 @@ public record ClusterFile(
     JsonFiles.write(directory.resolve(NAME), this);
   }
 
-  /** Returns all admin endpoints, those of the home region first. */
+  /** Returns all admin endpoints, those of the home region first, led by its index nodes. */
   public List<URI> listAdminEndpoints() {
     return nodes.stream()
-        .sorted(Comparator.comparing(node -> !node.region().equals(homeRegion)))
+        .sorted(
+            Comparator.comparing((Node node) -> !node.region().equals(homeRegion))
+                .thenComparing(node -> !node.roles().contains(NodeRole.INDEX.toString())))
         .map(Node::adminEndpoint)
         .toList();
   }

@@ -15,6 +15,7 @@ import io.homeward.cli.admin.ShardCommands;
 import io.homeward.cli.admin.StatusCommand;
 import io.homeward.cli.dev.DevCommand;
 import io.homeward.cli.topology.GenerateCommand;
+import io.homeward.cli.topology.InitCommand;
 import io.homeward.common.Futures;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       DevCommand.class,
       GenerateCommand.class,
+      InitCommand.class,
       ServerCommand.class,
       StatusCommand.class,
       LocateCommand.class,

@@ -1,13 +1,18 @@
 package io.homeward.cluster;
 
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.FoundingRequest;
+import io.homeward.protocol.cluster.FoundingResponse;
 import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.HeartbeatResponse;
+import io.homeward.protocol.cluster.HistoryRequest;
+import io.homeward.protocol.cluster.HistoryResponse;
 import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.auth.Callers;
+import java.util.Set;
 
 /** The remote operations of this module. */
 public final class ClusterMethods {
@@ -36,6 +41,26 @@ public final class ClusterMethods {
           Callers.CERTIFICATE_HOLDERS,
           MapRequest.parser(),
           MapResponse.parser());
+
+  public static final RpcMethod<HistoryRequest, HistoryResponse> GET_HISTORY =
+      new RpcMethod<>(
+          210,
+          "cluster.getHistory",
+          Callers.CERTIFICATE_HOLDERS,
+          HistoryRequest.parser(),
+          HistoryResponse.parser());
+
+  public static final RpcMethod<FoundingRequest, FoundingResponse> PREPARE_FOUNDING =
+      new RpcMethod<>(
+          211,
+          "cluster.prepareFounding",
+          Callers.INDEX_NODES,
+          FoundingRequest.parser(),
+          FoundingResponse.parser());
+
+  /** The methods with which a node finds its history, which are served across histories. */
+  public static final Set<Integer> OPEN_METHOD_IDS =
+      Set.of(GET_MAP_COPY.id(), GET_HISTORY.id(), PREPARE_FOUNDING.id());
 
   private ClusterMethods() {}
 }

@@ -3,6 +3,8 @@ package io.homeward.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.founding.Founding;
+import io.homeward.cluster.founding.MapSearch;
 import io.homeward.cluster.health.HealthBoard;
 import io.homeward.cluster.health.Heartbeats;
 import io.homeward.cluster.map.MapCopy;
@@ -49,6 +51,8 @@ public final class ClusterNode implements AutoCloseable {
   private final HealthBoard health;
   private final Topology topology;
   private final LocalGroups groups;
+  private final Founding founding;
+  private final MapSearch mapSearch;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<Cancellable> subscriptions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Supplier<DiskUsage> diskUsage;
@@ -77,7 +81,10 @@ public final class ClusterNode implements AutoCloseable {
     updater = new MapUpdater(view, scheduler, random);
     health = new HealthBoard(self.getRegion());
     topology = new Topology(view, updater, health);
-    groups = new LocalGroups(view, topology);
+    groups = new LocalGroups(copy, view, topology);
+    founding = new Founding(copy, view, client, server, random);
+    mapSearch = new MapSearch(copy, gossip, client, random);
+    subscriptions.add(mapSearch.start());
     subscriptions.add(
         new MapService(self.getId(), copy, groupHost, groups, scheduler).start(server));
     subscriptions.add(
@@ -91,6 +98,7 @@ public final class ClusterNode implements AutoCloseable {
    * @param peerNodeIds nodes to ask for the map, in case none of the initial map's are left
    */
   public CompletableFuture<Void> join(List<Integer> peerNodeIds) {
+    mapSearch.addPeers(peerNodeIds);
     Optional<Node> entry = view.getSnapshot().findNode(self.getId());
     if (entry.isPresent() && entry.get().getName().equals(self.getName())) {
       return entry.get().getState() == NodeState.NODE_STATE_REMOVED
@@ -132,6 +140,7 @@ public final class ClusterNode implements AutoCloseable {
             MAINTENANCE_PERIOD,
             () -> {
               announceConfiguration();
+              groups.confirmNewShards();
               groups.reconcileLedGroups();
               balancer.balanceLeaders();
               if (groups.getLedGroupIds().contains(ClusterSnapshot.MAP_GROUP_ID)) {
@@ -160,6 +169,10 @@ public final class ClusterNode implements AutoCloseable {
 
   public Topology getTopology() {
     return topology;
+  }
+
+  public Founding getFounding() {
+    return founding;
   }
 
   public LocalGroups getGroups() {

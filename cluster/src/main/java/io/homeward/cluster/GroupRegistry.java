@@ -12,12 +12,12 @@ import io.homeward.protocol.cluster.GroupPlacement;
  */
 @FunctionalInterface
 public interface GroupRegistry {
-  /** Returns the options with which to open a replica of a group. */
+  /**
+   * Returns the options with which to open a replica. Only the registry lets it create its group.
+   */
   static GroupOptions createOptions(int groupId, GroupPlacement placement) {
     return new GroupOptions(
-        groupId,
-        ClusterSnapshot.getHostNodeIds(placement),
-        /* mayCreate= */ !placement.getIsEstablished());
+        groupId, ClusterSnapshot.getHostNodeIds(placement), /* mayCreate= */ false);
   }
 
   /** Manages {@code group}, which runs on {@code scheduler}. Cancel before closing the group. */

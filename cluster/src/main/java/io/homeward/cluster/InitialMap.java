@@ -8,6 +8,7 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.rpc.HistoryGuard;
 import java.util.Comparator;
 import java.util.List;
 
@@ -53,6 +54,27 @@ public final class InitialMap {
     checkArgument(
         !mapCandidates.isEmpty(), "defaultHomeRegion=%s has no index nodes", defaultHomeRegion);
     return map.setMapPlacement(GroupPlacements.choosePlacement(map, mapCandidates)).build();
+  }
+
+  /** Returns whether {@code map} belongs to a history, which an initial map does not. */
+  public static boolean isFounded(ClusterMap map) {
+    return map.getVersion() > 1 || map.getHistoryId() != HistoryGuard.LEGACY_HISTORY;
+  }
+
+  /**
+   * Returns the first map of a history. Nodes learn of it only from the map group's log, so it
+   * already marks that group as established.
+   */
+  public static ClusterMap createFoundingMap(
+      ClusterMap initialMap, long historyId, AccessKey adminKey) {
+    return initialMap.toBuilder()
+        .setVersion(2)
+        .setFeatureVersion(FeatureVersion.LATEST)
+        .setHistoryId(historyId)
+        .setMapPlacement(initialMap.getMapPlacement().toBuilder().setIsEstablished(true))
+        .clearAccessKeys()
+        .addAccessKeys(adminKey)
+        .build();
   }
 
   /** Makes {@code region} a home region. */

@@ -3,9 +3,11 @@ package io.homeward.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.map.MapCopy;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.GroupPlacement;
@@ -20,12 +22,19 @@ import java.util.function.Function;
 public final class LocalGroups implements GroupRegistry {
   private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
 
+  private final MapCopy copy;
   private final ClusterView view;
   private final Topology topology;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final BackgroundTasks tasks = new BackgroundTasks();
 
-  LocalGroups(ClusterView view, Topology topology) {
+  /**
+   * Whether this process has read the map linearizably, so that it predates no loss of its disk.
+   */
+  private volatile boolean hasRefreshedMap;
+
+  LocalGroups(MapCopy copy, ClusterView view, Topology topology) {
+    this.copy = copy;
     this.view = view;
     this.topology = topology;
   }
@@ -34,12 +43,7 @@ public final class LocalGroups implements GroupRegistry {
   public Cancellable register(int groupId, Scheduler scheduler, ReplicatedGroup<?, ?> group) {
     var replica = new Replica(scheduler, group);
     replicas.put(groupId, replica);
-    Runnable updateOptions =
-        () ->
-            view.getSnapshot()
-                .findPlacement(groupId)
-                .map(placement -> GroupRegistry.createOptions(groupId, placement))
-                .ifPresent(group::updateOptions);
+    Runnable updateOptions = () -> updateOptions(groupId, replica);
     Cancellable subscription = view.addListener(scheduler, _ -> updateOptions.run());
     scheduler.dispatch(updateOptions);
     return () -> {
@@ -77,6 +81,51 @@ public final class LocalGroups implements GroupRegistry {
     for (int groupId : getLedGroupIds()) {
       tasks.startUnlessRunning(
           "reconcile group=" + groupId, () -> callGroup(groupId, _ -> reconcileGroup(groupId)));
+    }
+  }
+
+  private void updateOptions(int groupId, Replica replica) {
+    // Read before the snapshot, which is then at least as new as the refresh.
+    boolean isMapCurrent = hasRefreshedMap;
+    view.getSnapshot()
+        .findPlacement(groupId)
+        .ifPresent(
+            placement -> {
+              boolean mayCreate =
+                  groupId == ClusterSnapshot.MAP_GROUP_ID
+                      ? copy.findFoundingMap().isPresent()
+                      : isMapCurrent && !placement.getIsEstablished();
+              replica
+                  .group()
+                  .updateOptions(
+                      new GroupOptions(
+                          groupId, ClusterSnapshot.getHostNodeIds(placement), mayCreate));
+              if (!isMapCurrent && !placement.getIsEstablished()) {
+                confirmNewShards();
+              }
+            });
+  }
+
+  /** An old map calls a shard new although it has data, so only the map's leader is believed. */
+  void confirmNewShards() {
+    boolean hasNewShard =
+        view.getSnapshot().getShards().stream()
+            .anyMatch(
+                shard ->
+                    replicas.containsKey(shard.getId())
+                        && !shard.getPlacement().getIsEstablished());
+    if (hasNewShard && !hasRefreshedMap && copy.isFounded()) {
+      tasks.startUnlessRunning(
+          "confirm new shards",
+          () ->
+              view.refresh()
+                  .thenRun(
+                      () -> {
+                        hasRefreshedMap = true;
+                        replicas.forEach(
+                            (groupId, replica) ->
+                                replica.scheduler().execute(() -> updateOptions(groupId, replica)));
+                      }));
     }
   }
 

@@ -1,10 +1,16 @@
 package io.homeward.cluster;
 
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.GroupOptions;
+import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.testing.InMemoryConsensus;
@@ -15,8 +21,10 @@ import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -31,6 +39,10 @@ final class SimulatedCluster {
   final SimulatedNetwork network;
   final InMemoryConsensus consensus = new InMemoryConsensus(scheduler);
   final FakeShards shards;
+
+  /** The groups that any replica has been allowed to start from an empty log. */
+  final Set<Integer> creatableGroupIds = new TreeSet<>();
+
   private final SplittableRandom random;
   private final ClusterMap initialMap;
   private final Map<Integer, Node> configurations = new TreeMap<>();
@@ -61,7 +73,7 @@ final class SimulatedCluster {
             copy,
             endpoint,
             endpoint,
-            consensus.createHost(nodeId),
+            createHost(nodeId),
             ClusterSettings.DEFAULTS,
             random.split());
     processes.put(nodeId, new RunningNode(process, node, node.startServices(shards, () -> DISK)));
@@ -74,7 +86,7 @@ final class SimulatedCluster {
     for (Shard shard : getSnapshot(nodeId).getShards()) {
       if (shard.getPlacement().getVoterNodeIdsList().contains(nodeId)) {
         var options = GroupRegistry.createOptions(shard.getId(), shard.getPlacement());
-        var group = consensus.createHost(nodeId).openGroup(options, process, new EmptyShard());
+        var group = createHost(nodeId).openGroup(options, process, new EmptyShard());
         getNode(nodeId).getGroups().register(shard.getId(), process, group);
       }
     }
@@ -137,6 +149,33 @@ final class SimulatedCluster {
         operation.handle(
             (_, failure) ->
                 failure == null ? null : ((ClusterException) Futures.unwrap(failure)).getReason()));
+  }
+
+  private GroupHost createHost(int nodeId) {
+    return new GroupHost() {
+      @Override
+      @SuppressWarnings("unchecked") // The proxy forwards every call to the group.
+      public <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
+          GroupOptions options, Scheduler groupScheduler, StateMachine<C, R> stateMachine) {
+        recordOptions(options);
+        ReplicatedGroup<C, R> group =
+            consensus.createHost(nodeId).openGroup(options, groupScheduler, stateMachine);
+        return Reflection.newProxy(
+            ReplicatedGroup.class,
+            (_, method, arguments) -> {
+              if (arguments != null && arguments[0] instanceof GroupOptions newOptions) {
+                recordOptions(newOptions);
+              }
+              return method.invoke(group, arguments);
+            });
+      }
+    };
+  }
+
+  private void recordOptions(GroupOptions options) {
+    if (options.mayCreate()) {
+      creatableGroupIds.add(options.groupId());
+    }
   }
 
   private static final class EmptyShard implements StateMachine<Shard, Shard> {

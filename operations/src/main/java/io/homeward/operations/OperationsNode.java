@@ -37,6 +37,7 @@ public final class OperationsNode {
       LocalRoles roles,
       RpcServer rpcServer,
       PrometheusMeterRegistry meters,
+      String authorityCertificate,
       RandomGenerator random) {
     this.context = context;
     router = new AdminRouter(context.cluster().getView());
@@ -57,6 +58,7 @@ public final class OperationsNode {
                 .callReplication(admin -> admin.checkConsistency(request.verifyBlocks()))
                 .join());
     new AccessAdmin(context).registerRoutes(router);
+    new FoundingAdmin(context, authorityCertificate).registerRoutes(router);
     new NodeOperations(context).registerRoutes(router);
     new RegionOperations(context).registerRoutes(router);
     new GroupOperations(context).registerRoutes(router);

@@ -25,6 +25,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable FrameWriter writer;
   private @Nullable PeerIdentity peer;
   private int supportedFeatureVersion;
+  private long sourceHistoryId;
 
   InboundConnection(RpcNode node) {
     super(Frame.class, /* autoRelease= */ false);
@@ -42,6 +43,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       writer.writeSignal(Frame.Type.PONG);
     } else if (writer == null && frame.type() == Frame.Type.HELLO) {
       acceptHello(context, frame.parse(Hello.parser()).message());
+    } else if (frame.type() == Frame.Type.HELLO) {
+      acceptHistory(frame.parse(Hello.parser()).message());
     } else {
       throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
     }
@@ -60,12 +63,24 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
                   hello.getProtocolVersion(), hello.getSourceNodeId(), hello.getTargetNodeId()));
     }
     supportedFeatureVersion = Math.max(1, hello.getSupportedFeatureVersion());
+    acceptHistory(hello);
     writer =
         node.createWriter(
             context.channel(),
             sourceNodeId,
             hello.getSourceRegion(),
             TrafficClass.valueOf(hello.getTrafficClass()));
+  }
+
+  private void acceptHistory(Hello hello) {
+    sourceHistoryId = hello.getHistoryId();
+    if (node.getHistoryGuard().isForeign(sourceHistoryId)) {
+      LOG.warn(
+          "Refusing the calls of nodeId={}, because the cluster was founded twice: {}."
+              + " Restore the data directories of the history to keep, and empty those of the other",
+          hello.getSourceNodeId(),
+          node.getHistoryGuard().describeMismatch(sourceHistoryId));
+    }
   }
 
   private void serveRequest(ChannelHandlerContext context, FrameWriter output, Frame request) {
@@ -75,6 +90,12 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       throw new IllegalStateException("sourceNodeId=" + caller.nodeId() + " reads no responses");
     }
     long callId = request.callId();
+    if (!node.getHistoryGuard().isServed(sourceHistoryId, request.methodId())) {
+      request.payload().release();
+      respondWithError(
+          output, callId, "Refused: " + node.getHistoryGuard().describeMismatch(sourceHistoryId));
+      return;
+    }
     node.getHandlers()
         .handleFrame(caller, supportedFeatureVersion, request)
         .whenComplete(

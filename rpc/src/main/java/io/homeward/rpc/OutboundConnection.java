@@ -49,6 +49,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private boolean isClosed;
   private boolean isResponseDue;
   private int silentCheckCount;
+  private long announcedHistoryId;
 
   OutboundConnection(
       RpcNode node, Peer peer, TrafficClass trafficClass, Consumer<OutboundConnection> onClose) {
@@ -181,15 +182,21 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       FrameWriter output =
           node.createWriter(context.channel(), peer.nodeId(), peer.region(), trafficClass);
       writer = output;
-      output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello()));
+      sendHello(output);
       List.copyOf(calls.values()).forEach(call -> sendRequest(output, call));
     }
+  }
+
+  private void sendHello(FrameWriter output) {
+    announcedHistoryId = node.getHistoryGuard().getHistoryId();
+    output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello()));
   }
 
   private Hello createHello() {
     return Hello.newBuilder()
         .setProtocolVersion(node.getAuthorizer().getFeatureVersion())
         .setSupportedFeatureVersion(node.getAuthorizer().getSupportedFeatureVersion())
+        .setHistoryId(announcedHistoryId)
         .setSourceNodeId(node.getOptions().nodeId())
         .setSourceRegion(node.getOptions().region())
         .setTargetNodeId(peer.nodeId())
@@ -198,6 +205,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void sendRequest(FrameWriter output, PendingCall<?> call) {
+    if (announcedHistoryId != node.getHistoryGuard().getHistoryId()) {
+      sendHello(output);
+    }
     isResponseDue = true;
     output.write(Frame.Type.REQUEST, call.method.id(), call.id, call.takeRequest());
   }

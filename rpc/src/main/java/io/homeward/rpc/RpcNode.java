@@ -34,6 +34,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final ChannelGroup serverChannels;
   private final LinkPacer pacer;
   private volatile int port;
+  private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
 
   /**
    * Creates a node of a network without a cluster map; see {@link PeerAuthorizer#CERTIFICATE_ONLY}.
@@ -57,6 +58,11 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     EventLoopScheduler pacingScheduler = eventLoops.getSchedulers().getLast();
     serverChannels = new DefaultChannelGroup(pacingScheduler.eventLoop(), /* stayClosed= */ true);
     pacer = new LinkPacer(options, peers, getClient(pacingScheduler), handlers, metrics);
+  }
+
+  /** Call it before {@link #start}. Without it, the node has the history of release 0.1.0. */
+  public void setHistoryGuard(HistoryGuard guard) {
+    historyGuard = guard;
   }
 
   /** Starts to listen, and returns the bound address. Must not run on an event loop. */
@@ -118,6 +124,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
 
   int getPort() {
     return port;
+  }
+
+  HistoryGuard getHistoryGuard() {
+    return historyGuard;
   }
 
   PeerDirectory getPeers() {

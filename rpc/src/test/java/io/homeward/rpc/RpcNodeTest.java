@@ -23,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,32 @@ class RpcNodeTest {
           .hasCauseInstanceOf(RpcException.class);
     }
     assertThat(handledValues).isEmpty();
+  }
+
+  @Test
+  void servesOnlyOpenMethodsAcrossHistories() {
+    var callerHistory = new AtomicLong(HistoryGuard.NO_HISTORY);
+    RpcNode caller = startNode(1, "usw");
+    caller.setHistoryGuard(new HistoryGuard(callerHistory::get, Set.of()));
+    startNode(2, "usw").setHistoryGuard(new HistoryGuard(() -> 7, Set.of()));
+    startNode(3, "usw").setHistoryGuard(new HistoryGuard(() -> 8, Set.of()));
+    startNode(4, "usw").setHistoryGuard(new HistoryGuard(() -> HistoryGuard.NO_HISTORY, Set.of()));
+    startNode(5, "usw").setHistoryGuard(new HistoryGuard(() -> 8, Set.of(ECHO.id())));
+    startNode(6, "usw");
+    RpcClient client = getClient(caller);
+    for (int nodeId : List.of(2, 4)) {
+      assertFails(call(client, nodeId, ECHO, TIMEOUT), Reason.REMOTE_ERROR);
+    }
+
+    callerHistory.set(7);
+
+    for (int nodeId : List.of(3, 4, 6)) {
+      assertFails(call(client, nodeId, ECHO, TIMEOUT), Reason.REMOTE_ERROR);
+    }
+    assertThat(handledValues).isEmpty();
+    call(client, 2, ECHO, TIMEOUT).join();
+    call(client, 5, ECHO, TIMEOUT).join();
+    assertThat(handledValues).hasSize(2);
   }
 
   private static void assertFails(CompletableFuture<?> call, Reason expectedReason) {

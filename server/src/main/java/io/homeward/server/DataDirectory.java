@@ -3,7 +3,9 @@ package io.homeward.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.homeward.cluster.map.FileMapStore;
 import io.homeward.common.DurableFiles;
+import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
 import io.homeward.server.config.YamlFiles;
@@ -104,6 +106,7 @@ public final class DataDirectory implements Closeable {
           entries
               .map(entry -> entry.getFileName().toString())
               .filter(name -> !name.startsWith(".") && !name.equals("lost+found"))
+              .filter(name -> !name.equals(FileMapStore.HISTORY_FILE_NAME))
               .sorted()
               .limit(5)
               .toList();
@@ -112,6 +115,8 @@ public final class DataDirectory implements Closeable {
             path, "has no %s but is not empty: it holds %s".formatted(IDENTITY_FILE_NAME, names));
       }
     }
+    // First, because an identity without a history file marks a directory of release 0.1.0.
+    new FileMapStore(path.resolve(FileMapStore.FILE_NAME)).saveHistoryId(HistoryGuard.NO_HISTORY);
     YamlFiles.write(
         path.resolve(IDENTITY_FILE_NAME),
         "Identifies this data directory. Do not edit.",

@@ -1,5 +1,6 @@
 package io.homeward.server;
 
+import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.DiskUsage;
@@ -17,6 +18,7 @@ import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
@@ -119,6 +121,7 @@ public final class NodeRuntime implements AutoCloseable {
             localRoles,
             services.rpcServer(),
             services.meters(),
+            Files.readString(config.cluster().caCertificateFile()),
             createRandom());
     Optional<ReloadingTlsContext> tls =
         config
@@ -150,6 +153,7 @@ public final class NodeRuntime implements AutoCloseable {
     @SuppressWarnings("UnnecessaryMethodReference") // The reference drops listPeers.
     PeerDirectory peers = config.network().pacePerNode() ? allPeers::findPeer : allPeers;
     RpcNode rpc = shutdown.add("RPC", new RpcNode(createRpcOptions(), peers, eventLoops, meters));
+    rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
     rpc.start();
 
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());

@@ -26,13 +26,7 @@ abstract class AdminCommand implements Callable<Integer> {
     AdminTarget target = clusterOptions.resolveTarget();
     PrintWriter output = spec.commandLine().getOut();
     try {
-      run(
-          new AdminClient(
-              target.endpoints(),
-              target.accessKey(),
-              target.secretKey(),
-              target.caCertificateFile()),
-          output);
+      run(target.createClient(), output);
     } finally {
       output.flush();
     }

@@ -3,7 +3,9 @@ package io.homeward.cli.dev;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.homeward.cli.AdminTarget;
 import io.homeward.cli.ClusterFile;
+import io.homeward.cli.topology.ClusterFounder;
 import io.homeward.cli.topology.ClusterGenerator;
 import io.homeward.linksimulator.LinkSimulator;
 import io.homeward.server.ServerMain;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -117,6 +120,18 @@ final class DevCluster {
                     ClusterGenerator.getConfigFile(directory, name)));
       }
     }
+  }
+
+  /** Runs {@code homeward init}. */
+  void foundCluster(Duration timeout) throws IOException, InterruptedException {
+    ClusterFile file = ClusterFile.read(directory);
+    var target =
+        new AdminTarget(
+            file.listAdminEndpoints(),
+            file.accessKey(),
+            file.secretKey(),
+            Optional.of(directory.resolve(ClusterFile.CA_CERTIFICATE_NAME)));
+    new ClusterFounder(directory, target).foundCluster(timeout, _ -> {});
   }
 
   ManagedProcess getProcess(String name) {

@@ -2,6 +2,7 @@ package io.homeward.cli.dev;
 
 import io.homeward.cli.ClusterFile;
 import io.homeward.cli.DirectoryOption;
+import io.homeward.cli.topology.ClusterFounder;
 import io.homeward.linksimulator.LinkConditions;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -71,9 +72,20 @@ public final class DevCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(stopHook);
     try {
       var membership = StoredMembership.read(ClusterFile.read(directory));
+      if (membership.isFounded()) {
+        ClusterFounder.recordFounding(directory);
+      } else if (ClusterFounder.isRecorded(directory)) {
+        throw new IOException(
+            "no node has the data of the cluster in %1$s; restore %1$s/data, or delete %1$s to start anew"
+                .formatted(directory));
+      }
       List<String> names = membership.listMemberNames();
       spec.commandLine().getErr().printf("Starting %d nodes in %s%n", names.size(), directory);
       cluster.update(() -> cluster.startNodes(names));
+      if (!membership.isFounded()) {
+        cluster.requireNodes(names, NodeProbe.Stage.LISTENING, START_TIMEOUT);
+        cluster.foundCluster(START_TIMEOUT);
+      }
       cluster.requireNodes(membership.listActiveNames(), NodeProbe.Stage.READY, START_TIMEOUT);
       PrintWriter output = spec.commandLine().getOut();
       output.print(StartupMessage.format(directory, ClusterFile.read(directory), isDetached));

@@ -2,6 +2,7 @@ package io.homeward.cli.dev;
 
 import io.homeward.cli.ClusterFile;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.InitialMap;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
@@ -22,6 +23,10 @@ record StoredMembership(ClusterFile file, ClusterSnapshot snapshot) {
             .max(Comparator.comparingLong(ClusterMap::getVersion))
             .orElse(ClusterMap.getDefaultInstance());
     return new StoredMembership(file, new ClusterSnapshot(newestMap));
+  }
+
+  boolean isFounded() {
+    return InitialMap.isFounded(snapshot.getMap());
   }
 
   /** Returns the nodes that have not been removed. */

@@ -53,6 +53,7 @@ public final class TrainingRun {
         Logging.configureNode(config.log(), node.name());
         new NodeRuntime(config, _ -> Runtime.getRuntime().halt(1)).start();
       }
+      cluster.foundCluster(DevCommand.START_TIMEOUT);
       for (ClusterFile.Node node : ClusterFile.read(directory).nodes()) {
         while (NodeProbe.getStage(directory, node) != NodeProbe.Stage.READY) {
           Thread.sleep(50);

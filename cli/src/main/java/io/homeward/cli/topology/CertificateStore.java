@@ -1,9 +1,9 @@
 package io.homeward.cli.topology;
 
 import io.homeward.cli.ClusterFile;
+import io.homeward.common.PrivateFiles;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.PemCredentials;
-import io.homeward.server.PrivateFiles;
 import io.homeward.server.config.CertificateFiles;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,11 +6,11 @@ import com.google.common.net.HostAndPort;
 import io.homeward.cli.ClusterFile;
 import io.homeward.cluster.AccessKeys;
 import io.homeward.cluster.InitialMap;
+import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.tls.CertificateAuthority;
-import io.homeward.server.PrivateFiles;
 import io.homeward.server.config.NetworkSettings;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.Section;
@@ -134,12 +134,7 @@ public final class ClusterGenerator {
 
   private ClusterMap createInitialMap(List<NodeBundle> bundles) {
     long nowMillis = System.currentTimeMillis();
-    AccessKey rootKey =
-        AccessKeys.generateKey()
-            .setIsAdmin(true)
-            .setDescription("Created with the cluster")
-            .setCreatedAtMillis(nowMillis)
-            .build();
+    AccessKey rootKey = AccessKeys.generateKey().setIsAdmin(true).build();
     return InitialMap.create(
             UUID.randomUUID().toString(),
             bundles.stream().map(bundle -> bundle.config().toMapEntry()).toList(),
@@ -169,13 +164,20 @@ public final class ClusterGenerator {
               .toList();
       regions.put(region, new ClusterFile.Region(null, endpoints));
     }
-    String accessKey = initialMap.getAccessKeys(0).getId();
-    String secretKey = initialMap.getAccessKeys(0).getSecret();
+    String accessKey;
+    String secretKey;
     if (Files.exists(directory.resolve(ClusterFile.NAME))) {
       // The operator may have replaced the first key.
       ClusterFile previous = ClusterFile.read(directory);
       accessKey = previous.accessKey();
       secretKey = previous.secretKey();
+    } else {
+      checkArgument(
+          initialMap.getAccessKeysCount() > 0,
+          "%s is missing; restore it from a backup",
+          directory.resolve(ClusterFile.NAME));
+      accessKey = initialMap.getAccessKeys(0).getId();
+      secretKey = initialMap.getAccessKeys(0).getSecret();
     }
     return new ClusterFile(
         accessKey,

@@ -37,6 +37,7 @@ public final class GenerateCommand implements Callable<Integer> {
             """
             Generated %d nodes in regions %s.
             Copy %s/nodes/NAME/ to each node, and run there: homeward server --config node.yaml
+            Then found a new cluster, once: homeward init --dir %3$s
             Back up %3$s and keep it private: it holds the authority's key and, in cluster.json,
             the admin credentials.
             """,

@@ -1,10 +1,10 @@
 package io.homeward.cli.topology;
 
 import io.homeward.cli.ClusterFile;
+import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.rpc.tls.CertificateAuthority;
-import io.homeward.server.PrivateFiles;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.ConfigurationException;
 import io.homeward.server.config.NodeConfig;
@@ -73,7 +73,9 @@ record NodeBundle(
       throws IOException {
     PrivateFiles.write(
         config.cluster().caCertificateFile(), authority.getCredentials().certificate());
-    PrivateFiles.write(config.cluster().initialMapFile(), initialMap.toByteArray());
+    PrivateFiles.write(
+        config.cluster().initialMapFile(),
+        initialMap.toBuilder().clearAccessKeys().build().toByteArray());
     YamlFiles.write(config.cluster().peersFile(), "Generated from the topology file.", peers);
     if (!Files.exists(config.tls().certificateFile())) {
       CertificateStore.write(

@@ -1,15 +1,14 @@
 package io.homeward.cluster.map;
 
 import com.google.common.hash.Hashing;
+import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.HistoryGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +17,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the map in one file that only its owner can read: a big-endian CRC32C, then the {@code
- * ClusterMap} message, which carries the format version.
+ * ClusterMap} message, which carries the format version. The history id is in a second file, as
+ * hexadecimal text.
  */
 public final class FileMapStore implements MapStore {
   /** The file's name in a node's data directory. */
   public static final String FILE_NAME = "cluster-map";
+
+  /** The name of the file with the history id. Release 0.1.0 wrote none. */
+  public static final String HISTORY_FILE_NAME = "history";
 
   private static final Logger LOG = LoggerFactory.getLogger(FileMapStore.class);
 
@@ -58,6 +61,28 @@ public final class FileMapStore implements MapStore {
     }
   }
 
+  @Override
+  public long loadHistoryId() {
+    Path historyFile = file.resolveSibling(HISTORY_FILE_NAME);
+    try {
+      return Files.exists(historyFile)
+          ? Long.parseUnsignedLong(Files.readString(historyFile).strip(), 16)
+          : HistoryGuard.LEGACY_HISTORY;
+    } catch (IOException | NumberFormatException e) {
+      throw new IllegalStateException("Cannot read the history id from file=" + historyFile, e);
+    }
+  }
+
+  @Override
+  public void saveHistoryId(long historyId) {
+    Path historyFile = file.resolveSibling(HISTORY_FILE_NAME);
+    try {
+      PrivateFiles.write(historyFile, Long.toHexString(historyId) + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot save the history id to file=" + historyFile, e);
+    }
+  }
+
   private synchronized void writeUnsavedMap() {
     ClusterMap map = unsavedMap.getAndSet(null);
     if (map == null) {
@@ -66,15 +91,8 @@ public final class FileMapStore implements MapStore {
     byte[] message = map.toByteArray();
     ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + message.length);
     content.putInt(computeChecksum(ByteBuffer.wrap(message))).put(message);
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     try {
-      Files.deleteIfExists(temporaryFile);
-      Files.createFile(
-          temporaryFile,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      Files.write(
-          temporaryFile, content.array(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      PrivateFiles.write(file, content.array());
     } catch (IOException e) {
       LOG.warn("Cannot save cluster map version={} to file={}", map.getVersion(), file, e);
     }

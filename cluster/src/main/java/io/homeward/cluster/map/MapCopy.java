@@ -7,40 +7,91 @@ import io.homeward.cluster.InitialMap;
 import io.homeward.cluster.Listeners;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest committed map that this node has seen. It needs no network, so it can be the peer
  * directory of the node's transport. Any thread may call.
+ *
+ * <p>A node belongs to the history of the first founded map that it sees, for as long as it keeps
+ * its data directory.
  */
 public final class MapCopy implements PeerDirectory {
   private final MapStore store;
   private final String clusterId;
   private final Listeners<ClusterSnapshot> listeners = new Listeners<>();
+  private final ClusterMap initialMap;
   private volatile ClusterSnapshot snapshot;
+  private volatile long historyId;
+  private volatile @Nullable ClusterMap foundingMap;
 
-  /** Starts from the stored map, or else from {@code initialMap}. */
+  /**
+   * Starts from the stored map, or else from {@code initialMap}, without its keys and buckets: they
+   * may have been deleted long ago.
+   */
   public MapCopy(MapStore store, ClusterMap initialMap) {
     this.store = store;
     clusterId = initialMap.getClusterId();
+    this.initialMap = initialMap;
     ClusterMap map = store.loadMap().orElse(initialMap);
     checkCompatibility(map);
-    snapshot = new ClusterSnapshot(map);
+    if (InitialMap.isFounded(map)) {
+      historyId = map.getHistoryId();
+      snapshot = new ClusterSnapshot(map);
+    } else {
+      historyId = store.loadHistoryId();
+      snapshot = new ClusterSnapshot(map.toBuilder().clearAccessKeys().clearBuckets().build());
+    }
   }
 
   public ClusterSnapshot getSnapshot() {
     return snapshot;
   }
 
-  /** Adopts the committed {@code map} if it is newer. Returns the current snapshot. */
+  public boolean isFounded() {
+    return InitialMap.isFounded(snapshot.getMap());
+  }
+
+  /** Returns {@link HistoryGuard#NO_HISTORY} until this node has taken part in a history. */
+  public long getHistoryId() {
+    return historyId;
+  }
+
+  /**
+   * Returns the first map of the history, if this process was asked to found it and has not yet.
+   */
+  public Optional<ClusterMap> findFoundingMap() {
+    return isFounded() ? Optional.empty() : Optional.ofNullable(foundingMap);
+  }
+
+  /** Returns false, and changes nothing, if this node has another history. */
+  public synchronized boolean prepareFounding(long newHistoryId, AccessKey adminKey) {
+    if (!bindToHistory(newHistoryId)) {
+      return false;
+    }
+    foundingMap = InitialMap.createFoundingMap(initialMap, newHistoryId, adminKey);
+    listeners.publish(snapshot);
+    return true;
+  }
+
+  /**
+   * Adopts the committed {@code map} if it is a newer one of this node's history. Returns the
+   * current snapshot.
+   */
   public synchronized ClusterSnapshot installMap(ClusterMap map) {
     if (map.getVersion() > snapshot.getVersion()) {
       checkCompatibility(map);
+      if (!bindToHistory(map.getHistoryId())) {
+        return snapshot;
+      }
       snapshot = new ClusterSnapshot(map);
       store.saveMap(map);
       listeners.publish(snapshot);
@@ -60,6 +111,15 @@ public final class MapCopy implements PeerDirectory {
   @Override
   public List<Peer> listPeers(String region) {
     return snapshot.listPeers(region);
+  }
+
+  /** Returns whether this node has {@code newHistoryId} afterwards. */
+  private boolean bindToHistory(long newHistoryId) {
+    if (historyId == HistoryGuard.NO_HISTORY) {
+      store.saveHistoryId(newHistoryId);
+      historyId = newHistoryId;
+    }
+    return historyId == newHistoryId;
   }
 
   private void checkCompatibility(ClusterMap map) {

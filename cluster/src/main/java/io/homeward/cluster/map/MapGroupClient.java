@@ -86,12 +86,17 @@ public final class MapGroupClient implements ClusterView {
             REQUEST_TIMEOUT,
             () ->
                 result.completeExceptionally(
-                    new ClusterException(
-                        ClusterException.Reason.UNAVAILABLE,
-                        "The cluster map's leader did not answer within %d ms"
-                            .formatted(REQUEST_TIMEOUT.toMillis()))));
+                    new ClusterException(ClusterException.Reason.UNAVAILABLE, describeTimeout())));
     sendAttempt(request.setKnownVersion(getSnapshot().getVersion()).build(), result);
     return result.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  private String describeTimeout() {
+    return copy.isFounded()
+        ? "The cluster map's leader did not answer within %d ms"
+            .formatted(REQUEST_TIMEOUT.toMillis())
+        : "This node has no cluster map, and reaches no node that has one. Found a new cluster with"
+            + " `homeward init`; for an existing one, restore the data directories or the network";
   }
 
   private void sendAttempt(MapRequest request, CompletableFuture<ClusterSnapshot> result) {

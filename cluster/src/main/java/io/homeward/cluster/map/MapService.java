@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.GroupRegistry;
+import io.homeward.cluster.InitialMap;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
@@ -95,18 +96,19 @@ public final class MapService {
   }
 
   /**
-   * This node's copy is ahead of its group only before the initial map is logged, or after a forced
-   * resume has lost changes. Logging the copy handles both.
+   * This node's copy is ahead of its group only before the founding map is logged, or after a
+   * forced resume has lost changes. Logging the copy handles both.
    */
   private void proposeNewerCopy(Replica current) {
-    ClusterMap map = copy.getSnapshot().getMap();
-    if (map.getVersion() > current.stateMachine().getMap().getVersion()) {
+    ClusterMap map = copy.findFoundingMap().orElseGet(() -> copy.getSnapshot().getMap());
+    if (InitialMap.isFounded(map)
+        && map.getVersion() > current.stateMachine().getMap().getVersion()) {
       current.group().propose(MapReplacement.newBuilder().setMap(map).build());
     }
   }
 
   private MapResponse createResponse(ClusterMap map, long knownVersion) {
-    if (map.getVersion() < Math.max(knownVersion, 1)) {
+    if (!InitialMap.isFounded(map) || map.getVersion() < knownVersion) {
       // The caller retries here, until the newer copy has been logged.
       return MapResponse.newBuilder().setLeaderNodeId(nodeId).build();
     }

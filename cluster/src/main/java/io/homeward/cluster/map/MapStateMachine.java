@@ -20,7 +20,7 @@ final class MapStateMachine implements StateMachine<MapReplacement, ClusterMap> 
     this.copy = copy;
   }
 
-  /** Returns version 0 until the first leader has logged the initial map. */
+  /** Returns version 0 until the first leader has logged the founding map. */
   ClusterMap getMap() {
     return map;
   }

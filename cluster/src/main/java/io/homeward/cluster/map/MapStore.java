@@ -3,10 +3,17 @@ package io.homeward.cluster.map;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.util.Optional;
 
-/** Keeps a node's copy of the map across restarts. Losing it costs only time. */
+/** Keeps a node's history id and its copy of the map. Losing the copy costs only time. */
 public interface MapStore {
   Optional<ClusterMap> loadMap();
 
   /** Starts to save {@code map} without blocking. */
   void saveMap(ClusterMap map);
+
+  long loadHistoryId();
+
+  /**
+   * Blocks until {@code historyId} is durable. A node calls it once in its data directory's life.
+   */
+  void saveHistoryId(long historyId);
 }

@@ -2,12 +2,14 @@ package io.homeward.cluster.testing;
 
 import io.homeward.cluster.map.MapStore;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.rpc.HistoryGuard;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A store that a simulated node keeps across its restarts. */
 public final class InMemoryMapStore implements MapStore {
   private @Nullable ClusterMap savedMap;
+  private long savedHistoryId = HistoryGuard.NO_HISTORY;
 
   @Override
   public Optional<ClusterMap> loadMap() {
@@ -17,5 +19,15 @@ public final class InMemoryMapStore implements MapStore {
   @Override
   public void saveMap(ClusterMap map) {
     savedMap = map;
+  }
+
+  @Override
+  public long loadHistoryId() {
+    return savedHistoryId;
+  }
+
+  @Override
+  public void saveHistoryId(long historyId) {
+    savedHistoryId = historyId;
   }
 }

@@ -13,15 +13,16 @@ import java.util.List;
 public final class TestMaps {
   public static final String BUCKET_NAME = "clips";
   public static final long BUCKET_ID = 1;
+  private static final long HISTORY_ID = 1;
   public static final AccessKey ADMIN_KEY =
       AccessKey.newBuilder().setId("ADMIN").setSecret("admin-secret").setIsAdmin(true).build();
 
   private TestMaps() {}
 
   /**
-   * Returns a map with one bucket, whose home is the first of {@code regions}. Node ids count from
-   * 1, region by region. Every node is a gateway and stores extents; home nodes also hold the
-   * index. Shard ids count from 1.
+   * Returns a founded map with one bucket, whose home is the first of {@code regions}. Node ids
+   * count from 1, region by region. Every node is a gateway and stores extents; home nodes also
+   * hold the index. Shard ids count from 1.
    */
   public static ClusterMap createMap(int nodesPerRegion, int shardCount, String... regions) {
     List<Node> nodes = new ArrayList<>();
@@ -31,6 +32,7 @@ public final class TestMaps {
       }
     }
     return InitialMap.create("test", nodes, regions[0], shardCount, List.of(ADMIN_KEY)).toBuilder()
+        .setHistoryId(HISTORY_ID)
         .addBuckets(
             Bucket.newBuilder().setId(BUCKET_ID).setName(BUCKET_NAME).setHomeRegion(regions[0]))
         .build();

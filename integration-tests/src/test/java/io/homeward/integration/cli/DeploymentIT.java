@@ -53,7 +53,7 @@ class DeploymentIT {
     TestFiles.deleteTree(DIRECTORY);
     Files.createDirectories(DIRECTORY);
     scripts = readCodeBlocks("sh");
-    assertThat(scripts).hasSize(5);
+    assertThat(scripts).hasSize(6);
     List<String> topologyParts = readCodeBlocks("yaml");
     try (PortReservation ports = PortReservation.reserve()) {
       Shell.run(TestFiles.PROJECT_DIRECTORY, scripts.get(0)).assertSuccess();
@@ -71,7 +71,8 @@ class DeploymentIT {
       for (ClusterFile.Node node : ClusterFile.read(CLUSTER_DIRECTORY).nodes()) {
         installNode(node.name());
       }
-      waitUntil("the status", () -> runAsOperator(scripts.get(4)));
+      runAsOperator(scripts.get(4));
+      runAsOperator(scripts.get(5));
       uploadAndReadBack("usw-1", "first");
       waitUntil(
           "the copy home",
@@ -84,7 +85,7 @@ class DeploymentIT {
       installNode("usw-4");
       uploadAndReadBack("usw-4", "second");
 
-      assertThat(runAsOperator(scripts.get(4))).contains("usw-4");
+      assertThat(runAsOperator(scripts.get(5))).contains("usw-4");
       String logLine =
           Files.readAllLines(DIRECTORY.resolve("usw-4.log")).stream()
               .filter(line -> line.contains("Started node"))

@@ -77,6 +77,14 @@ public final class AdminRouter {
         });
   }
 
+  /** Serves {@code method} without an admin key. Its handler authorizes the request, if need be. */
+  public <Q, R> void addPublicMethod(AdminMethod<Q, R> method, Function<Q, R> handler) {
+    routes.put(
+        method.path(),
+        request ->
+            HttpReply.createJson(HttpReply.OK, handler.apply(parseParameters(method, request))));
+  }
+
   HttpReply handleRequest(AdminRequest request) {
     try {
       String path = new QueryStringDecoder(request.uri()).path();

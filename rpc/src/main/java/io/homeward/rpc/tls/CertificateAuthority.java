@@ -1,5 +1,7 @@
 package io.homeward.rpc.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
@@ -10,6 +12,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +41,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class CertificateAuthority {
   private static final Duration VALIDITY = Duration.ofDays(3650);
   private static final Duration TOLERATED_CLOCK_SKEW = Duration.ofDays(1);
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final PemCredentials credentials;
@@ -74,6 +78,30 @@ public final class CertificateAuthority {
   /** Issues an HTTPS certificate for names or addresses. It cannot authenticate a node. */
   public PemCredentials issueServerCertificate(List<String> hosts) {
     return issue("CN=Homeward endpoint", hosts);
+  }
+
+  /** Signs {@code statement}, which proves that its author holds the authority's key. */
+  public byte[] signStatement(String statement) {
+    try {
+      Signature signer = Signature.getInstance(SIGNATURE_ALGORITHM);
+      signer.initSign(credentials.parsePrivateKey());
+      signer.update(statement.getBytes(UTF_8));
+      return signer.sign();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("Cannot sign with the authority's key: " + e, e);
+    }
+  }
+
+  /** Returns whether the authority with the PEM {@code certificate} made {@code signature}. */
+  public static boolean verifyStatement(String certificate, String statement, byte[] signature) {
+    try {
+      Signature verifier = Signature.getInstance(SIGNATURE_ALGORITHM);
+      verifier.initVerify(NodeTls.parseCertificate(certificate).getPublicKey());
+      verifier.update(statement.getBytes(UTF_8));
+      return verifier.verify(signature);
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private PemCredentials issue(String subject, List<String> hosts, KeyPurposeId... morePurposes) {
@@ -132,7 +160,7 @@ public final class CertificateAuthority {
       X509v3CertificateBuilder certificate, KeyPair subjectKeys, PrivateKey issuerKey)
       throws IOException, OperatorCreationException {
     X509CertificateHolder signed =
-        certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
+        certificate.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(issuerKey));
     return new PemCredentials(
         encodePem("CERTIFICATE", signed.getEncoded()),
         encodePem("PRIVATE KEY", subjectKeys.getPrivate().getEncoded()));

@@ -89,7 +89,7 @@ public final class NodeTls {
     return handler;
   }
 
-  private static X509Certificate parseCertificate(String pem) throws GeneralSecurityException {
+  static X509Certificate parseCertificate(String pem) throws GeneralSecurityException {
     return (X509Certificate)
         CertificateFactory.getInstance("X.509")
             .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));

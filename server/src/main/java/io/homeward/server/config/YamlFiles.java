@@ -1,6 +1,6 @@
 package io.homeward.server.config;
 
-import io.homeward.server.PrivateFiles;
+import io.homeward.common.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

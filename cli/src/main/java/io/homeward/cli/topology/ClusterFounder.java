@@ -1,0 +1,104 @@
+package io.homeward.cli.topology;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.homeward.cli.AdminTarget;
+import io.homeward.common.PrivateFiles;
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.FoundingMethods;
+import io.homeward.operations.api.FoundingMethods.FoundingState;
+import io.homeward.operations.api.FoundingMethods.SignedFounding;
+import io.homeward.rpc.tls.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Founds the cluster that was generated into a directory, and records that it has done so. */
+public final class ClusterFounder {
+  private static final String RECORD_NAME = "founded";
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+
+  private final Path directory;
+  private final AdminTarget target;
+  private final AdminClient client;
+  private boolean hasSentRequest;
+
+  /** The key of {@code target} becomes the first admin key. */
+  public ClusterFounder(Path directory, AdminTarget target) {
+    this.directory = directory;
+    this.target = target;
+    client = target.createClient();
+  }
+
+  /** Returns whether the cluster is known to have been founded, without asking any node. */
+  public static boolean isRecorded(Path directory) {
+    return Files.exists(directory.resolve(RECORD_NAME));
+  }
+
+  public static void recordFounding(Path directory) throws IOException {
+    PrivateFiles.write(
+        directory.resolve(RECORD_NAME),
+        "This cluster has been founded, so `homeward init` refuses to found it again.\n");
+  }
+
+  /**
+   * Returns once every shard of the home region has had a leader. Reports why it waits to {@code
+   * onProgress}.
+   */
+  public void foundCluster(Duration timeout, Consumer<String> onProgress)
+      throws IOException, InterruptedException {
+    checkState(
+        !isRecorded(directory),
+        "The cluster has already been founded, as %s records. Start its nodes with their data directories, or generate a new cluster into another directory",
+        directory.resolve(RECORD_NAME));
+    var authority = new CertificateAuthority(CertificateStore.getAuthorityFiles(directory).read());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    String lastCause = "";
+    for (Optional<String> cause = runStep(authority);
+        cause.isPresent();
+        cause = runStep(authority)) {
+      checkState(
+          System.nanoTime() - deadlineNanos < 0,
+          "%s after %s s. %s",
+          isRecorded(directory)
+              ? "The cluster is founded but not ready"
+              : "The cluster is not founded",
+          timeout.toSeconds(),
+          cause.get());
+      if (!cause.get().equals(lastCause)) {
+        lastCause = cause.get();
+        onProgress.accept(lastCause);
+      }
+      Thread.sleep(STEP_INTERVAL);
+    }
+  }
+
+  /** Returns why another step is needed. */
+  private Optional<String> runStep(CertificateAuthority authority) throws IOException {
+    try {
+      FoundingState state = client.call(FoundingMethods.GET_STATE, new Empty());
+      if (state.isFounded()) {
+        recordFounding(directory);
+        checkState(hasSentRequest, "The cluster has already been founded");
+        return state.newShardIds().isEmpty()
+            ? Optional.empty()
+            : Optional.of("Waiting for the voters of the shards.");
+      }
+      hasSentRequest = true;
+      client.call(
+          FoundingMethods.FOUND_CLUSTER,
+          SignedFounding.create(authority, state.nonce(), target.accessKey(), target.secretKey()));
+      return runStep(authority);
+    } catch (AdminException e) {
+      if (e.getStatusCode() != AdminException.UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.of("Retrying: " + e.getMessage());
+    }
+  }
+}

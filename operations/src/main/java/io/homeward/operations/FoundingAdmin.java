@@ -1,0 +1,69 @@
+package io.homeward.operations;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.InitialMap;
+import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.FoundingMethods;
+import io.homeward.operations.api.FoundingMethods.FoundingState;
+import io.homeward.operations.api.FoundingMethods.SignedFounding;
+import io.homeward.operations.http.AdminRouter;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Shard;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The admin API's side of {@code homeward init}. The request is signed with the key of the
+ * cluster's certificate authority: an empty node cannot know whether an admin key has been revoked.
+ * Its calls block.
+ */
+final class FoundingAdmin {
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingAdmin.class);
+
+  private final OperationsContext context;
+  private final String authorityCertificate;
+
+  /** Keeps a recorded request from founding the cluster again in a later process. */
+  private final String nonce = UUID.randomUUID().toString();
+
+  FoundingAdmin(OperationsContext context, String authorityCertificate) {
+    this.context = context;
+    this.authorityCertificate = authorityCertificate;
+  }
+
+  void registerRoutes(AdminRouter router) {
+    router.addPublicMethod(FoundingMethods.GET_STATE, _ -> describeState());
+    router.addPublicMethod(FoundingMethods.FOUND_CLUSTER, this::foundCluster);
+  }
+
+  private FoundingState describeState() {
+    ClusterSnapshot snapshot = context.getSnapshot();
+    return new FoundingState(
+        InitialMap.isFounded(snapshot.getMap()),
+        nonce,
+        snapshot.getShards(snapshot.getMap().getDefaultHomeRegion()).stream()
+            .filter(shard -> !shard.getPlacement().getIsEstablished())
+            .map(Shard::getId)
+            .toList());
+  }
+
+  private Empty foundCluster(SignedFounding request) {
+    checkArgument(
+        request.isSignedBy(authorityCertificate, nonce),
+        "The request is not signed with the ca.key of this cluster");
+    LOG.info("Founding the cluster with admin key={}", request.accessKey());
+    AccessKey adminKey =
+        AccessKey.newBuilder()
+            .setId(request.accessKey())
+            .setSecret(request.secretKey())
+            .setIsAdmin(true)
+            .setDescription("Created with the cluster")
+            .setCreatedAtMillis(context.rpc().getScheduler().getEpochMillis())
+            .build();
+    context.cluster().getFounding().foundCluster(adminKey).join();
+    return new Empty();
+  }
+}
