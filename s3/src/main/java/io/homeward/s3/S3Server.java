@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
+import io.homeward.common.WaitStage;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.console.UploadActivity;
 import io.homeward.s3.http.ConnectionGroup;
@@ -14,6 +15,7 @@ import io.homeward.s3.operation.UploadActivities;
 import io.homeward.s3.operation.UploadTracker;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -24,6 +26,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,6 +68,7 @@ public final class S3Server implements AutoCloseable {
   private static final long MAX_UNSENT_SOCKET_BYTES = 256 * 1024;
 
   private final EventLoops eventLoops;
+  private final Timer acceptWait;
   private final Map<EventLoop, ConnectionGroup> groupsByLoop = new HashMap<>();
   private final List<UploadTracker> uploadTrackers = new ArrayList<>();
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
@@ -79,6 +83,7 @@ public final class S3Server implements AutoCloseable {
     checkArgument(
         stores.size() == loopCount, "storeCount=%s must be loopCount=%s", stores.size(), loopCount);
     this.eventLoops = eventLoops;
+    acceptWait = WaitStage.ACCEPT.register(meters);
     var connectionCount = new AtomicInteger();
     Gauge.builder("homeward.s3.connections", connectionCount::get).register(meters);
     var limits =
@@ -148,6 +153,13 @@ public final class S3Server implements AutoCloseable {
     listeners.clear();
   }
 
+  /** Until a socket sends, the kernel counts the time since its last send from the handshake. */
+  private void recordAcceptWait(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      acceptWait.record(socket.tcpInfo().lastDataSent(), TimeUnit.MILLISECONDS);
+    }
+  }
+
   private InetSocketAddress listen(InetSocketAddress address, @Nullable ReloadingTlsContext tls) {
     var bootstrap = new ServerBootstrap();
     if (Epoll.isAvailable()) {
@@ -170,6 +182,7 @@ public final class S3Server implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    recordAcceptWait(channel);
                     if (tls != null) {
                       channel.pipeline().addLast(tls.createHandler(channel.alloc()));
                     }

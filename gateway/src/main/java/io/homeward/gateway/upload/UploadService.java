@@ -1,5 +1,7 @@
 package io.homeward.gateway.upload;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.Failures;
@@ -71,11 +73,13 @@ public final class UploadService {
           Failures.createUnavailable(
               "This gateway in region %s is being removed.".formatted(context.region())));
     }
+    long startNanos = context.getNanoTime();
     return admission
         .admitUpload(destination.get(), maxSize, isLaterPart)
         .thenCompose(_ -> sessions.awaitWriter(access.bucket().getHomeRegion()))
         .thenApply(
             writer -> {
+              metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
               var body = new UploadBody(writer, buffers, destination, maxSize);
               return new Upload<>(
                   context, metrics, indexAccess, writer.getSession(), access, body, committer);

@@ -1,13 +1,17 @@
 package io.homeward.storage.node;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.WaitStage;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.Disk.FileWriter;
 import io.homeward.storage.disk.Disk.WriteMode;
 import io.homeward.storage.node.JournalFormat.Entry;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,7 +39,8 @@ final class Journal {
   /** A segment that is not overwritten this soon is deleted, so deleted objects do not linger. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofSeconds(10);
 
-  private record Submission(ReplicaWriter writer, Entry entry, Runnable onSynced) {}
+  private record Submission(
+      ReplicaWriter writer, Entry entry, Runnable onSynced, long queuedNanos) {}
 
   private static final class Segment {
     final long nonce;
@@ -56,6 +61,8 @@ final class Journal {
   private final long syncIntervalNanos;
   private final Counter syncCounter;
   private final Counter entryCounter;
+  private final Timer queueWait;
+  private final Timer syncWait;
   private final Deque<Submission> queue = new ArrayDeque<>();
   private final Deque<Segment> freeSegments = new ArrayDeque<>();
   private @Nullable Segment activeSegment;
@@ -79,11 +86,13 @@ final class Journal {
     lastGroupNanos = scheduler.getNanoTime() - syncIntervalNanos;
     syncCounter = meters.counter("homeward.storage.journal.syncs");
     entryCounter = meters.counter("homeward.storage.journal.appends");
+    queueWait = WaitStage.JOURNAL_QUEUE.register(meters);
+    syncWait = WaitStage.JOURNAL_SYNC.register(meters);
   }
 
   /** Runs {@code onSynced} or makes {@code writer} flush. Takes ownership of the entry's data. */
   void submit(ReplicaWriter writer, Entry entry, Runnable onSynced) {
-    queue.add(new Submission(writer, entry, onSynced));
+    queue.add(new Submission(writer, entry, onSynced, scheduler.getNanoTime()));
     if (!isBusy) {
       isBusy = true;
       scheduleGroup();
@@ -104,8 +113,10 @@ final class Journal {
     List<Submission> group = new ArrayList<>();
     List<Entry> entries = new ArrayList<>();
     int bodyLength = 0;
+    long startNanos = scheduler.getNanoTime();
     while (!queue.isEmpty() && bodyLength < Math.min(MAX_GROUP_BYTES, 1 + segmentBytes / 2)) {
       Submission submission = queue.remove();
+      queueWait.record(startNanos - submission.queuedNanos(), NANOSECONDS);
       group.add(submission);
       entries.add(submission.entry());
       bodyLength += submission.entry().getEncodedSize();
@@ -130,6 +141,7 @@ final class Journal {
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
+                syncWait.record(scheduler.getNanoTime() - startNanos, NANOSECONDS);
                 syncCounter.increment();
                 entryCounter.increment(group.size());
               } else {
