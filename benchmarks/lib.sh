@@ -2,9 +2,16 @@
 # Shared by the benchmark scripts. Needs Linux and jq.
 # Variables: WORK_DIRECTORY (parent of the cluster's state; default: $TMPDIR), BASE_PORT (9100),
 # DEV_OPTIONS (more flags for "homeward dev"), WARM_UP (20s) and DURATION (30s) of measure_uploads.
+# The nodes run with production's JVM options and EVENT_LOOPS (4) event loops; PROFILE=dev keeps
+# the smaller ones of "homeward dev". SERVER_CPUS and CLIENT_CPUS (lists for taskset) separate the
+# nodes from the link simulator and the load. HOMEWARD_SERVER_ROOT names another built checkout
+# for the nodes, such as an earlier release.
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 homeward=$root/bin/homeward
+server_root=${HOMEWARD_SERVER_ROOT:-$root}
+# shellcheck source=benchmarks/metrics.sh
+source "$root/benchmarks/metrics.sh"
 export AWS_EC2_METADATA_DISABLED=true
 command -v jq >/dev/null || {
   echo "The benchmarks need jq" >&2
@@ -21,23 +28,43 @@ print_help_if_requested() {
 
 # Starts a local cluster in $cluster_directory, which is stopped and deleted when the script ends.
 start_cluster() {
-  local options
+  local options launcher=(env)
   read -r -a options <<<"${DEV_OPTIONS:-}"
   cluster_directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/homeward-benchmark.XXXXXX")
   trap stop_cluster EXIT
-  "$homeward" dev --detach --dir "$cluster_directory" --base-port "${BASE_PORT:-9100}" \
-    "${options[@]}" "$@" >/dev/null
+  if [[ ${PROFILE:-} != dev ]]; then
+    launcher+=("HOMEWARD_NODE_JAVA_OPTIONS=$(list_production_options) ${HOMEWARD_NODE_JAVA_OPTIONS:-}")
+    options=(--set "network.event_loop_count=${EVENT_LOOPS:-4}" "${options[@]}")
+  fi
+  [[ -z ${SERVER_CPUS:-} ]] || launcher+=(taskset --cpu-list "$SERVER_CPUS")
+  "${launcher[@]}" "$server_root/bin/homeward" dev --detach --dir "$cluster_directory" \
+    --base-port "${BASE_PORT:-9100}" "${options[@]}" "$@" >/dev/null
+  if [[ -n ${CLIENT_CPUS:-} ]]; then
+    local pid
+    for pid in $$ $(pgrep --full "LinkSimulator $cluster_directory/"); do
+      taskset --all-tasks --pid --cpu-list "$CLIENT_CPUS" "$pid" >/dev/null
+    done
+  fi
+}
+
+# Prints the JVM options that undo those of "homeward dev", and then those of "homeward server".
+list_production_options() {
+  echo -XX:-UseSerialGC -XX:MaxTenuringThreshold=14 -XX:AOTMode=off -XX:TieredStopAtLevel=4 \
+    -XX:CompileThresholdScaling=1 -XX:MaxDirectMemorySize=4g \
+    "@$server_root/cli/src/main/jvm/server.options"
 }
 
 stop_cluster() {
   trap - EXIT
-  "$homeward" dev stop --dir "$cluster_directory" >/dev/null || true
+  "$server_root/bin/homeward" dev stop --dir "$cluster_directory" >/dev/null || true
   rm -rf "$cluster_directory"
 }
 
 # Runs a homeward command against the cluster.
 run_homeward() {
-  "$homeward" "$@" --dir "$cluster_directory"
+  local command=$server_root/bin/homeward
+  [[ $1 != bench ]] || command=$homeward
+  "$command" "$@" --dir "$cluster_directory"
 }
 
 # Returns once every acknowledged byte is home, or fails after $1 seconds (default: 600).
@@ -80,8 +107,10 @@ measure_uploads() {
   "$idle_command"
   # shellcheck disable=SC2154 # The calling script sets server_pids.
   start_millis=$(get_cpu_millis "${server_pids[@]}")
+  start_metrics_interval
   # In the first seconds the client opens its connections. They count for CPU only.
   "$homeward" bench "$@" --warm-up 4s --duration "${DURATION:-30s}" --output "$result_file" | sed '$d'
+  print_metrics_interval
   "$idle_command"
   cpu_millis=$(($(get_cpu_millis "${server_pids[@]}") - start_millis))
   jq -r --argjson cpu "$cpu_millis" '

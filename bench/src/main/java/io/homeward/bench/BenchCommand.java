@@ -80,6 +80,44 @@ public final class BenchCommand implements Callable<Integer> {
   private double listRate;
 
   @Option(
+      names = "--get-rate",
+      defaultValue = "0",
+      description = "Reads per second of a few hot objects.")
+  private double getRate;
+
+  @Option(
+      names = "--stalled-viewers",
+      defaultValue = "0",
+      description = "Downloads that stop reading, until --timeout.")
+  private int stalledViewerCount;
+
+  @Option(
+      names = "--retries",
+      defaultValue = "0",
+      description = "Repetitions of a failed upload, with the backoff of the AWS SDKs.")
+  private int retryCount;
+
+  @Option(
+      names = "--spike-rate",
+      defaultValue = "0",
+      description = "Uploads per second during the spike.")
+  private double spikeRate;
+
+  @Option(
+      names = "--spike-start",
+      defaultValue = "0",
+      converter = UnitConverters.ToDuration.class,
+      description = "When the spike starts, after the warm-up.")
+  private Duration spikeStart;
+
+  @Option(
+      names = "--spike-duration",
+      defaultValue = "0",
+      converter = UnitConverters.ToDuration.class,
+      description = "How long the spike lasts.")
+  private Duration spikeDuration;
+
+  @Option(
       names = "--warm-up",
       defaultValue = "5s",
       converter = UnitConverters.ToDuration.class,
@@ -131,6 +169,10 @@ public final class BenchCommand implements Callable<Integer> {
             parseKeyPattern(),
             readFraction,
             listRate,
+            getRate,
+            stalledViewerCount,
+            retryCount,
+            new LoadPlan.Spike(spikeRate, spikeStart, spikeDuration),
             warmUp,
             duration,
             timeout,
@@ -203,7 +245,7 @@ public final class BenchCommand implements Callable<Integer> {
   private int printReport(LoadReport report) {
     report.print(getOutput());
     getOutput().flush();
-    if (report.getWrongAnswerCount() > 0 || report.getUploadCount() == 0) {
+    if (report.getWrongAnswerCount() > 0 || (report.getUploadCount() == 0 && rate > 0)) {
       throw new IllegalStateException(
           "%d wrong answers, %d successful uploads"
               .formatted(report.getWrongAnswerCount(), report.getUploadCount()));

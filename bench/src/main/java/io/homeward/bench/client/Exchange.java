@@ -77,13 +77,14 @@ final class Exchange {
       isKeepAlive = HttpUtil.isKeepAlive(head);
       etag = head.headers().get(HttpHeaderNames.ETAG, "").replace("\"", "");
       firstByteNanos = System.nanoTime();
+      channel.config().setAutoRead(status != 200 || !request.isResponseIgnored);
       isSending = status == 100 && !isSent;
       sendBody(channel);
     }
     if (message instanceof HttpContent chunk) {
       if (request.verifier != null && status == 200) {
         request.verifier.accept(chunk.content());
-      } else {
+      } else if (status != 200 || !request.isResponseIgnored) {
         body.append(chunk.content().toString(UTF_8));
       }
     }

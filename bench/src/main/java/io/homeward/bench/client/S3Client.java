@@ -16,11 +16,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
@@ -38,7 +39,7 @@ public final class S3Client {
   private final EventLoopScheduler scheduler;
   private final Duration timeout;
   private final RequestSigner signer;
-  private final Map<URI, ArrayDeque<Connection>> idleConnections = new HashMap<>();
+  private final Map<URI, SequencedSet<Connection>> idleConnections = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
   private @Nullable SslContext sslContext;
 
@@ -56,9 +57,9 @@ public final class S3Client {
     var exchange = new Exchange(request);
     scheduler.dispatch(
         () -> {
-          Connection idle = getIdleConnections(endpoint).pollLast();
-          if (idle != null) {
-            idle.start(exchange, request);
+          SequencedSet<Connection> idle = getIdleConnections(endpoint);
+          if (!idle.isEmpty()) {
+            idle.removeLast().start(exchange, request);
           } else if (connections.size() >= MAX_CONNECTION_COUNT) {
             exchange.finish(S3Response.NOT_SENT, "too many connections");
           } else {
@@ -68,8 +69,8 @@ public final class S3Client {
     return exchange.result;
   }
 
-  private ArrayDeque<Connection> getIdleConnections(URI endpoint) {
-    return idleConnections.computeIfAbsent(endpoint, _ -> new ArrayDeque<>());
+  private SequencedSet<Connection> getIdleConnections(URI endpoint) {
+    return idleConnections.computeIfAbsent(endpoint, _ -> new LinkedHashSet<>());
   }
 
   private void connect(URI endpoint, Exchange exchange, S3Request request) {

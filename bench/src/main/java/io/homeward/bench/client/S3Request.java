@@ -17,6 +17,7 @@ public final class S3Request {
   long contentOffset;
   long contentLength;
   @Nullable ContentVerifier verifier;
+  boolean isResponseIgnored;
 
   public S3Request(HttpMethod method, String key) {
     this.method = method;
@@ -31,6 +32,13 @@ public final class S3Request {
   public static S3Request createGet(String key, ContentVerifier verifier) {
     var request = new S3Request(HttpMethod.GET, key);
     request.verifier = verifier;
+    return request;
+  }
+
+  /** Returns a GET whose response stays in the socket, like that of a paused video player. */
+  public static S3Request createStalledGet(String key) {
+    var request = new S3Request(HttpMethod.GET, key);
+    request.isResponseIgnored = true;
     return request;
   }
 

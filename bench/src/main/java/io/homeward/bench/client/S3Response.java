@@ -32,6 +32,10 @@ public record S3Response(
     return status / 100 == 2;
   }
 
+  public boolean isSlowDown() {
+    return status == 503 && body.contains("<Code>SlowDown</Code>");
+  }
+
   /** Returns the text of each element named {@code name}, in document order. */
   public List<String> findElements(String name) {
     List<String> values = new ArrayList<>();
@@ -52,6 +56,10 @@ public record S3Response(
 
   /** Returns the status with the S3 error code, or the cause of a failure. */
   public String describe() {
+    if (isSlowDown()) {
+      // An overload produces too many of these for an XML parser.
+      return "503 SlowDown";
+    }
     return status <= NO_RESPONSE
         ? body
         : (status + " " + String.join("", findElements("Code"))).strip();

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ public final class LoadGenerator {
   private static final long MAX_SMALL_PUT_BYTES = 1 << 20;
   private static final int ZIPF_RANK_COUNT = 100_000;
   private static final String HOT_PREFIX = "bench/hot/";
+  private static final long BASE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int HOT_OBJECT_COUNT = 32;
+  private static final long STALLED_OBJECT_BYTES = 32 << 20;
 
   private final BenchTarget target;
   private final LoadPlan plan;
@@ -83,44 +87,146 @@ public final class LoadGenerator {
   }
 
   private void start() {
-    activityCount = 2;
-    scheduleArrival(startNanos, plan.uploadRate(), this::upload);
-    scheduleArrival(startNanos, plan.listRate(), this::listFirstPage);
+    activityCount++;
+    long spikeStartNanos = Math.min(endNanos, measureNanos + plan.spike().start().toNanos());
+    long spikeEndNanos = Math.min(endNanos, spikeStartNanos + plan.spike().duration().toNanos());
+    startArrivals(startNanos, spikeStartNanos, plan.uploadRate(), this::upload);
+    startArrivals(spikeStartNanos, spikeEndNanos, plan.spike().uploadRate(), this::upload);
+    startArrivals(spikeEndNanos, endNanos, plan.uploadRate(), this::upload);
+    startArrivals(startNanos, endNanos, plan.listRate(), this::listFirstPage);
+    if (plan.getRate() > 0) {
+      startReadingHotObjects();
+    }
+    if (plan.stalledViewerCount() > 0) {
+      startStalledViewers();
+    }
+    endActivity();
   }
 
-  private void scheduleArrival(long previousNanos, double rate, LongConsumer startRequest) {
-    double gapNanos = random.nextExponential() * 1e9 * plan.threadCount() / rate;
-    if (!(gapNanos < endNanos - previousNanos)) {
-      endActivity();
-      return;
+  private void startArrivals(long fromNanos, long untilNanos, double rate, LongConsumer request) {
+    activityCount++;
+    scheduleArrival(fromNanos, untilNanos, rate, request);
+  }
+
+  /** Starts all arrivals that are due, since a timer for each would allow one per loop pass. */
+  private void scheduleArrival(
+      long previousNanos, long untilNanos, double rate, LongConsumer startRequest) {
+    long nowNanos = System.nanoTime();
+    for (long lastNanos = previousNanos; ; ) {
+      double gapNanos = random.nextExponential() * 1e9 * plan.threadCount() / rate;
+      if (!(gapNanos < untilNanos - lastNanos)) {
+        endActivity();
+        return;
+      }
+      long dueNanos = lastNanos + (long) gapNanos;
+      if (dueNanos > nowNanos) {
+        scheduler.schedule(
+            Duration.ofNanos(dueNanos - System.nanoTime()),
+            () -> {
+              startRequest.accept(dueNanos);
+              scheduleArrival(dueNanos, untilNanos, rate, startRequest);
+            });
+        return;
+      }
+      startRequest.accept(dueNanos);
+      lastNanos = dueNanos;
     }
-    long dueNanos = previousNanos + (long) gapNanos;
-    Runnable arrival =
-        () -> {
-          startRequest.accept(dueNanos);
-          scheduleArrival(dueNanos, rate, startRequest);
-        };
-    scheduler.schedule(Duration.ofNanos(dueNanos - System.nanoTime()), arrival);
   }
 
   private void upload(long dueNanos) {
-    String key = createKey();
-    var content = new Content(random.nextLong(), plan.sizes().drawSize(random));
-    boolean isSmall = content.size() <= MAX_SMALL_PUT_BYTES;
+    attemptUpload(createKey(), createContent(), dueNanos, dueNanos, 0);
+  }
+
+  /** Repeats a failed upload after the random, growing delay that the AWS SDKs use. */
+  private void attemptUpload(
+      String key, Content content, long dueNanos, long attemptDueNanos, int retryIndex) {
     send(
         plan.uploadRegion(),
         S3Request.createPut(key, content),
         response -> {
-          long waitNanos = response.endNanos() - dueNanos;
-          record(
-              isSmall ? LoadReport.SMALL_PUT : LoadReport.LARGE_PUT, dueNanos, response, waitNanos);
-          if (!isSmall) {
-            waitNanos = response.endNanos() - response.lastByteSentNanos();
-            record(LoadReport.LARGE_PUT_FROM_LAST_BYTE, dueNanos, response, waitNanos);
+          if (plan.retryCount() > 0 && attemptDueNanos >= measureNanos) {
+            report.recordUploadAttempt(
+                (response.endNanos() - measureNanos) / 1_000_000_000,
+                response,
+                response.endNanos() - attemptDueNanos);
           }
-          if (response.isSuccess()) {
-            followUpload(key, content, dueNanos, response);
+          boolean isRetryable = response.status() <= 0 || response.status() >= 500;
+          if (!isRetryable || retryIndex == plan.retryCount()) {
+            finishUpload(key, content, dueNanos, response);
+            return;
           }
+          long delayNanos = random.nextLong(BASE_BACKOFF_NANOS << Math.min(retryIndex, 4));
+          long retryNanos = System.nanoTime() + delayNanos;
+          activityCount++;
+          scheduler.schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                attemptUpload(key, content, dueNanos, retryNanos, retryIndex + 1);
+                endActivity();
+              });
+        });
+  }
+
+  private void finishUpload(String key, Content content, long dueNanos, S3Response response) {
+    boolean isSmall = content.size() <= MAX_SMALL_PUT_BYTES;
+    long waitNanos = response.endNanos() - dueNanos;
+    record(isSmall ? LoadReport.SMALL_PUT : LoadReport.LARGE_PUT, dueNanos, response, waitNanos);
+    if (!isSmall) {
+      waitNanos = response.endNanos() - response.lastByteSentNanos();
+      record(LoadReport.LARGE_PUT_FROM_LAST_BYTE, dueNanos, response, waitNanos);
+    }
+    if (response.isSuccess()) {
+      followUpload(key, content, dueNanos, response);
+    }
+  }
+
+  private void startReadingHotObjects() {
+    List<Map.Entry<String, Content>> objects = new ArrayList<>();
+    for (int i = 0; i < HOT_OBJECT_COUNT; i++) {
+      String key = createSetupKey(i);
+      Content content = createContent();
+      uploadForSetup(key, content, () -> objects.add(Map.entry(key, content)));
+    }
+    startArrivals(
+        measureNanos,
+        endNanos,
+        plan.getRate(),
+        dueNanos -> {
+          if (!objects.isEmpty()) {
+            var object = objects.get((int) Math.pow(objects.size(), random.nextDouble()) - 1);
+            readBack(object.getKey(), object.getValue(), dueNanos);
+          }
+        });
+  }
+
+  /** The viewers arrive within a second, and keep their connections until the end of the run. */
+  private void startStalledViewers() {
+    String key = createSetupKey(HOT_OBJECT_COUNT);
+    uploadForSetup(
+        key,
+        new Content(random.nextLong(), STALLED_OBJECT_BYTES),
+        () -> {
+          long fromNanos = Math.max(measureNanos, System.nanoTime());
+          startArrivals(
+              fromNanos,
+              fromNanos + 1_000_000_000,
+              plan.stalledViewerCount(),
+              _ -> client.send(selectEndpoint(plan.readRegion()), S3Request.createStalledGet(key)));
+        });
+    activityCount++;
+    scheduler.schedule(Duration.ofNanos(endNanos - System.nanoTime()), this::endActivity);
+  }
+
+  private void uploadForSetup(String key, Content content, Runnable onStored) {
+    send(
+        plan.uploadRegion(),
+        S3Request.createPut(key, content),
+        response -> {
+          if (!response.isSuccess()) {
+            throw new IllegalStateException(
+                "Cannot upload %s: %s".formatted(key, response.describe()));
+          }
+          onStored.run();
         });
   }
 
@@ -202,10 +308,9 @@ public final class LoadGenerator {
   }
 
   private void send(String region, S3Request request, Consumer<S3Response> onResponse) {
-    List<URI> endpoints = target.getRegion(region).endpoints();
     activityCount++;
     client
-        .send(endpoints.get(random.nextInt(endpoints.size())), request)
+        .send(selectEndpoint(region), request)
         .thenAccept(onResponse)
         .whenComplete(
             (_, failure) -> {
@@ -214,6 +319,11 @@ public final class LoadGenerator {
               }
               endActivity();
             });
+  }
+
+  private URI selectEndpoint(String region) {
+    List<URI> endpoints = target.getRegion(region).endpoints();
+    return endpoints.get(random.nextInt(endpoints.size()));
   }
 
   private void record(String operation, long dueNanos, S3Response response, long latencyNanos) {
@@ -230,6 +340,14 @@ public final class LoadGenerator {
 
   private boolean isOverwriting() {
     return plan.keyPattern() == LoadPlan.KeyPattern.ZIPF;
+  }
+
+  private Content createContent() {
+    return new Content(random.nextLong(), plan.sizes().drawSize(random));
+  }
+
+  private String createSetupKey(int index) {
+    return "bench-setup/" + generatorId + "/" + index;
   }
 
   private String createKey() {

@@ -19,6 +19,7 @@ public final class LoadReport {
   private final double roundTripMillis;
   private final Map<String, LatencyRecord> latencies = new TreeMap<>();
   private final Map<String, Long> errorCounts = new TreeMap<>();
+  private final Timeline uploadTimeline = new Timeline();
   private long uploadCount;
   private long uploadedBytes;
 
@@ -40,6 +41,7 @@ public final class LoadReport {
     report.totalUploadCount = json.required("total_upload_count").asLong();
     report.uploadedBytes = json.required("uploaded_bytes").asLong();
     report.wrongAnswerCount = json.required("wrong_answer_count").asLong();
+    report.uploadTimeline.readState(json.path("upload_timeline"));
     json.required("errors")
         .forEachEntry((cause, count) -> report.errorCounts.put(cause, count.asLong()));
     json.required("operations")
@@ -53,6 +55,16 @@ public final class LoadReport {
     } else {
       getLatencies(operation).recordFailure();
       errorCounts.merge(operation + ": " + response.describe(), 1L, Long::sum);
+    }
+  }
+
+  /** Records one attempt of an upload that may have several. */
+  void recordUploadAttempt(long secondIndex, S3Response response, long latencyNanos) {
+    uploadTimeline.recordAttempt(secondIndex, response, latencyNanos);
+    if (response.isSlowDown()) {
+      getLatencies("put_attempt_refused").recordSuccess(latencyNanos);
+    } else {
+      recordResponse("put_attempt_admitted", response, latencyNanos);
     }
   }
 
@@ -81,6 +93,7 @@ public final class LoadReport {
   public LoadReport add(LoadReport other) {
     other.latencies.forEach((name, record) -> getLatencies(name).add(record));
     other.errorCounts.forEach((cause, count) -> errorCounts.merge(cause, count, Long::sum));
+    uploadTimeline.add(other.uploadTimeline);
     totalUploadCount += other.totalUploadCount;
     uploadCount += other.uploadCount;
     uploadedBytes += other.uploadedBytes;
@@ -127,6 +140,9 @@ public final class LoadReport {
             .put("uploaded_bytes", uploadedBytes)
             .put("wrong_answer_count", wrongAnswerCount);
     errorCounts.forEach(json.putObject("errors")::put);
+    if (withHistograms) {
+      uploadTimeline.writeState(json.putArray("upload_timeline"));
+    }
     ObjectNode operations = json.putObject("operations");
     latencies.forEach(
         (name, record) -> {
