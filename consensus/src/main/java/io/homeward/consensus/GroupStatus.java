@@ -31,6 +31,11 @@ public record GroupStatus(
      * {@link ReplicatedGroup#forceResume}.
      */
     AWAITING_VOTERS,
+    /**
+     * No leader can form, and every voter has answered, but their logs may lack commits. Only
+     * {@link ReplicatedGroup#forceResume} resumes the group.
+     */
+    AWAITING_CONSENT,
     /** Stopped by a disk error or a state machine exception. */
     FAILED
   }

@@ -68,7 +68,7 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
 
   /**
    * Resumes a group that has no leader from the best log of the voters that answer, which must be a
-   * majority. <b>Commits that only absent voters hold are lost.</b> Call it on one replica.
+   * majority. <b>Commits that none of them holds are lost.</b> Call it on one replica.
    */
   CompletableFuture<Void> forceResume();
 

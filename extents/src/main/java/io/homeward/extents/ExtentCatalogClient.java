@@ -2,6 +2,7 @@ package io.homeward.extents;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import io.homeward.cluster.ClusterView;
 import io.homeward.common.Futures;
@@ -24,6 +25,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -143,6 +145,19 @@ public final class ExtentCatalogClient {
                     .setCheckRedundancy(CheckRedundancy.newBuilder().addAllFragments(group)))
         .thenApply(
             responses -> responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK));
+  }
+
+  /** Returns the fragments whose extent does not exist, or that overlap a released range. */
+  public CompletableFuture<Set<Fragment>> findDeadFragments(List<Fragment> fragments) {
+    return callPerShard(
+            fragments,
+            Fragment::getExtentId,
+            group -> CatalogRequest.newBuilder().setFindDeadFragments(toFragmentList(group)))
+        .thenApply(
+            responses ->
+                responses.stream()
+                    .flatMap(each -> each.getDeadFragmentsList().stream())
+                    .collect(toSet()));
   }
 
   /** Reports replicas that are missing, short or corrupt, so that they are replaced. */

@@ -1,7 +1,9 @@
 package io.homeward.extents;
 
+import com.google.protobuf.ByteString;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.ByteRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,12 @@ public interface ShardRouter {
 
   /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */
   CompletableFuture<Void> fenceSession(int shardId, long sessionId);
+
+  /**
+   * Scans the shard's next objects for those that refer to a missing extent or a released range. It
+   * needs feature version 2. {@code cursor} is empty at the start.
+   */
+  CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor);
 
   /** Returns all of the shard's owner rows for the extent, by linearizable reads. */
   CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId);

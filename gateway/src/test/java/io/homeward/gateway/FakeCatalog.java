@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
@@ -15,6 +16,7 @@ import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.UpdateExtents;
+import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -167,6 +169,11 @@ final class FakeCatalog implements ShardRouter {
         .getSealsList()
         .forEach(seal -> rows.get(seal.getExtentId()).sealedLength = seal.getLength());
     update.getSettledExtentIdsList().forEach(extentId -> rows.get(extentId).isSettled = true);
+  }
+
+  @Override
+  public CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -27,6 +27,7 @@ final class ShardCallers {
   private static Callers getCallers(Command command) {
     return switch (command.getKindCase()) {
       case WRITE, CLOSE_BUCKET, REOPEN_BUCKET -> Callers.GATEWAYS;
+      case START_RESUME, MINIMUM_INCARNATION, FINISH_RESUME -> Callers.INDEX_NODES;
       case MINIMUM_MAP_VERSION -> Callers.GATEWAYS;
       case CATALOG, FENCE_SESSION_ID, TRIM_RELEASES, EXPIRE_UPLOAD_NUMBER, KIND_NOT_SET ->
           Callers.INDEX_NODES;
@@ -36,9 +37,9 @@ final class ShardCallers {
   private static Callers getCallers(Query query) {
     return switch (query.getKindCase()) {
       case CATALOG -> getCallers(query.getCatalog());
-      case LOOKUP, FIND_KEYS -> Callers.MEMBERS;
+      case LOOKUP, FIND_KEYS, DANGLING_KEYS_CURSOR -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
-      case SCAN, OWNED_RANGES, KIND_NOT_SET -> Callers.INDEX_NODES;
+      case SCAN, OWNED_RANGES, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
     };
   }
 
@@ -50,7 +51,7 @@ final class ShardCallers {
       case LOCATE_EXTENTS, REPORT_DAMAGE, LIST_REFERENCES, LIST_EXTENTS, GET_STATISTICS ->
           Callers.MEMBERS;
       case REBALANCE -> Callers.ADMIN_EXECUTORS;
-      case REQUEST_NOT_SET -> Callers.INDEX_NODES;
+      case FIND_DEAD_FRAGMENTS, REQUEST_NOT_SET -> Callers.INDEX_NODES;
     };
   }
 }

@@ -2,8 +2,11 @@ package io.homeward.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.net.UrlEscapers;
+import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentRows;
@@ -14,6 +17,7 @@ import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ListExtents;
+import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
@@ -31,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One run of fsck, which changes nothing. It compares every node with every shard, and then judges
- * every extent row by the replicas that were found defective.
+ * every extent row by the replicas that were found defective, and every object by the extent rows.
  */
 final class ConsistencyCheck {
   /** A retired replica is a leak only if it outlasts its regular deletion. */
@@ -50,6 +54,7 @@ final class ConsistencyCheck {
   private final List<String> problems = new ArrayList<>();
   private long checkedReplicaCount;
   private long missingExtentCount;
+  private long danglingObjectCount;
   private long underReplicatedExtentCount;
   private long leakedReplicaCount;
   private long leakedBytes;
@@ -84,6 +89,7 @@ final class ConsistencyCheck {
                 new FsckReport(
                     checkedReplicaCount,
                     missingExtentCount,
+                    danglingObjectCount,
                     underReplicatedExtentCount,
                     leakedReplicaCount,
                     leakedBytes,
@@ -133,7 +139,48 @@ final class ConsistencyCheck {
   private CompletableFuture<Void> checkShard(Shard shard) {
     return ExtentPages.forEachRow(
             router, shard.getId(), ListExtents.Filter.FILTER_ALL, this::checkExtent)
+        .thenCompose(_ -> checkObjects(shard))
         .exceptionally(failure -> addUnreachable("shard " + shard.getId(), failure));
+  }
+
+  private CompletableFuture<Void> checkObjects(Shard shard) {
+    if (snapshot.featureVersion() < FeatureVersion.V2) {
+      return completedFuture(null);
+    }
+    var done = new CompletableFuture<Void>();
+    checkObjectPage(shard, ByteString.EMPTY, done);
+    return done;
+  }
+
+  private void checkObjectPage(Shard shard, ByteString cursor, CompletableFuture<Void> done) {
+    router
+        .findDanglingKeys(shard.getId(), cursor)
+        .whenComplete(
+            (page, failure) -> {
+              if (failure != null) {
+                done.completeExceptionally(failure);
+                return;
+              }
+              page.getKeysList().forEach(this::addDanglingObject);
+              if (page.getNextCursor().isEmpty()) {
+                done.complete(null);
+              } else {
+                checkObjectPage(shard, page.getNextCursor(), done);
+              }
+            });
+  }
+
+  private void addDanglingObject(FoundKey key) {
+    snapshot
+        .findBucket(key.getBucketId())
+        .ifPresent(
+            bucket -> {
+              danglingObjectCount++;
+              addProblem(
+                  "dangling: object %s/%s refers to bytes that the index no longer has"
+                      .formatted(
+                          bucket.getName(), UrlEscapers.urlFragmentEscaper().escape(key.getKey())));
+            });
   }
 
   private void checkExtent(ExtentRow row) {

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param checkedReplicaCount replicas that rows refer to, on the nodes that were checked
  * @param missingExtentCount extents with live bytes that the remaining replicas do not cover
+ * @param danglingObjectCount objects that refer to an extent without a row, or to a released range
  * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
  *     on a node that is down
  * @param leakedReplicaCount replicas that stayed on a disk although no row refers to them
@@ -17,6 +18,7 @@ import java.util.List;
 public record FsckReport(
     long checkedReplicaCount,
     long missingExtentCount,
+    long danglingObjectCount,
     long underReplicatedExtentCount,
     long leakedReplicaCount,
     long leakedBytes,
@@ -25,6 +27,7 @@ public record FsckReport(
 
   public boolean isClean() {
     return missingExtentCount == 0
+        && danglingObjectCount == 0
         && underReplicatedExtentCount == 0
         && leakedReplicaCount == 0
         && unreachable.isEmpty();

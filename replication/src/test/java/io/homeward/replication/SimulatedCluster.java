@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.homeward.cluster.NodeHealth;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
@@ -19,6 +20,7 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Replica;
@@ -136,6 +138,12 @@ final class SimulatedCluster {
       @Override
       public CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request) {
         return rpc.call(INDEX_NODE_ID, createMethod(shardId), request, OPTIONS);
+      }
+
+      @Override
+      public CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor) {
+        // These shards have no object rows.
+        return completedFuture(FoundKeys.getDefaultInstance());
       }
 
       @Override

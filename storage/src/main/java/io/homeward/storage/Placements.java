@@ -1,6 +1,8 @@
 package io.homeward.storage;
 
 import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Packing;
 import io.homeward.protocol.storage.Placement;
@@ -99,6 +101,14 @@ public final class Placements {
       total += range.getLength();
     }
     return total;
+  }
+
+  /**
+   * Returns whether {@code fragment} was written to {@code extent}, and not to another of its id.
+   */
+  public static boolean belongsTo(Fragment fragment, ExtentLocation extent) {
+    return fragment.getExtentId() == extent.getExtentId()
+        && (fragment.getExtentNonce() == 0 || fragment.getExtentNonce() == extent.getNonce());
   }
 
   public static ReplicaKey createKey(long extentId, long replicaId) {

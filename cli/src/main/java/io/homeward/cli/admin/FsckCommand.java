@@ -32,6 +32,7 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
     report.problems().forEach(output::println);
     output.println("Checked replicas:         " + report.checkedReplicaCount());
     output.println("Missing extents:          " + report.missingExtentCount());
+    output.println("Dangling objects:         " + report.danglingObjectCount());
     output.println("Under-replicated extents: " + report.underReplicatedExtentCount());
     output.println(
         "Leaked replicas:          %d (%s)"

@@ -3,10 +3,11 @@ package io.homeward.cli.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.operations.api.AdminClient;
-import io.homeward.operations.api.AdminMessages.GroupId;
+import io.homeward.operations.api.AdminMessages.GroupSelection;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -38,23 +39,26 @@ public final class ShardCommands {
 
   @Command(
       name = "force-resume",
-      description = "Resume a shard that waits for voters which are gone for good.")
+      description = "Resume the shards that wait for lost voters, or that have lost disks.")
   static final class ForceResume extends OperationCommand {
-    @Parameters(paramLabel = "SHARD", description = "Its id, or 0 for the map.")
-    private int groupId;
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "SHARD",
+        description = "Its id, or 0 for the map. Default: every shard without a leader.")
+    private @Nullable Integer groupId;
 
     @Option(
         names = "--accept-data-loss",
-        description = "Confirm that writes which only the absent voters hold are lost.")
+        description = "Confirm that writes which none of the running voters holds are lost.")
     private boolean isLossAccepted;
 
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
       checkArgument(
           isLossAccepted,
-          "An absent voter may hold the only good copy of an acknowledged write, which would be"
-              + " lost. Start the absent voters if you can, or confirm with --accept-data-loss");
-      return client.call(AdminMethods.FORCE_RESUME, new GroupId(groupId));
+          "An absent voter or a replaced disk may hold the only good copy of an acknowledged write,"
+              + " which would be lost. Bring them back if you can, or confirm with --accept-data-loss");
+      return client.call(AdminMethods.FORCE_RESUME, new GroupSelection(groupId));
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
 import io.homeward.protocol.consensus.JoinRequest;
@@ -46,6 +47,7 @@ public final class GroupFinder {
   private @Nullable ReplicaReport leaderReport;
   private @Nullable List<Integer> awaitedNodeIds;
   private long lastLeaderNanos;
+  private boolean isConsentNeeded;
   private boolean isClosed;
 
   public GroupFinder(int nodeId, LocalReplica replica, GroupPeers peers) {
@@ -78,6 +80,11 @@ public final class GroupFinder {
   /** Returns the voters that do not answer, if the group cannot elect a leader. */
   public Optional<List<Integer>> findAwaitedNodeIds() {
     return Optional.ofNullable(awaitedNodeIds);
+  }
+
+  /** Returns the state of a group for which {@link #findAwaitedNodeIds} is present. */
+  public GroupStatus.State getAwaitingState() {
+    return isConsentNeeded ? GroupStatus.State.AWAITING_CONSENT : GroupStatus.State.AWAITING_VOTERS;
   }
 
   public CompletableFuture<Void> forceResume() {
@@ -131,9 +138,10 @@ public final class GroupFinder {
   private CompletableFuture<Duration> handleLeaderless(Survey survey) {
     boolean isElectionExpected = survey.isResuming() || survey.canElectLeader();
     awaitedNodeIds = isElectionExpected ? null : survey.listAbsentNodeIds();
+    isConsentNeeded = survey.isComplete() && !survey.isLossless();
     boolean isOverdue = scheduler.getNanoTime() - lastLeaderNanos > MAX_ELECTION_DURATION.toNanos();
     // Every voter must answer anyway, so the one with the lowest id can coordinate.
-    if (survey.isComplete()
+    if (survey.isLossless()
         && survey.getVoterNodeIds().getFirst() == nodeId
         && (!isElectionExpected || (isOverdue && !survey.isResuming()))) {
       lastLeaderNanos = scheduler.getNanoTime();

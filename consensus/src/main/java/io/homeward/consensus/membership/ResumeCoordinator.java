@@ -2,7 +2,6 @@ package io.homeward.consensus.membership;
 
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
-import io.homeward.consensus.Terms;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeRequest;
@@ -37,7 +36,7 @@ final class ResumeCoordinator {
     this.peers = peers;
   }
 
-  /** With {@code isForced}, a majority of the voters is enough. */
+  /** With {@code isForced}, a majority of the voters is enough, and commits may be lost. */
   CompletableFuture<Void> resumeGroup(Survey survey, boolean isForced) {
     requireResumable(survey, isForced);
     List<Integer> nodeIds =
@@ -59,8 +58,11 @@ final class ResumeCoordinator {
     if (survey.findLeader().isPresent()) {
       throw createRefusal("it has a leader");
     }
-    if (survey.isComplete() || (isForced && survey.hasMajority())) {
+    if (survey.isLossless() || (isForced && survey.hasMajority())) {
       return;
+    }
+    if (survey.isComplete()) {
+      throw createRefusal("it may have lost commits");
     }
     throw createRefusal(
         survey.isEveryLogEmpty()
@@ -82,10 +84,6 @@ final class ResumeCoordinator {
                         ? reports.get(nodeId).getMember()
                         : Member.newBuilder().setNodeId(nodeId).build())
             .toList();
-    long term =
-        frozen.isComplete()
-            ? frozen.getHighestTerm() + 1
-            : Terms.getTermAfterForcedResume(frozen.getHighestTerm());
     LOG.info(
         "Group {} starts from the log of nodeId={} at index={}, without nodeIds={}",
         peers.groupId(),
@@ -95,7 +93,7 @@ final class ResumeCoordinator {
     ResumeRequest request =
         ResumeRequest.newBuilder()
             .setGroupId(peers.groupId())
-            .setTerm(term)
+            .setTerm(frozen.getNextTerm())
             .setBestLogTerm(best.getLastLogTerm())
             .build();
     List<CompletableFuture<ResumeResponse>> followerStarts =

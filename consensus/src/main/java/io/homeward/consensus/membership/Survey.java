@@ -1,5 +1,6 @@
 package io.homeward.consensus.membership;
 
+import io.homeward.consensus.Terms;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.util.Comparator;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * @param initialNodeIds the voters of the group if it has never existed
  */
 record Survey(Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds) {
+  /** A group has at least four voters, so every commit is on this many disks. */
+  private static final int MIN_COMMIT_DISK_COUNT = 3;
+
   /** Returns the report of the replica that claims the leadership in the highest term. */
   Optional<ReplicaReport> findLeader() {
     return reports.values().stream()
@@ -67,6 +71,38 @@ record Survey(Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds)
   boolean isComplete() {
     return listAbsentNodeIds().isEmpty()
         && (!isEveryLogEmpty() || reports.values().stream().allMatch(ReplicaReport::getMayCreate));
+  }
+
+  /** Returns the voters that answered with an empty log. */
+  List<Integer> listEmptyNodeIds() {
+    return getVoterNodeIds().stream()
+        .filter(nodeId -> reports.containsKey(nodeId) && reports.get(nodeId).getLastLogIndex() == 0)
+        .toList();
+  }
+
+  /**
+   * Returns whether so many voters have an empty log that a commit may have been on those alone. A
+   * group that is still being created has no commit to lose.
+   */
+  boolean hasLostQuorum() {
+    return !isEveryLogEmpty()
+        && listEmptyNodeIds().size() >= MIN_COMMIT_DISK_COUNT
+        && !reports.values().stream().allMatch(ReplicaReport::getMayCreate);
+  }
+
+  /** Returns whether the group may resume without an operator's consent. */
+  boolean isLossless() {
+    return isComplete() && !hasLostQuorum();
+  }
+
+  /** Returns the term in which the group starts from these reports. */
+  long getNextTerm() {
+    if (isEveryLogEmpty()) {
+      return getHighestTerm() + 1;
+    }
+    return isLossless()
+        ? Terms.getTermAfterResume(getHighestTerm())
+        : Terms.getTermAfterForcedResume(getHighestTerm());
   }
 
   /** Returns whether the voters that answered are enough to commit, and to stop the others. */

@@ -247,7 +247,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
           targetNodeIds.stream().filter(id -> !voterState.isAvailable(id)).toList();
     } else if (getLeadership().leaderNodeId() == Leadership.NO_LEADER
         && finder.findAwaitedNodeIds().isPresent()) {
-      state = State.AWAITING_VOTERS;
+      state = finder.getAwaitingState();
       unavailableNodeIds = finder.findAwaitedNodeIds().orElseThrow();
     }
     return new GroupStatus(

@@ -66,6 +66,20 @@ public final class InMemoryConsensus {
     getLog(groupId).setAvailable(isAvailable);
   }
 
+  /** Returns the number of commands that a group has committed. */
+  public int getCommitCount(int groupId) {
+    return getLog(groupId).getCommittedEntries().size();
+  }
+
+  /**
+   * Resumes a group from disks that hold only its first {@code keptCommitCount} commands. If that
+   * loses any, the group's nodes must be stopped. The term continues from the last kept command, so
+   * it may repeat one of the lost history.
+   */
+  public void resumeGroup(int groupId, int keptCommitCount, boolean isForced) {
+    getLog(groupId).resume(keptCommitCount, isForced);
+  }
+
   /** Returns the true leader, or {@link io.homeward.consensus.Leadership#NO_LEADER}. */
   public int getLeaderNodeId(int groupId) {
     return getLog(groupId).getLeaderNodeId();

@@ -1,10 +1,13 @@
 package io.homeward.consensus.testing;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.Leadership;
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -68,6 +71,18 @@ final class InMemoryLog {
     if (!voterNodeIds.contains(leaderNodeId)) {
       deposeLeader();
     }
+  }
+
+  void resume(int keptCommitCount, boolean isForced) {
+    List<Entry> lostEntries = committedEntries.subList(keptCommitCount, committedEntries.size());
+    checkState(lostEntries.isEmpty() || replicas.isEmpty(), "A replica has applied a lost entry");
+    entriesInFlight.clear();
+    if (!lostEntries.isEmpty()) {
+      lostEntries.clear();
+      term = committedEntries.isEmpty() ? 0 : committedEntries.getLast().context().term();
+    }
+    term = isForced ? Terms.getTermAfterForcedResume(term) : Terms.getTermAfterResume(term);
+    deposeLeader();
   }
 
   void electLeader(int nodeId) {

@@ -13,6 +13,7 @@ import io.homeward.protocol.extents.SessionRow;
 import io.homeward.protocol.extents.SlotRow;
 import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.storage.Placements;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ public final class CatalogReader {
 
   static final int FORMAT_VERSION = 1;
   private static final int UNLIMITED = Integer.MAX_VALUE;
+  private static final CatalogHeader INITIAL_HEADER =
+      CatalogHeader.newBuilder().setFormatVersion(FORMAT_VERSION).setNextNumber(1).build();
 
   private final KeyValueReader store;
 
@@ -46,6 +49,10 @@ public final class CatalogReader {
 
   /** Returns the lowest number that has not been allocated. */
   public long getNextNumber() {
+    return getHeader().getNextNumber();
+  }
+
+  CatalogHeader getHeader() {
     Optional<CatalogHeader> header = find(CatalogKeys.create(Table.HEADER), CatalogHeader.parser());
     int formatVersion = header.map(CatalogHeader::getFormatVersion).orElse(FORMAT_VERSION);
     if (formatVersion > FORMAT_VERSION) {
@@ -53,7 +60,30 @@ public final class CatalogReader {
           "The extent catalog has formatVersion=%d, but this program reads up to %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    return header.map(CatalogHeader::getNextNumber).orElse(1L);
+    return header.orElse(INITIAL_HEADER);
+  }
+
+  /** Returns the highest incarnation that any slot has had. */
+  public int getHighestIncarnation() {
+    return scan(CatalogKeys.create(Table.SLOT), (key, value) -> parse(key, value, SlotRow.parser()))
+        .stream()
+        .mapToInt(SlotRow::getIncarnation)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether the extent of {@code fragment} exists, and has released none of its bytes. */
+  public boolean isLive(Fragment fragment) {
+    long endOffset = fragment.getOffset() + fragment.getLength();
+    return findExtent(fragment.getExtentId())
+        .filter(row -> Placements.belongsTo(fragment, row.getLocation()))
+        .filter(row -> !row.getSealed() || endOffset <= row.getLength())
+        .filter(
+            row ->
+                row.getReleasedBytes() == 0
+                    || listReleasedRanges(fragment.getExtentId(), fragment.getOffset(), endOffset)
+                        .isEmpty())
+        .isPresent();
   }
 
   Optional<SlotRow> findSlot(int slot) {

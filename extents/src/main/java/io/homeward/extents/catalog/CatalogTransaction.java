@@ -6,7 +6,6 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.catalog.CatalogKeys.Table;
 import io.homeward.protocol.extents.CatalogCommand;
-import io.homeward.protocol.extents.CatalogHeader;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.RetiredReplica;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes of one command, and the response that reports them to the leader. */
 final class CatalogTransaction {
-  /** A forced resume may lose allocations, so each one starts a new block of numbers. */
-  private static final int NUMBERS_PER_RESUME_BITS = 40;
-
   private final KeyValueBatch batch;
   private final CatalogReader reader;
   private final EntryContext context;
@@ -77,16 +73,8 @@ final class CatalogTransaction {
     response.setStatus(CatalogResponse.Status.STATUS_REJECTED);
   }
 
-  long allocateNumber() {
-    long number =
-        Math.max(reader.getNextNumber(), (long) getForcedResumeCount() << NUMBERS_PER_RESUME_BITS);
-    put(
-        CatalogKeys.create(Table.HEADER),
-        CatalogHeader.newBuilder()
-            .setFormatVersion(CatalogReader.FORMAT_VERSION)
-            .setNextNumber(number + 1)
-            .build());
-    return number;
+  CatalogIds getIds() {
+    return new CatalogIds(batch, context);
   }
 
   void put(byte[] key, MessageLite value) {

@@ -19,6 +19,18 @@ public final class ExtentCatalog {
     this.homeRegion = homeRegion;
   }
 
+  /** Skips the ids that lost commits may have issued. {@code seed} is random. */
+  public void skipIds(KeyValueBatch batch, EntryContext context, long seed) {
+    new CatalogIds(batch, context).skipNumbers(seed);
+  }
+
+  /** Expires the sessions of every slot below {@code incarnation}, and opens none below it. */
+  public void expireSessionsBelow(KeyValueBatch batch, EntryContext context, int incarnation) {
+    new SessionCommands(
+            new CatalogTransaction(batch, context, CatalogCommand.getDefaultInstance(), homeRegion))
+        .expireSessionsBelow(incarnation);
+  }
+
   /** Applies one committed command. A refusal is a status of the response. */
   public CatalogResponse apply(KeyValueBatch batch, EntryContext context, CatalogCommand command) {
     var transaction = new CatalogTransaction(batch, context, command, homeRegion);

@@ -39,10 +39,10 @@ final class RelocationCommands {
         row -> {
           TaskLease.Builder lease = grant.getLease().toBuilder();
           lease
-              .setLeaseId(transaction.allocateNumber())
+              .setLeaseId(transaction.getIds().allocateNumber())
               .setCutoffMillis(transaction.getNowMillis());
           for (Replica.Builder target : lease.getTargetsBuilderList()) {
-            target.setReplicaId(transaction.allocateNumber());
+            target.setReplicaId(transaction.getIds().allocateNumber());
           }
           row.setLease(lease);
         });

@@ -8,7 +8,7 @@ import io.homeward.protocol.extents.SlotRow;
 
 /** Opens, expires and forgets sessions. */
 final class SessionCommands {
-  /** A forced resume may lose incarnations, so each one starts a new block of them. */
+  /** Before feature version 2, each forced resume starts a new block of incarnations. */
   private static final int INCARNATIONS_PER_RESUME_BITS = 24;
 
   private final CatalogTransaction transaction;
@@ -25,10 +25,7 @@ final class SessionCommands {
     if (slot.getOpenToken() != open.getOpenToken() || !reader.isSessionActive(sessionId)) {
       // Invariant: only a slot's last session is active, because a fence covers all earlier ones.
       expireSession(sessionId);
-      int incarnation =
-          Math.max(
-              slot.getIncarnation() + 1,
-              transaction.getForcedResumeCount() << INCARNATIONS_PER_RESUME_BITS);
+      int incarnation = Math.max(slot.getIncarnation() + 1, getMinimumIncarnation());
       sessionId = SessionIds.create(open.getSlot(), incarnation);
       transaction.put(
           CatalogKeys.create(Table.SLOT, open.getSlot()),
@@ -39,6 +36,18 @@ final class SessionCommands {
       putSession(sessionId, SessionRow.getDefaultInstance());
     }
     transaction.getResponse().setSessionId(sessionId);
+  }
+
+  private int getMinimumIncarnation() {
+    int logged = reader.getHeader().getMinimumIncarnation();
+    return logged > 0 ? logged : transaction.getForcedResumeCount() << INCARNATIONS_PER_RESUME_BITS;
+  }
+
+  void expireSessionsBelow(int incarnation) {
+    transaction.getIds().raiseMinimumIncarnation(incarnation);
+    reader.listSessionIds().stream()
+        .filter(sessionId -> SessionIds.getIncarnation(sessionId) < incarnation)
+        .forEach(this::expireSession);
   }
 
   void expireSession(long sessionId) {

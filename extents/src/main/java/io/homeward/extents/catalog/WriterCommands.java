@@ -83,7 +83,7 @@ final class WriterCommands {
       placement.addReplicas(
           Replica.newBuilder()
               .setNodeId(spec.getNodeIds(i))
-              .setReplicaId(transaction.allocateNumber())
+              .setReplicaId(transaction.getIds().allocateNumber())
               .setCodeIndex(Placements.isCoded(spec.getLayout()) ? i : 0));
     }
     ExtentRow row =
@@ -91,7 +91,9 @@ final class WriterCommands {
             .setSessionId(sessionId)
             .setLocation(
                 ExtentLocation.newBuilder()
-                    .setExtentId(ExtentIds.create(shardId, transaction.allocateNumber()))
+                    .setExtentId(
+                        ExtentIds.create(shardId, transaction.getIds().allocateExtentNumber()))
+                    .setNonce(spec.getNonce())
                     .setEpoch(1)
                     .setRegion(spec.getRegion())
                     .setPlacement(placement))
@@ -188,8 +190,10 @@ final class WriterCommands {
   private void release(ExtentRow.Builder row, List<Fragment> fragments, long dropAfterMillis) {
     var released = new ReleasedSet(transaction, row);
     for (Fragment fragment : fragments) {
-      released.add(
-          fragment.getOffset(), fragment.getOffset() + fragment.getLength(), dropAfterMillis);
+      if (Placements.belongsTo(fragment, row.getLocation())) {
+        released.add(
+            fragment.getOffset(), fragment.getOffset() + fragment.getLength(), dropAfterMillis);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.homeward.extents.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.extents.leader.Task.Lane;
 import io.homeward.protocol.extents.AbandonTask;
@@ -80,6 +81,15 @@ public final class CatalogLeader implements AutoCloseable {
                   CatalogQueries.locateExtents(
                       catalog, request.getLocateExtents().getExtentIdsList()));
       case CHECK_REDUNDANCY -> checkRedundancy(request.getCheckRedundancy().getFragmentsList());
+      case FIND_DEAD_FRAGMENTS ->
+          log.read(
+              catalog ->
+                  CatalogResponse.newBuilder()
+                      .addAllDeadFragments(
+                          request.getFindDeadFragments().getFragmentsList().stream()
+                              .filter(fragment -> !catalog.isLive(fragment))
+                              .toList())
+                      .build());
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
       case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
       case COMPLETE_TASK -> completeTask(request.getCompleteTask());
@@ -93,6 +103,11 @@ public final class CatalogLeader implements AutoCloseable {
       case GET_STATISTICS -> log.read(queries::getStatistics);
       case REQUEST_NOT_SET -> completedFuture(createResponse(false));
     };
+  }
+
+  /** Starts the recovery of the sessions that a command outside the catalog has expired. */
+  public void recoverExpiredSessions() {
+    sessions.endExpiredSessions();
   }
 
   @Override
@@ -116,7 +131,17 @@ public final class CatalogLeader implements AutoCloseable {
             .anyMatch(nodes::isRemoved);
     return namesRemovedNode
         ? completedFuture(createResponse(false))
-        : log.proposeForCaller(CatalogCommand.newBuilder().setRegisterExtents(register));
+        : log.proposeForCaller(CatalogCommand.newBuilder().setRegisterExtents(addNonces(register)));
+  }
+
+  private RegisterExtents addNonces(RegisterExtents register) {
+    RegisterExtents.Builder changed = register.toBuilder();
+    if (environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2) {
+      changed
+          .getExtentsBuilderList()
+          .forEach(spec -> spec.setNonce(environment.random().nextLong() | 1));
+    }
+    return changed.build();
   }
 
   private CompletableFuture<CatalogResponse> checkRedundancy(List<Fragment> fragments) {

@@ -95,6 +95,13 @@ final class SessionKeeper {
             });
   }
 
+  void endExpiredSessions() {
+    leasesBySessionId.keySet().stream()
+        .filter(sessionId -> !log.getLocalState().isSessionActive(sessionId))
+        .toList()
+        .forEach(this::end);
+  }
+
   void tick() {
     long nowNanos = environment.getNanoTime();
     leasesBySessionId.replaceAll(

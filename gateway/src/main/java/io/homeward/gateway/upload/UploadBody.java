@@ -115,6 +115,7 @@ final class UploadBody implements Chunk.Listener {
       fragments.add(
           Fragment.newBuilder()
               .setExtentId(extentId)
+              .setExtentNonce(range.extent().getLocation().getNonce())
               .setOffset(range.offset() - mergedLength)
               .setLength(mergedLength + range.length())
               .build());

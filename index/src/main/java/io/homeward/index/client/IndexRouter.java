@@ -1,5 +1,6 @@
 package io.homeward.index.client;
 
+import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.ShardControl;
@@ -72,6 +73,17 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   @Override
   public CompletableFuture<Void> fenceSession(int shardId, long sessionId) {
     return submitCommand(shardId, Command.newBuilder().setFenceSessionId(sessionId));
+  }
+
+  /** Logs that the sessions of every slot below {@code incarnation} have ended. */
+  public CompletableFuture<Void> fenceSessionsBelow(int shardId, int incarnation) {
+    return submitCommand(shardId, Command.newBuilder().setMinimumIncarnation(incarnation));
+  }
+
+  @Override
+  public CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor) {
+    return runQuery(shardId, Query.newBuilder().setDanglingKeysCursor(cursor))
+        .thenApply(QueryResult::getFoundKeys);
   }
 
   @Override

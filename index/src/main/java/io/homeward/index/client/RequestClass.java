@@ -40,7 +40,7 @@ enum RequestClass {
       case LIST_PARTS -> LARGE;
       case LIST -> query.getList().getQuery().getDelimiter().isEmpty() ? LARGE : SCANNING;
       case SCAN -> query.getScan().getQuery().getDelimiter().isEmpty() ? COMPOUND : SCANNING;
-      case FIND_KEYS -> SCANNING;
+      case FIND_KEYS, DANGLING_KEYS_CURSOR -> SCANNING;
       default -> COMPOUND;
     };
   }

@@ -13,13 +13,16 @@ import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -28,13 +31,22 @@ import java.util.function.Function;
  * Serves a shard's requests and runs its background work, for one term in which a replica leads.
  */
 final class LeaderService implements AutoCloseable {
+  private static final CommandResult SESSION_EXPIRED =
+      CommandResult.newBuilder()
+          .setStatus(IndexStatus.INDEX_STATUS_SESSION_FENCED)
+          .setMessage("The session has expired")
+          .build();
+
   private final String homeRegion;
   private final ShardLoop loop;
   private final ReplicatedGroup<Command, CommandResult> group;
+  private final ResumeRecovery recovery;
+  private final SessionVerifier sessions;
   private final WriteProposer writes;
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
   private final UploadExpiry uploadExpiry;
+  private boolean isClosed;
 
   LeaderService(
       Shard shard,
@@ -44,6 +56,10 @@ final class LeaderService implements AutoCloseable {
     this.loop = loop;
     this.group = group;
     homeRegion = shard.getHomeRegion();
+    recovery = new ResumeRecovery(shard, loop, group);
+    sessions =
+        new SessionVerifier(
+            homeRegion, loop.createCatalogClient(), ShardQueries.readHeader(group.getLocalState()));
     writes = new WriteProposer(shard.getId(), loop, group);
     catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
     releases = new ReleaseDelivery(loop, group);
@@ -55,7 +71,15 @@ final class LeaderService implements AutoCloseable {
     releases.scheduleDelivery(targetShardId);
   }
 
+  /** Returns whether the shard refuses writes until it has fenced the sessions before a resume. */
+  boolean isRecovering() {
+    return recovery.isRunning();
+  }
+
   CompletableFuture<Envelope<ShardResponse.Builder>> serveRequest(ShardRequest request) {
+    if (recovery.defersRequest(request)) {
+      return CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()));
+    }
     if (request.hasQuery()) {
       return serveQuery(request.getQuery())
           .thenApply(
@@ -69,18 +93,46 @@ final class LeaderService implements AutoCloseable {
       // Logging it would stop every replica of this release.
       throw new IllegalArgumentException("The command needs a newer release");
     }
-    CompletableFuture<CommandResult> proposal =
-        command.hasWrite()
-            ? writes.proposeWrite(command.getWrite()).orElse(null)
-            : group.propose(command);
-    return proposal == null
-        ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()))
-        : proposal.thenApply(
-            result -> Envelope.of(ShardResponse.newBuilder().setCommandResult(result)));
+    if (command.hasWrite()) {
+      return sessions
+          .verifySession(command.getWrite().getSessionId())
+          .thenCompose(verdict -> serveWrite(command.getWrite(), verdict));
+    }
+    return group
+        .propose(command)
+        .thenApply(
+            result -> {
+              if (command.hasMinimumIncarnation()) {
+                sessions.handleResume();
+                catalog.recoverExpiredSessions();
+              }
+              return createResponse(result);
+            });
+  }
+
+  /** An empty response makes the caller send the write again. */
+  private CompletableFuture<Envelope<ShardResponse.Builder>> serveWrite(
+      Write write, SessionVerifier.Verdict verdict) {
+    Optional<CompletableFuture<CommandResult>> proposal =
+        switch (verdict) {
+          case ACTIVE -> isClosed ? Optional.empty() : writes.proposeWrite(write);
+          case EXPIRED -> Optional.of(CompletableFuture.completedFuture(SESSION_EXPIRED));
+          case UNKNOWN -> Optional.empty();
+        };
+    return proposal
+        .map(result -> result.thenApply(LeaderService::createResponse))
+        .orElseGet(
+            () -> CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder())));
+  }
+
+  private static Envelope<ShardResponse.Builder> createResponse(CommandResult result) {
+    return Envelope.of(ShardResponse.newBuilder().setCommandResult(result));
   }
 
   @Override
   public void close() {
+    isClosed = true;
+    recovery.cancel();
     catalog.close();
     releases.cancel();
     uploadExpiry.cancel();
@@ -93,6 +145,10 @@ final class LeaderService implements AutoCloseable {
               .handle(query.getCatalog())
               .thenApply(
                   response -> Envelope.of(QueryResult.newBuilder().setCatalog(response).build()));
+      case DANGLING_KEYS_CURSOR ->
+          new DanglingKeyFinder(loop, group)
+              .scanPage(query.getDanglingKeysCursor())
+              .thenApply(keys -> Envelope.of(QueryResult.newBuilder().setFoundKeys(keys).build()));
       case LIST -> listPage(query).thenApply(Envelope::of);
       default ->
           group

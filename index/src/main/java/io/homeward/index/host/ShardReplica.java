@@ -68,7 +68,10 @@ final class ShardReplica {
         ShardLeader.newBuilder()
             .setShardId(shard.getId())
             .setNodeId(group.getLeadership().leaderNodeId());
-    WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
+    // Gateways admit no upload while they lack a recent reading of any shard's clock.
+    if (leaderService != null && !leaderService.isRecovering()) {
+      WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
+    }
     return leader.build();
   }
 

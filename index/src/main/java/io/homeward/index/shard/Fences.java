@@ -1,6 +1,7 @@
 package io.homeward.index.shard;
 
 import com.google.common.primitives.Ints;
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.SessionIds;
@@ -62,6 +63,32 @@ final class Fences {
     }
   }
 
+  /** Returns false if the resume that began {@code term} has been started before. */
+  boolean startResume(KeyValueBatch batch, long term) {
+    long resumeNumber = Terms.getResumeNumber(term);
+    if (resumeNumber == header.getResumeNumber()) {
+      return false;
+    }
+    putHeader(batch, header.toBuilder().setResumeNumber(resumeNumber).setIsResuming(true).build());
+    return true;
+  }
+
+  void finishResume(KeyValueBatch batch) {
+    putHeader(batch, header.toBuilder().clearIsResuming().build());
+  }
+
+  void fenceSessionsBelow(KeyValueBatch batch, int incarnation) {
+    if (incarnation > header.getMinimumIncarnation()) {
+      putHeader(batch, header.toBuilder().setMinimumIncarnation(incarnation).build());
+    }
+  }
+
+  /** Returns the highest incarnation that is fenced in any slot. */
+  int getHighestIncarnation() {
+    return fencedIncarnationsBySlot.values().stream()
+        .reduce(header.getMinimumIncarnation(), Math::max);
+  }
+
   void fenceSession(KeyValueBatch batch, long sessionId) {
     int slot = SessionIds.getSlot(sessionId);
     int incarnation =
@@ -89,7 +116,8 @@ final class Fences {
 
   void checkSession(long sessionId) {
     int fencedIncarnation = fencedIncarnationsBySlot.getOrDefault(SessionIds.getSlot(sessionId), 0);
-    if (SessionIds.getIncarnation(sessionId) <= fencedIncarnation) {
+    int incarnation = SessionIds.getIncarnation(sessionId);
+    if (incarnation <= fencedIncarnation || incarnation < header.getMinimumIncarnation()) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_SESSION_FENCED, "sessionId=%x has expired".formatted(sessionId));
     }
@@ -106,7 +134,7 @@ final class Fences {
     checkAccess(readHeader(store), bucket != null && bucket.getIsClosed(), mapVersion);
   }
 
-  private static ShardHeader readHeader(KeyValueReader store) {
+  static ShardHeader readHeader(KeyValueReader store) {
     ShardHeader stored = Rows.findRow(store, ShardHeader.parser(), HEADER_KEY);
     return stored == null ? ShardHeader.getDefaultInstance() : stored;
   }

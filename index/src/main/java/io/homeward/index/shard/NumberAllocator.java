@@ -9,6 +9,10 @@ import io.homeward.consensus.store.KeyValueReader;
 final class NumberAllocator {
   private static final byte[] COUNTER_KEY = RowKeys.createKey(RowKeys.COUNTER);
   private static final int BITS_PER_FORCED_RESUME = 48;
+  private static final long MIN_SKIP = 1L << 40;
+
+  /** The lost commits may include an earlier resume from the same state. */
+  private static final long MAX_RANDOM_SKIP = 1L << 48;
 
   private long nextNumber = 1;
 
@@ -21,6 +25,12 @@ final class NumberAllocator {
   void observeEntry(EntryContext context) {
     nextNumber =
         Math.max(nextNumber, (long) context.getForcedResumeCount() << BITS_PER_FORCED_RESUME);
+  }
+
+  /** Skips the numbers that lost commits may have used. {@code seed} is random. */
+  void skipNumbers(KeyValueBatch batch, long seed) {
+    nextNumber += MIN_SKIP + Math.floorMod(seed, MAX_RANDOM_SKIP);
+    allocateNumber(batch);
   }
 
   long allocateNumber(KeyValueBatch batch) {

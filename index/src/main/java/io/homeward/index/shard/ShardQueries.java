@@ -1,9 +1,12 @@
 package io.homeward.index.shard;
 
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ResumeState;
+import io.homeward.protocol.index.ShardHeader;
 
 /** The queries that need only one shard's rows. They keep no state, so any thread may run them. */
 public final class ShardQueries {
@@ -26,13 +29,29 @@ public final class ShardQueries {
             result.setOwnedRanges(RangeOwnership.listOwnedRanges(store, query.getOwnedRanges()));
         case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
         case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
-        case CATALOG, LIST, KIND_NOT_SET ->
+        case RESUME_STATE -> result.setResumeState(readResumeState(store));
+        case CATALOG, LIST, DANGLING_KEYS_CURSOR, KIND_NOT_SET ->
             throw new IllegalArgumentException("Unsupported query kind=" + query.getKindCase());
       }
     } catch (IndexException refusal) {
       result.setStatus(refusal.getStatus()).setMessage(refusal.getDescription());
     }
     return result.build();
+  }
+
+  public static ShardHeader readHeader(KeyValueReader store) {
+    return Fences.readHeader(store);
+  }
+
+  private static ResumeState readResumeState(KeyValueReader store) {
+    var fences = new Fences();
+    fences.reloadState(store);
+    return ResumeState.newBuilder()
+        .setHighestIncarnation(
+            Math.max(
+                fences.getHighestIncarnation(), new CatalogReader(store).getHighestIncarnation()))
+        .setIsResuming(readHeader(store).getIsResuming())
+        .build();
   }
 
   private static boolean isEmpty(KeyValueReader store, long bucketId) {

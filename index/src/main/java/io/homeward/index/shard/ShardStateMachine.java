@@ -60,6 +60,17 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       case REOPEN_BUCKET -> fences.setBucketClosed(batch, command.getReopenBucket(), false);
       case MINIMUM_MAP_VERSION ->
           fences.raiseMinimumMapVersion(batch, command.getMinimumMapVersion());
+      case START_RESUME -> {
+        if (fences.startResume(batch, context.term())) {
+          numbers.skipNumbers(batch, command.getStartResume());
+          catalog.skipIds(batch, context, command.getStartResume());
+        }
+      }
+      case MINIMUM_INCARNATION -> {
+        fences.fenceSessionsBelow(batch, command.getMinimumIncarnation());
+        catalog.expireSessionsBelow(batch, context, command.getMinimumIncarnation());
+      }
+      case FINISH_RESUME -> fences.finishResume(batch);
       case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
       case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
       case KIND_NOT_SET ->

@@ -69,7 +69,7 @@ public record ClusterStatus(
   /**
    * One consensus group.
    *
-   * @param state HEALTHY, DEGRADED, MOVING, NO_LEADER or AWAITING_VOTERS
+   * @param state HEALTHY, DEGRADED, MOVING, NO_LEADER, AWAITING_VOTERS or AWAITING_CONSENT
    * @param voters the intended voters
    * @param unavailableVoters those of them that are unreachable or not yet voting
    * @param leavingNodes former voters whose removal is not complete

@@ -1,14 +1,15 @@
 package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Futures;
 import io.homeward.common.Units;
-import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;
 import io.homeward.operations.api.AdminException;
-import io.homeward.operations.api.AdminMessages.GroupId;
+import io.homeward.operations.api.AdminMessages.GroupSelection;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
@@ -22,8 +23,8 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The steps that move index replicas and extents, and resume a group by force. They block. */
 public final class GroupOperations {
@@ -88,30 +89,48 @@ public final class GroupOperations {
             "Shard %d is on %s instead of %s.".formatted(move.groupId(), move.to(), move.from()));
   }
 
-  private Progress forceResume(GroupId request) {
-    int groupId = request.groupId();
-    int voterCount = getPlacement(groupId).getVoterNodeIdsCount();
-    NodeSurvey survey = NodeSurvey.collect(context);
-    GroupStatus group = survey.describeGroup(groupId);
-    if (group.leader() != null) {
-      return Progress.createDone("Shard %d is led by %s.".formatted(groupId, group.leader()));
+  /** Resumes every selected group that can be resumed before it refuses for one that cannot. */
+  private Progress forceResume(GroupSelection selection) {
+    List<Integer> groupIds = context.getSnapshot().getGroupIds();
+    if (selection.groupId() != null) {
+      getPlacement(selection.groupId());
+      groupIds = List.of(selection.groupId());
     }
+    NodeSurvey survey = NodeSurvey.collect(context);
+    List<GroupStatus> groups = groupIds.stream().map(survey::describeGroup).toList();
+    List<GroupStatus> leaderless = groups.stream().filter(each -> each.leader() == null).toList();
+    if (leaderless.isEmpty()) {
+      return Progress.createDone(
+          groups.stream()
+              .map(group -> "Shard %d is led by %s.".formatted(group.id(), group.leader()))
+              .collect(joining(" ")));
+    }
+    List<Integer> resumableIds =
+        leaderless.stream()
+            .filter(group -> survey.getReplicas(group.id()).size() > group.voters().size() / 2)
+            .map(GroupStatus::id)
+            .toList();
     checkArgument(
-        survey.getReplicas(groupId).size() > voterCount / 2,
+        !resumableIds.isEmpty(),
         "A majority of the voters of shard=%s must run, but %s are unreachable",
-        groupId,
-        group.unavailableVoters());
-    survey.getReplicas(groupId).entrySet().stream()
-        .filter(replica -> replica.getValue().getState().equals(State.AWAITING_VOTERS.name()))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .ifPresent(nodeId -> sendForceResume(nodeId, groupId));
-    return Progress.createRunning("Waiting for a leader of shard %d.".formatted(groupId));
+        leaderless.getFirst().id(),
+        leaderless.getFirst().unavailableVoters());
+    Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(survey, id)).toList())
+        .join();
+    return Progress.createRunning("Waiting for a leader of the shards %s.".formatted(resumableIds));
   }
 
-  private void sendForceResume(int nodeId, int groupId) {
+  private CompletableFuture<Void> sendForceResume(NodeSurvey survey, int groupId) {
     var request = ForceResumeRequest.newBuilder().setGroupId(groupId).build();
-    context.rpc().call(nodeId, OperationsMethods.FORCE_RESUME, request, RESUME_OPTIONS).join();
+    return survey
+        .findAwaitingReplica(groupId)
+        .map(
+            replica ->
+                context
+                    .rpc()
+                    .call(replica.getKey(), OperationsMethods.FORCE_RESUME, request, RESUME_OPTIONS)
+                    .thenAccept(_ -> {}))
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
   }
 
   private GroupPlacement getPlacement(int groupId) {

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /** The answers of all reachable nodes at one time, by node id. */
 public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateResponse> states) {
@@ -71,6 +72,16 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
     return replicas;
   }
 
+  /** Returns a replica that has found that its group cannot elect a leader. */
+  public Optional<Map.Entry<Integer, GroupState>> findAwaitingReplica(int groupId) {
+    return Stream.of(State.AWAITING_CONSENT, State.AWAITING_VOTERS)
+        .flatMap(
+            state ->
+                getReplicas(groupId).entrySet().stream()
+                    .filter(replica -> replica.getValue().getState().equals(state.name())))
+        .findFirst();
+  }
+
   public List<GroupStatus> describeGroups() {
     return snapshot.getGroupIds().stream().map(this::describeGroup).toList();
   }
@@ -91,10 +102,10 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
             .toList();
     String state;
     if (leader.isEmpty()) {
-      boolean isAwaiting =
-          replicas.values().stream()
-              .anyMatch(replica -> replica.getState().equals(State.AWAITING_VOTERS.name()));
-      state = isAwaiting ? State.AWAITING_VOTERS.name() : "NO_LEADER";
+      state =
+          findAwaitingReplica(groupId)
+              .map(found -> found.getValue().getState())
+              .orElse("NO_LEADER");
     } else if (placement.getLeavingNodeIdsCount() > 0) {
       state = "MOVING";
     } else {

@@ -45,6 +45,8 @@ final class Warnings {
     for (GroupStatus group : groups) {
       if (group.state().equals(State.AWAITING_VOTERS.name())) {
         warnings.add(describeAwaitingGroup(group));
+      } else if (group.state().equals(State.AWAITING_CONSENT.name())) {
+        warnings.add(describeIncompleteGroup(group));
       } else if (group.leader() == null) {
         warnings.add("Group %d has no reachable leader.".formatted(group.id()));
       }
@@ -60,11 +62,20 @@ final class Warnings {
     return warnings;
   }
 
+  private static String describeIncompleteGroup(GroupStatus group) {
+    return """
+        Group %d may have lost acknowledged writes: at least three of its voters have an empty or \
+        old disk. Restore their disks, or accept the loss with `homeward shard force-resume \
+        --accept-data-loss`.\
+        """
+        .formatted(group.id());
+  }
+
   private static String describeAwaitingGroup(GroupStatus group) {
     return """
         Group %d resumes by itself once all its voters run; it waits for %s. If they are gone \
         for good, run `homeward shard force-resume %d --accept-data-loss`: acknowledged writes \
-        that only those voters hold would be lost.\
+        that only those voters hold would be lost. Without the number, it resumes every group.\
         """
         .formatted(group.id(), group.unavailableVoters(), group.id());
   }

@@ -42,16 +42,18 @@ import org.jspecify.annotations.Nullable;
 public final class RegionalCache {
   private static final int SHARE_DIVISOR = 4;
 
+  private record ExtentKey(long extentId, long nonce) {}
+
   /** A range of one extent. Its bytes are on their way, then in memory, then in a file. */
   private static final class Entry {
-    final long extentId;
+    final ExtentKey extentKey;
     final ByteRange range;
     final CompletableFuture<Void> loaded = new CompletableFuture<>();
     @Nullable ByteBuf data;
     CacheFiles.@Nullable Address address;
 
-    Entry(long extentId, ByteRange range) {
-      this.extentId = extentId;
+    Entry(ExtentKey extentKey, ByteRange range) {
+      this.extentKey = extentKey;
       this.range = range;
     }
   }
@@ -60,7 +62,7 @@ public final class RegionalCache {
   private final CacheFiles files;
   private final Counter hitBytesCounter;
   private final Counter missBytesCounter;
-  private final Map<Long, NavigableMap<Long, Entry>> entriesByExtent = new HashMap<>();
+  private final Map<ExtentKey, NavigableMap<Long, Entry>> entriesByExtent = new HashMap<>();
   private final long maxPendingBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
   private long pendingBytes;
 
@@ -83,9 +85,10 @@ public final class RegionalCache {
 
   public CompletableFuture<Envelope<ReadResponse>> handleRead(CacheReadRequest request) {
     ByteRanges.checkReadable(request.getRangesList());
-    long extentId = request.getLocation().getExtentId();
+    var extentKey =
+        new ExtentKey(request.getLocation().getExtentId(), request.getLocation().getNonce());
     long byteCount = Placements.sumLengths(request.getRangesList());
-    List<ByteRange> gaps = findGaps(extentId, request.getRangesList());
+    List<ByteRange> gaps = findGaps(extentKey, request.getRangesList());
     long missingBytes = Placements.sumLengths(gaps);
     if (request.getBackground()) {
       recentBackgroundBytes += byteCount;
@@ -102,10 +105,10 @@ public final class RegionalCache {
     pendingBytes += byteCount;
     hitBytesCounter.increment((double) (byteCount - missingBytes));
     missBytesCounter.increment((double) missingBytes);
-    List<Entry> newEntries = gaps.stream().map(gap -> addEntry(extentId, gap)).toList();
+    List<Entry> newEntries = gaps.stream().map(gap -> addEntry(extentKey, gap)).toList();
     List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
     for (ByteRange range : request.getRangesList()) {
-      findEntries(extentId, range).forEach(entry -> parts.add(readEntry(entry, range)));
+      findEntries(extentKey, range).forEach(entry -> parts.add(readEntry(entry, range)));
     }
     if (!gaps.isEmpty()) {
       loadEntries(request, gaps, newEntries);
@@ -128,9 +131,9 @@ public final class RegionalCache {
   }
 
   /** Returns the entries that overlap {@code range}, in order. */
-  private List<Entry> findEntries(long extentId, ByteRange range) {
+  private List<Entry> findEntries(ExtentKey extentKey, ByteRange range) {
     NavigableMap<Long, Entry> entries =
-        entriesByExtent.getOrDefault(extentId, Collections.emptyNavigableMap());
+        entriesByExtent.getOrDefault(extentKey, Collections.emptyNavigableMap());
     Map.Entry<Long, Entry> floor = entries.floorEntry(range.getOffset());
     long startOffset =
         floor != null && getEndOffset(floor.getValue().range) > range.getOffset()
@@ -139,11 +142,11 @@ public final class RegionalCache {
     return List.copyOf(entries.subMap(startOffset, getEndOffset(range)).values());
   }
 
-  private List<ByteRange> findGaps(long extentId, List<ByteRange> ranges) {
+  private List<ByteRange> findGaps(ExtentKey extentKey, List<ByteRange> ranges) {
     List<ByteRange> gaps = new ArrayList<>();
     for (ByteRange range : ranges) {
       long offset = range.getOffset();
-      for (Entry entry : findEntries(extentId, range)) {
+      for (Entry entry : findEntries(extentKey, range)) {
         if (entry.range.getOffset() > offset) {
           gaps.add(Placements.createRange(offset, entry.range.getOffset() - offset));
         }
@@ -156,16 +159,16 @@ public final class RegionalCache {
     return gaps;
   }
 
-  private Entry addEntry(long extentId, ByteRange range) {
-    var entry = new Entry(extentId, range);
-    entriesByExtent.computeIfAbsent(extentId, _ -> new TreeMap<>()).put(range.getOffset(), entry);
+  private Entry addEntry(ExtentKey extentKey, ByteRange range) {
+    var entry = new Entry(extentKey, range);
+    entriesByExtent.computeIfAbsent(extentKey, _ -> new TreeMap<>()).put(range.getOffset(), entry);
     return entry;
   }
 
   private void removeEntry(Entry entry) {
-    NavigableMap<Long, Entry> entries = entriesByExtent.get(entry.extentId);
+    NavigableMap<Long, Entry> entries = entriesByExtent.get(entry.extentKey);
     if (entries != null && entries.remove(entry.range.getOffset(), entry) && entries.isEmpty()) {
-      entriesByExtent.remove(entry.extentId);
+      entriesByExtent.remove(entry.extentKey);
     }
   }
 

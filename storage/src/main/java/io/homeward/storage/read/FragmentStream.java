@@ -108,17 +108,15 @@ final class FragmentStream implements ExtentStream {
         requestedFragmentBytes = 0;
       }
       aheadBytes += length;
-      chunks.add(
-          new Chunk(
-              readChunk(fragment.getExtentId(), offset, length), length, hasBudget ? length : 0));
+      chunks.add(new Chunk(readChunk(fragment, offset, length), length, hasBudget ? length : 0));
     }
   }
 
-  private CompletableFuture<ByteBuf> readChunk(long extentId, long offset, int length) {
+  private CompletableFuture<ByteBuf> readChunk(Fragment fragment, long offset, int length) {
     long startNanos = scheduler.getNanoTime();
     inFlightBytes += length;
     return reads
-        .readRange(extentId, Placements.createRange(offset, length))
+        .readRange(fragment, Placements.createRange(offset, length))
         .whenComplete(
             (_, _) -> {
               boolean isConsumerWaiting = lastResult != null && !lastResult.isDone();

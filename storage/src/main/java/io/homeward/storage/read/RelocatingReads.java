@@ -7,7 +7,9 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentReader.LocationResolver;
+import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
 import io.netty.buffer.ByteBuf;
@@ -49,24 +51,42 @@ final class RelocatingReads {
     isStopped = true;
   }
 
-  CompletableFuture<ByteBuf> readRange(long extentId, ByteRange range) {
+  /** Reads {@code range}, which lies within {@code fragment}. */
+  CompletableFuture<ByteBuf> readRange(Fragment fragment, ByteRange range) {
     return tryRead(
-        locations.computeIfAbsent(extentId, this::resolveLocation),
+        locations.computeIfAbsent(fragment.getExtentId(), this::resolveLocation),
+        fragment,
         range,
         1,
         scheduler.getNanoTime());
   }
 
   private CompletableFuture<ByteBuf> tryRead(
-      CompletableFuture<ExtentLocation> lookup, ByteRange range, int attempt, long startNanos) {
+      CompletableFuture<ExtentLocation> lookup,
+      Fragment fragment,
+      ByteRange range,
+      int attempt,
+      long startNanos) {
     return lookup.thenCompose(
         extent ->
-            readUnlessCutOff(extent, range)
+            readUnlessCutOff(checkNonce(fragment, extent), range)
                 .exceptionallyCompose(
                     failure ->
                         isStopped || attempt == MAX_ATTEMPT_COUNT
                             ? CompletableFuture.failedFuture(failure)
-                            : retryRead(lookup, range, attempt, startNanos, failure)));
+                            : retryRead(lookup, fragment, range, attempt, startNanos, failure)));
+  }
+
+  /** Block checksums bind the bytes to the location, and the nonce binds that to the fragment. */
+  private static ExtentLocation checkNonce(Fragment fragment, ExtentLocation extent) {
+    if (!Placements.belongsTo(fragment, extent)) {
+      throw new StorageException(
+          Reason.SOURCE_DAMAGED,
+          0,
+          "extentId=%d has nonce=%x, but the fragment was written to nonce=%x"
+              .formatted(extent.getExtentId(), extent.getNonce(), fragment.getExtentNonce()));
+    }
+    return extent;
   }
 
   /** Without this, a read from a cut-off region would wait for each replica's timeout in turn. */
@@ -101,6 +121,7 @@ final class RelocatingReads {
   @SuppressWarnings("UndefinedEquals") // Lookups are compared by identity.
   private CompletableFuture<ByteBuf> retryRead(
       CompletableFuture<ExtentLocation> failedLookup,
+      Fragment fragment,
       ByteRange range,
       int attempt,
       long startNanos,
@@ -114,13 +135,13 @@ final class RelocatingReads {
     return lookup.thenCompose(
         current -> {
           if (!current.getPlacement().equals(failed.getPlacement())) {
-            return tryRead(lookup, range, attempt + 1, startNanos);
+            return tryRead(lookup, fragment, range, attempt + 1, startNanos);
           }
           if (scheduler.getNanoTime() - startNanos > RETRY_PERIOD.toNanos()) {
             return CompletableFuture.failedFuture(failure);
           }
           return Futures.sleep(scheduler, RETRY_DELAY)
-              .thenCompose(_ -> tryRead(lookup, range, attempt + 1, startNanos));
+              .thenCompose(_ -> tryRead(lookup, fragment, range, attempt + 1, startNanos));
         });
   }
 

@@ -1,0 +1,81 @@
+package io.homeward.consensus.raft;
+
+import static io.homeward.consensus.raft.RaftTestCluster.FIVE_NODES;
+import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.StringValue;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.Terms;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A resume that may have lost commits needs an operator's consent. */
+class ResumeConsentTest {
+  private RaftTestCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new RaftTestCluster(directory);
+    cluster.createGroup();
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void threeEmptyVotersNeedConsent() throws IOException {
+    List.of(1, 2).forEach(cluster::stopNode);
+    cluster.writeValues(10);
+    cluster.forgetWrites(10);
+    for (int nodeId : List.of(3, 4, 5)) {
+      cluster.stopNode(nodeId);
+      cluster.deleteDisk(nodeId);
+    }
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    awaitConsentAndForceResume();
+  }
+
+  @Test
+  void losslessResumeNeedsNoConsentButChangesTheResumeNumber() {
+    long termBefore = proposeValue().term();
+    FIVE_NODES.forEach(cluster::stopNode);
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    EntryContext context = proposeValue();
+    assertThat(Terms.getResumeNumber(context.term()))
+        .isGreaterThan(Terms.getResumeNumber(termBefore));
+    assertThat(context.getForcedResumeCount()).isZero();
+  }
+
+  private void awaitConsentAndForceResume() {
+    awaitWithTimeout()
+        .during(Duration.ofSeconds(2))
+        .failFast(() -> !cluster.listLeaders().isEmpty())
+        .until(() -> cluster.getStatus(1).state() == GroupStatus.State.AWAITING_CONSENT);
+
+    cluster.callAsync(2, ReplicatedGroup::forceResume).join();
+
+    assertThat(proposeValue().getForcedResumeCount()).isPositive();
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  private EntryContext proposeValue() {
+    return cluster.callLeader(group -> group.propose(StringValue.of("" + System.nanoTime())));
+  }
+}

@@ -1,0 +1,172 @@
+package io.homeward.index.host;
+
+import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.FeatureVersion;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.Terms;
+import io.homeward.index.shard.ShardQueries;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ResumeState;
+import io.homeward.protocol.index.ShardHeader;
+import io.homeward.protocol.index.ShardRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a shard's leader does after its group has resumed, which may have lost commits.
+ *
+ * <ol>
+ *   <li>Before any other command, it logs a skip of the ids that lost commits may have issued.
+ *   <li>It fences all earlier sessions in every shard of the region, since their gateways may hold
+ *       extents whose registration is lost.
+ *   <li>It waits until the other shards have done the same, so that a new session stays valid.
+ * </ol>
+ *
+ * <p>Until then the shard serves reads, but no write and no session. A new leader continues from
+ * the shard's header.
+ */
+final class ResumeRecovery implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(ResumeRecovery.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Exceeds the sessions that one slot can have opened without any shard's knowledge. */
+  private static final int MIN_INCARNATION_SKIP = 1024;
+
+  private static final int MAX_INCARNATION_SKIP = 8192;
+
+  private final Shard shard;
+  private final ShardLoop loop;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final ClusterView view;
+  private final Cancellable mapSubscription;
+  private boolean isRunning;
+  private boolean isCancelled;
+
+  /** Construct it before anything else proposes a command in the leader's term. */
+  ResumeRecovery(Shard shard, ShardLoop loop, ReplicatedGroup<Command, CommandResult> group) {
+    this.shard = shard;
+    this.loop = loop;
+    this.group = group;
+    view = loop.router().getClusterView();
+    mapSubscription = view.addListener(loop.router().getScheduler(), _ -> startIfNeeded());
+    startIfNeeded();
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Returns whether {@code request} must wait for the end of the recovery. */
+  boolean defersRequest(ShardRequest request) {
+    return isRunning
+        && (request.getCommand().hasWrite()
+            || switch (request.getQuery().getCatalog().getRequestCase()) {
+              case OPEN_SESSION, RENEW_SESSION_ID, REGISTER_EXTENTS, UPDATE_EXTENTS -> true;
+              default -> false;
+            });
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+    mapSubscription.cancel();
+  }
+
+  private void startIfNeeded() {
+    if (isRunning || isCancelled || view.getSnapshot().featureVersion() < FeatureVersion.V2) {
+      return;
+    }
+    ShardHeader header = ShardQueries.readHeader(group.getLocalState());
+    if (header.getIsResuming()
+        || header.getResumeNumber() != Terms.getResumeNumber(group.getLeadership().term())) {
+      isRunning = true;
+      repeatUntilTrue(this::fenceEarlierSessions)
+          .thenCompose(_ -> repeatUntilTrue(this::haveAllShardsRecovered))
+          .thenRun(() -> isRunning = false);
+    }
+  }
+
+  private CompletableFuture<Boolean> fenceEarlierSessions() {
+    RandomGenerator random = loop.catalogEnvironment().random();
+    return propose(Command.newBuilder().setStartResume(random.nextLong()))
+        .thenCompose(_ -> collectResumeStates())
+        .thenCompose(
+            states -> {
+              int incarnation =
+                  states.stream().mapToInt(ResumeState::getHighestIncarnation).max().orElseThrow()
+                      + random.nextInt(MIN_INCARNATION_SKIP, MAX_INCARNATION_SKIP);
+              LOG.info(
+                  "Shard {} has resumed, and fences the sessions below incarnation={}",
+                  shard.getId(),
+                  incarnation);
+              return callAllShards(id -> loop.router().fenceSessionsBelow(id, incarnation));
+            })
+        // The lost commits may include a revocation.
+        .thenCompose(
+            _ ->
+                propose(
+                    Command.newBuilder()
+                        .setMinimumMapVersion(view.getSnapshot().getMap().getRequiredVersion())))
+        .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
+        .thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Boolean> haveAllShardsRecovered() {
+    return collectResumeStates()
+        .thenApply(states -> states.stream().noneMatch(ResumeState::getIsResuming));
+  }
+
+  private CompletableFuture<List<ResumeState>> collectResumeStates() {
+    return callAllShards(
+        shardId ->
+            loop.router()
+                .runQuery(shardId, Query.newBuilder().setResumeState(true))
+                .thenApply(QueryResult::getResumeState));
+  }
+
+  private <T> CompletableFuture<List<T>> callAllShards(IntFunction<CompletableFuture<T>> call) {
+    return Futures.collectAll(
+        view.getSnapshot().getShards(shard.getHomeRegion()).stream()
+            .map(each -> call.apply(each.getId()))
+            .toList());
+  }
+
+  /** A later term may belong to another resume, which this recovery must not finish. */
+  private CompletableFuture<CommandResult> propose(Command.Builder command) {
+    return isCancelled
+        ? CompletableFuture.failedFuture(new CancellationException("The leader stepped down"))
+        : group.propose(command.build());
+  }
+
+  private CompletableFuture<Void> repeatUntilTrue(Supplier<CompletableFuture<Boolean>> step) {
+    var done = new CompletableFuture<Void>();
+    runStep(step, done);
+    return done;
+  }
+
+  private void runStep(Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> done) {
+    step.get()
+        .whenComplete(
+            (isDone, failure) -> {
+              if (failure == null && isDone) {
+                done.complete(null);
+              } else if (!isCancelled) {
+                LOG.debug("The recovery of shardId={} waits", shard.getId(), failure);
+                loop.router().getScheduler().schedule(RETRY_DELAY, () -> runStep(step, done));
+              }
+            });
+  }
+}
