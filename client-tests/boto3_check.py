@@ -47,9 +47,13 @@ def check_presigning(client: Any, file: Path, expected_parameter: str) -> None:
     assert expected_parameter in put_url, put_url
     run_curl("--upload-file", str(file), put_url)
     assert run_curl(get_url) == file.read_bytes()
-    assert b"presigned/" in run_curl(
-        client.generate_presigned_url("list_objects", {"Bucket": BUCKET, "Prefix": "presigned/"})
+    list_url = client.generate_presigned_url(
+        "list_objects", {"Bucket": BUCKET, "Prefix": "presigned/"}
     )
+    # SigV2 does not sign the prefix.
+    expected_text = b"s3v4" if "AWSAccessKeyId=" in list_url else b"<Key>presigned/"
+    assert expected_text in run_curl("--no-fail", list_url)
+    assert b"<Key>" not in run_curl("--no-fail", list_url.replace("presigned", "pre"))
     client.delete_object(**parameters)
 
     form = client.generate_presigned_post(

@@ -22,6 +22,7 @@ import io.homeward.index.IndexClient;
 import io.homeward.index.IndexException;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
@@ -202,6 +203,12 @@ public final class Gateway implements ObjectStore {
   public CompletableFuture<ObjectReader> openObject(
       BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
     return reads.openObject(access, key, selection, intent);
+  }
+
+  @Override
+  public CompletableFuture<ObjectParts> findObjectParts(
+      BucketAccess access, String key, int afterPartNumber, int maxPartCount) {
+    return reads.findObjectParts(access, key, afterPartNumber, maxPartCount);
   }
 
   @Override

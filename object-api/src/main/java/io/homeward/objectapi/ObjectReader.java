@@ -1,6 +1,7 @@
 package io.homeward.objectapi;
 
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartInfo;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,9 @@ public interface ObjectReader extends AutoCloseable {
 
   /** Returns the selected bytes, or empty if the range or the part number is past the end. */
   Optional<ByteSelection.Span> getSpan();
+
+  /** Returns the part of a multipart object that a {@link ByteSelection.Part} selected. */
+  Optional<PartInfo> getPart();
 
   /**
    * Returns the next verified bytes of the span: at least one, and at most a few MiB. The caller

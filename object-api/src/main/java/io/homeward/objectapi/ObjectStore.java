@@ -53,7 +53,8 @@ public interface ObjectStore {
    * Admits the upload of an object before its body is read. The future may be delayed to pace
    * uploads, or fail with {@code SLOW_DOWN}.
    *
-   * @param maxSize the size of the body; only for a browser form is it a slightly higher bound
+   * @param maxSize the size of the body; for a browser form an upper bound, which is its policy's
+   *     limit if the form has no Content-Length
    */
   CompletableFuture<UploadSink<ObjectInfo>> beginObject(
       BucketAccess access,
@@ -69,6 +70,10 @@ public interface ObjectStore {
   /** Looks up the current version. The caller must close the reader. */
   CompletableFuture<ObjectReader> openObject(
       BucketAccess access, String key, ByteSelection selection, ReadIntent intent);
+
+  /** Looks up the current version, with at most {@code maxPartCount} parts after a number. */
+  CompletableFuture<ObjectParts> findObjectParts(
+      BucketAccess access, String key, int afterPartNumber, int maxPartCount);
 
   /** Deletes the key. A missing key is a success, unless {@code condition} names an ETag. */
   CompletableFuture<Void> deleteObject(BucketAccess access, String key, WriteCondition condition);

@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Configuration;
@@ -136,6 +137,69 @@ class AuthorizationTest {
                 .send()
                 .getText())
         .contains("Request has expired");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /clips/, /clips/?prefix=bob%2F",
+    "GET, /clips/, /clips?list-type=2&prefix=bob%2F",
+    "GET, /clips/?versions, /clips?versions&prefix=bob%2F",
+    "GET, /clips/?uploads, /clips?uploads&prefix=bob%2F",
+    "GET, /, /?prefix=c",
+    "POST, /clips/?delete, /clips?delete",
+    "PUT, /clips/?policy, /clips?policy",
+    "PUT, /clips/?cors, /clips?cors",
+    "PUT, /fresh/, /fresh?x-id=CreateBucket",
+    "DELETE, /clips/, /clips?x-id=DeleteBucket"
+  })
+  void refusesVersion2UrlWhoseSignatureOmitsWhatIsAuthorized(
+      String method, String signedResource, String target) {
+    server.store.putObject("bob/k", new byte[1]);
+    long expiry = Instant.now().getEpochSecond() + 600;
+    String query = signVersion2(method + "\n\n\n" + expiry + "\n" + signedResource, expiry);
+
+    RawResponse response = startAnonymous(method, target + "&" + query).send();
+
+    assertThat(response.assertError(403, "AccessDenied").getText()).contains("s3v4");
+  }
+
+  @Test
+  void refusesVersion2UrlForAttributesThatIsEditedIntoDownload() {
+    server.store.putObject("k", new byte[1]);
+    long expiry = Instant.now().getEpochSecond() + 600;
+    String query =
+        signVersion2("GET\n\n\n" + expiry + "\nx-amz-object-attributes:ETag\n/clips/k", expiry);
+
+    startAnonymous("GET", "/clips/k?x-amz-object-attributes=ETag&" + query)
+        .send()
+        .assertError(403, "AccessDenied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, acl, 403", "PUT, acl, 403", "GET, attributes, 400", "GET, x-id, 200"})
+  void confinesVersion2UrlToItsObjectOperation(String method, String parameter, int status) {
+    server.store.putObject("k", new byte[1]);
+    long expiry = Instant.now().getEpochSecond() + 600;
+    String query = signVersion2(method + "\n\n\n" + expiry + "\n/clips/k", expiry);
+
+    startAnonymous(method, "/clips/k?" + parameter + "&" + query).send().assertStatus(status);
+  }
+
+  @Test
+  void refusesUrlWithoutLifetime() {
+    // The signer's clock is ahead, so the test does not depend on when a second ends.
+    var presigner =
+        new Presigner(
+            server.store.accessKeys.get("ROOT"),
+            Instant.now().plusSeconds(60),
+            Duration.ofHours(1));
+    String url = presigner.createUrl(HttpMethod.PUT, server.getEndpoint(), BUCKET, "k");
+    String target = url.replace(server.getEndpoint().toString(), "");
+
+    RawResponse response =
+        startAnonymous("PUT", target.replace("Expires=3600", "Expires=0")).send();
+
+    assertThat(response.assertError(403, "AccessDenied").getText()).contains("has expired");
   }
 
   @Test

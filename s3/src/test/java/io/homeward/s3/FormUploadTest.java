@@ -1,5 +1,6 @@
 package io.homeward.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormUploadTest {
   private static final String SCOPE = "20270101/auto/s3/aws4_request";
@@ -62,7 +64,7 @@ class FormUploadTest {
     "Content-Type, 'video/mp4, text/html', 403, AccessDenied",
     "x-amz-meta-extra, x, 403, AccessDenied",
     "x-amz-signature, 00, 403, SignatureDoesNotMatch",
-    "bucket, other, 400, InvalidArgument"
+    "bucket, other, 403, AccessDenied"
   })
   void refusesFieldThatViolatesPolicy(String name, String value, int status, String code) {
     fields.put(name, value);
@@ -70,6 +72,41 @@ class FormUploadTest {
     createForm(new byte[10]).send().assertError(status, code);
 
     assertThat(server.store.objects).isEmpty();
+  }
+
+  @Test
+  void storesChunkedFormAndReturnsAbsoluteLocation() {
+    byte[] file = TestServer.createBytes(1000);
+
+    createChunkedForm(file)
+        .send()
+        .assertStatus(204)
+        .assertHeader("location", server.getEndpoint() + "/clips/ana/%C3%A9%20clip.mp4");
+
+    assertThat(server.store.objects.get("ana/é clip.mp4").bytes().toByteArray()).isEqualTo(file);
+    createChunkedForm(new byte[500_001]).send().assertError(400, "EntityTooLarge");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x-amz-signature", "policy"})
+  void refusesFormWithoutRequiredField(String name) {
+    fields.remove(name);
+
+    createForm(new byte[10]).send().assertError(400, "InvalidArgument");
+  }
+
+  @Test
+  void refusesVersion2FormWithoutSignature() {
+    fields.put("AWSAccessKeyId", "ROOT");
+
+    createForm(new byte[10]).send().assertError(400, "InvalidArgument");
+  }
+
+  @Test
+  void refusesPolicyWithEmptyCondition() {
+    signPolicy("{\"expiration\": \"2100-01-01T00:00:00Z\", \"conditions\": [{}]}");
+
+    createForm(new byte[10]).send().assertError(400, "InvalidPolicyDocument");
   }
 
   @Test
@@ -122,6 +159,10 @@ class FormUploadTest {
           {"x-amz-algorithm": "AWS4-HMAC-SHA256"}, ["eq", "$x-amz-credential", "ROOT/%s"]]}
         """
             .formatted(expiration, SCOPE);
+    signPolicy(policy);
+  }
+
+  private void signPolicy(String policy) {
     fields.put("policy", Base64.getEncoder().encodeToString(policy.getBytes(UTF_8)));
     fields.put("x-amz-signature", RawRequest.sign(TestServer.SECRET, SCOPE, fields.get("policy")));
   }
@@ -132,6 +173,10 @@ class FormUploadTest {
         .omitSignature()
         .setHeader("content-type", "multipart/form-data; boundary=\"b=1\"")
         .setBody(encodeForm(file));
+  }
+
+  private RawRequest createChunkedForm(byte[] file) {
+    return createForm(file).setChunkedBody(new String(encodeForm(file), ISO_8859_1));
   }
 
   private byte[] encodeForm(byte[] file) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ContentDigester;
+import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
@@ -57,12 +58,16 @@ final class InMemoryObjectStore implements ObjectStore {
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   final AtomicInteger openSinkCount = new AtomicInteger();
   final AtomicInteger openReaderCount = new AtomicInteger();
+  final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
   final AtomicLong readByteCount = new AtomicLong();
   volatile CompletableFuture<Void> admission = completedFuture(null);
   volatile CompletableFuture<Void> writeReadiness = completedFuture(null);
   volatile long unreadableOffset = Long.MAX_VALUE;
   volatile UploadCompletion lastCompletion;
+
+  /** False for an index at feature version 1. */
+  volatile boolean appendsUploadIdSuffix = true;
 
   private final Map<String, UploadInfo> uploads = new ConcurrentHashMap<>();
   private final NavigableMap<Integer, Content> parts = new ConcurrentSkipListMap<>();
@@ -140,6 +145,15 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<ObjectParts> findObjectParts(
+      BucketAccess access, String key, int afterPartNumber, int maxPartCount) {
+    StoredObject object = objects.get(key);
+    return object == null
+        ? fail(Reason.NO_SUCH_KEY)
+        : completedFuture(new ObjectParts(object.info(), List.of(), false));
+  }
+
+  @Override
   public CompletableFuture<Void> deleteObject(
       BucketAccess access, String key, WriteCondition condition) {
     objects.remove(key);
@@ -194,7 +208,9 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload) {
-    UploadInfo created = upload.toBuilder().setUploadId("upload-" + uploads.size()).build();
+    String suffix = appendsUploadIdSuffix ? upload.getUploadIdSuffix() : "";
+    UploadInfo created =
+        upload.toBuilder().setUploadId("upload-" + uploads.size() + suffix).build();
     uploads.put(created.getUploadId(), created);
     return completedFuture(created);
   }
@@ -202,6 +218,7 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<PartPage> listParts(
       BucketAccess access, String key, String uploadId, int afterPartNumber, int maxPartCount) {
+    listPartsCallCount.incrementAndGet();
     if (!uploads.containsKey(uploadId)) {
       return fail(Reason.NO_SUCH_UPLOAD);
     }
@@ -341,6 +358,11 @@ final class InMemoryObjectStore implements ObjectStore {
     @Override
     public Optional<ByteSelection.Span> getSpan() {
       return span;
+    }
+
+    @Override
+    public Optional<PartInfo> getPart() {
+      return Optional.empty();
     }
 
     @Override

@@ -260,6 +260,11 @@ class ParserFuzzTest {
       }
 
       @Override
+      public boolean isEncrypted() {
+        return false;
+      }
+
+      @Override
       public void reserveMemory(long byteCount) {}
 
       @Override

@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -31,6 +32,7 @@ final class RawRequest {
   private String accessKeyId = TestServer.ACCESS_KEY_ID;
   private String secret = TestServer.SECRET;
   private Instant time = Instant.now();
+  private Charset signingCharset = ISO_8859_1;
   private byte[] body = {};
 
   RawRequest(String method, String target, int port) {
@@ -83,6 +85,13 @@ final class RawRequest {
     return setCredentials("", "");
   }
 
+  /** The head is sent as ISO-8859-1 in any case. */
+  @CanIgnoreReturnValue
+  RawRequest setSigningCharset(Charset charset) {
+    signingCharset = charset;
+    return this;
+  }
+
   @CanIgnoreReturnValue
   RawRequest setTime(Instant newTime) {
     time = newTime;
@@ -100,10 +109,11 @@ final class RawRequest {
     return setHeader("content-length", bytes.length);
   }
 
-  /** Sends each character as an HTTP chunk of its own. */
+  /** Sends each character as one byte, in an HTTP chunk of its own. */
   @CanIgnoreReturnValue
   RawRequest setChunkedBody(String text) {
-    body = (text.replaceAll("(?s).", "1\r\n$0\r\n") + "0\r\n\r\n").getBytes(UTF_8);
+    body = (text.replaceAll("(?s).", "1\r\n$0\r\n") + "0\r\n\r\n").getBytes(ISO_8859_1);
+    headers.remove("content-length");
     return setHeader("transfer-encoding", "chunked");
   }
 
@@ -155,7 +165,7 @@ final class RawRequest {
             + "\n"
             + scope
             + "\n"
-            + Hashing.sha256().hashString(canonical, ISO_8859_1);
+            + Hashing.sha256().hashString(canonical, signingCharset);
     return "AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%s"
         .formatted(accessKeyId, scope, names, sign(secret, scope, text));
   }

@@ -59,7 +59,7 @@ class UploadValidationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PUT, /clips/k?acl, 501, NotImplemented",
+    "PUT, /clips/k?legal-hold, 501, NotImplemented",
     "PUT, /clips/k?tagging, 501, NotImplemented",
     "PUT, /clips/k?future, 501, NotImplemented",
     "PUT, /clips/k?partNumber=1, 501, NotImplemented",
@@ -70,7 +70,7 @@ class UploadValidationTest {
     "PUT, /missing/k, 404, NoSuchBucket",
     "PUT, /clips/%FF, 400, InvalidURI",
     "PUT, /clips/%4, 400, InvalidURI",
-    "GET, /clips?acl, 501, NotImplemented",
+    "GET, /clips?website, 501, NotImplemented",
     "GET, /clips?future, 501, NotImplemented",
     "GET, /clips/k?torrent, 501, NotImplemented",
     "GET, /clips/k?versionId=3, 400, InvalidArgument",
@@ -143,7 +143,7 @@ class UploadValidationTest {
     }
 
     server
-        .createRequest("POST", "/clips/k?uploadId=upload-0")
+        .createRequest("POST", "/clips/k?uploadId=upload-0-none")
         .setBody(document + "</CompleteMultipartUpload>")
         .send()
         .assertStatus(200);

@@ -11,6 +11,7 @@ import io.homeward.index.IndexClient;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
+import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.index.LookupRequest;
@@ -88,6 +89,22 @@ public final class ReadService {
               .lookUpObject(bucket, request)
               .thenApply(response -> createReader(bucket, cacheKey, cached, response));
         });
+  }
+
+  public CompletableFuture<ObjectParts> findObjectParts(
+      BucketAccess access, String key, int afterPartNumber, int maxPartCount) {
+    LookupRequest request =
+        LookupRequest.newBuilder()
+            .setKey(key)
+            .setPartNumberMarker(afterPartNumber)
+            .setMaxPartCount(maxPartCount)
+            .build();
+    return indexAccess
+        .call(access, bucket -> index.lookUpObject(bucket, request))
+        .thenApply(Envelope::message)
+        .thenApply(
+            lookup ->
+                new ObjectParts(lookup.getInfo(), lookup.getPartsList(), lookup.getHasMoreParts()));
   }
 
   private ObjectReader createReader(

@@ -5,6 +5,7 @@ import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartInfo;
 import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -57,6 +58,11 @@ public final class VersionReader implements ObjectReader {
   @Override
   public Optional<Span> getSpan() {
     return span;
+  }
+
+  @Override
+  public Optional<PartInfo> getPart() {
+    return lookup.getPartsList().stream().findFirst();
   }
 
   @Override

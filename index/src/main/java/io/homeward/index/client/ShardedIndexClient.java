@@ -1,6 +1,7 @@
 package io.homeward.index.client;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexClient;
@@ -101,12 +102,14 @@ public final class ShardedIndexClient implements IndexClient {
   @Override
   public CompletableFuture<UploadInfo> createUpload(
       long sessionId, BucketRef bucket, UploadInfo upload) {
+    UploadInfo.Builder withoutSuffix = upload.toBuilder().clearUploadIdSuffix();
+    UploadInfo request = hasFeatureVersion2() ? upload : withoutSuffix.build();
     return submitWrite(
-            bucket, upload.getKey(), createWrite(sessionId, bucket).setCreateUpload(upload))
+            bucket, upload.getKey(), createWrite(sessionId, bucket).setCreateUpload(request))
         .answer()
         .thenApply(
             result ->
-                upload.toBuilder()
+                withoutSuffix
                     .setUploadId(result.getUploadId())
                     .setInitiatedMillis(result.getModifiedMillis())
                     .build());
@@ -125,6 +128,11 @@ public final class ShardedIndexClient implements IndexClient {
   public CompletableFuture<ObjectInfo> completeUpload(
       long sessionId, BucketRef bucket, String key, UploadCompletion completion) {
     var complete = CompleteUpload.newBuilder().setKey(key).setCompletion(completion);
+    if (hasFeatureVersion2()) {
+      complete.getCompletionBuilder().setIsStrict(true);
+    } else {
+      complete.getCompletionBuilder().clearExpectedChecksumType();
+    }
     return submitWrite(bucket, key, createWrite(sessionId, bucket).setCompleteUpload(complete))
         .answer()
         .thenApply(CommandResult::getCompletedObject);
@@ -179,6 +187,10 @@ public final class ShardedIndexClient implements IndexClient {
       }
     }
     return true;
+  }
+
+  private boolean hasFeatureVersion2() {
+    return getSnapshot().featureVersion() >= FeatureVersion.V2;
   }
 
   /** The shards' leaders take turns at merging. */

@@ -7,6 +7,7 @@ import io.homeward.index.IndexException;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
@@ -60,30 +61,57 @@ final class PartAssembly {
   static ObjectInfo createObjectInfo(
       UploadInfo upload, UploadCompletion completion, List<SegmentRow> segments) {
     List<PartInfo> parts = segments.stream().map(SegmentRow::getPart).toList();
-    long size = parts.stream().mapToLong(PartInfo::getSize).sum();
-    if (completion.hasExpectedSize() && completion.getExpectedSize() != size) {
-      throw new IndexException(
-          IndexStatus.INDEX_STATUS_SIZE_MISMATCH,
-          "x-amz-mp-object-size is %d, but the parts have %d bytes"
-              .formatted(completion.getExpectedSize(), size));
-    }
     var info =
         ObjectInfo.newBuilder()
-            .setSize(size)
+            .setSize(parts.stream().mapToLong(PartInfo::getSize).sum())
             .setMd5(PartChecksums.combineMd5(parts))
             .setPartCount(parts.size())
             .setMetadata(upload.getMetadata());
     Checksum expected = completion.getExpectedChecksum();
-    (upload.getChecksumAlgorithmValue() != 0
-            ? PartChecksums.combine(upload.getChecksumAlgorithm(), upload.getChecksumType(), parts)
-            : PartChecksums.combine(expected.getAlgorithm(), expected.getType(), parts))
+    boolean isDeclared = upload.getChecksumAlgorithmValue() != 0;
+    ChecksumAlgorithm algorithm =
+        isDeclared ? upload.getChecksumAlgorithm() : expected.getAlgorithm();
+    if (completion.getIsStrict() && algorithm != ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE) {
+      parts.forEach(part -> checkAlgorithm(part, algorithm));
+    }
+    PartChecksums.combine(
+            algorithm, isDeclared ? upload.getChecksumType() : expected.getType(), parts)
         .ifPresent(info::setChecksum);
-    if (completion.hasExpectedChecksum() && !hasSameValue(expected, info.getChecksum())) {
+    checkExpectedValues(completion, info.build());
+    return info.build();
+  }
+
+  /** Throws unless {@code info} has the size and the checksum that {@code completion} expects. */
+  static void checkExpectedValues(UploadCompletion completion, ObjectInfo info) {
+    if (completion.hasExpectedSize() && completion.getExpectedSize() != info.getSize()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_SIZE_MISMATCH,
+          "x-amz-mp-object-size is %d, but the parts have %d bytes"
+              .formatted(completion.getExpectedSize(), info.getSize()));
+    }
+    if (completion.hasExpectedChecksum()
+        && !hasSameValue(completion.getExpectedChecksum(), info.getChecksum())) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_CHECKSUM_MISMATCH,
           "The object's checksum does not match the checksums of its parts");
     }
-    return info.build();
+    if (completion.hasExpectedChecksumType()
+        && info.hasChecksum()
+        && completion.getExpectedChecksumType() != info.getChecksum().getType()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_CHECKSUM_MISMATCH,
+          "x-amz-checksum-type is not the type that the upload was created with");
+    }
+  }
+
+  private static void checkAlgorithm(PartInfo part, ChecksumAlgorithm algorithm) {
+    if (part.getChecksum().getAlgorithm() != algorithm) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_INVALID_PART,
+          "Part %d was uploaded without a %s checksum"
+              .formatted(
+                  part.getPartNumber(), algorithm.name().replace("CHECKSUM_ALGORITHM_", "")));
+    }
   }
 
   private static void checkOrder(List<CompletedPart> parts) {

@@ -42,8 +42,12 @@ public final class UploadTable {
   CommandResult createUpload(
       KeyValueBatch batch, long nowMillis, long bucketId, UploadInfo upload) {
     long number = numbers.allocateNumber(batch);
-    String uploadId = HexFormat.of().toHexDigits(number);
-    var info = upload.toBuilder().setUploadId(uploadId).setInitiatedMillis(nowMillis);
+    String uploadId = HexFormat.of().toHexDigits(number) + upload.getUploadIdSuffix();
+    var info =
+        upload.toBuilder()
+            .clearUploadIdSuffix()
+            .setUploadId(uploadId)
+            .setInitiatedMillis(nowMillis);
     putUpload(batch, number, UploadRow.newBuilder().setBucketId(bucketId).setInfo(info).build());
     batch.put(
         RowKeys.createUploadListingKey(bucketId, upload.getKey(), uploadId),
@@ -76,6 +80,9 @@ public final class UploadTable {
     if (upload.hasCompletedObject()) {
       if (!upload.getCompletedPartsDigest().equals(partsDigest)) {
         throw createNoSuchUpload();
+      }
+      if (completion.getIsStrict()) {
+        PartAssembly.checkExpectedValues(completion, upload.getCompletedObject());
       }
       return CommandResult.newBuilder().setCompletedObject(upload.getCompletedObject()).build();
     }
@@ -223,7 +230,9 @@ public final class UploadTable {
 
   /** Returns 0, which no upload has, for a malformed id. */
   private static long parseUploadId(String uploadId) {
-    return Objects.requireNonNullElse(Longs.tryParse(uploadId, 16), 0L);
+    int suffixIndex = uploadId.indexOf('-');
+    String digits = suffixIndex < 0 ? uploadId : uploadId.substring(0, suffixIndex);
+    return Objects.requireNonNullElse(Longs.tryParse(digits, 16), 0L);
   }
 
   private static IndexException createNoSuchUpload() {

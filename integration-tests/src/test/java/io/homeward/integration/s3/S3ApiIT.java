@@ -3,6 +3,7 @@ package io.homeward.integration.s3;
 import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -22,6 +23,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -30,8 +32,11 @@ import software.amazon.awssdk.services.s3.model.ChecksumType;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectAttributesParts;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.ObjectAttributes;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.ObjectPart;
 import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -186,6 +191,54 @@ class S3ApiIT {
   }
 
   @Test
+  void describesEachPartWithChecksumThatItComputed() {
+    byte[] first = createBytes(MIN_PART_SIZE);
+    byte[] second = createBytes(1000);
+    try (S3Client plain =
+        CLUSTER
+            .createClientBuilder("usw-1")
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .build()) {
+      Upload upload = Upload.create(plain, "described", ChecksumType.FULL_OBJECT);
+      var completed = upload.complete(List.of(upload.putPart(1, first), upload.putPart(2, second)));
+
+      assertThat(upload.id()).endsWith("-crc32");
+      assertThat(completed.checksumCRC32())
+          .isEqualTo(encode(computeCrc(Bytes.concat(first, second))));
+    }
+
+    GetObjectAttributesParts firstPage = getPartPage("described", 0);
+    GetObjectAttributesParts lastPage = getPartPage("described", firstPage.nextPartNumberMarker());
+    assertThat(List.of(firstPage, lastPage))
+        .extracting(GetObjectAttributesParts::isTruncated)
+        .containsExactly(true, false);
+    assertThat(List.of(firstPage, lastPage))
+        .flatExtracting(GetObjectAttributesParts::parts)
+        .extracting(ObjectPart::partNumber, ObjectPart::size, ObjectPart::checksumCRC32)
+        .containsExactly(
+            tuple(1, (long) first.length, encode(computeCrc(first))),
+            tuple(2, (long) second.length, encode(computeCrc(second))));
+    var head =
+        writer.headObject(
+            request ->
+                request
+                    .bucket(BUCKET)
+                    .key("described")
+                    .partNumber(1)
+                    .checksumMode(ChecksumMode.ENABLED));
+    assertThat(head.checksumCRC32()).isEqualTo(encode(computeCrc(first)));
+    var part =
+        writer.getObjectAsBytes(
+            request ->
+                request
+                    .bucket(BUCKET)
+                    .key("described")
+                    .partNumber(2)
+                    .checksumMode(ChecksumMode.ENABLED));
+    assertThat(part.response().checksumCRC32()).isEqualTo(encode(computeCrc(second)));
+  }
+
+  @Test
   void refusesInvalidCompletionsAndAbortsUpload() {
     Upload upload = Upload.create(writer, "invalid/k", ChecksumType.COMPOSITE);
     Upload sibling = Upload.create(writer, "invalid/k", ChecksumType.COMPOSITE);
@@ -197,6 +250,10 @@ class S3ApiIT {
     assertFails(
         "InvalidPart",
         () -> upload.complete(List.of(first.toBuilder().eTag(second.eTag()).build())));
+    List<CompletedPart> malformed = List.of(first.toBuilder().eTag("malformed").build());
+    assertFails("InvalidPart", () -> upload.complete(malformed));
+    assertFails(
+        "NoSuchUpload", () -> new Upload(writer, "invalid/k", "unknown").complete(malformed));
     assertThat(
             reader
                 .listMultipartUploadsPaginator(
@@ -298,6 +355,19 @@ class S3ApiIT {
 
       assertFails("AccessDenied", () -> readRange(anonymous, "public/k", "bytes=0-"));
     }
+  }
+
+  private GetObjectAttributesParts getPartPage(String key, int marker) {
+    return writer
+        .getObjectAttributes(
+            request ->
+                request
+                    .bucket(BUCKET)
+                    .key(key)
+                    .objectAttributes(ObjectAttributes.OBJECT_PARTS)
+                    .partNumberMarker(marker)
+                    .maxParts(1))
+        .objectParts();
   }
 
   private String putConditionally(String text, String ifMatch, String ifNoneMatch) {

@@ -7,6 +7,7 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Request.Parameter;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -30,9 +31,16 @@ public final class Authenticator {
           "x-amz-signature",
           "x-amz-signedheaders");
 
+  /** Headers that a query may hold, apart from those that start with "x-amz-". */
+  private static final Set<String> OTHER_QUERY_HEADERS = Set.of("content-type", "content-md5");
+
   /** The JavaScript SDK presigns the checksum of an empty body, whatever will be uploaded. */
   private static final Parameter EMPTY_BODY_CHECKSUM =
       new Parameter("x-amz-checksum-crc32", "AAAAAA==");
+
+  /** A form with none of these fields is anonymous. */
+  private static final Set<String> FORM_CREDENTIAL_FIELDS =
+      Set.of("policy", "awsaccesskeyid", "signature", "x-amz-credential", "x-amz-signature");
 
   private final ObjectStore store;
   private final Scheduler scheduler;
@@ -41,6 +49,13 @@ public final class Authenticator {
   public Authenticator(ObjectStore store, Scheduler scheduler) {
     this.store = store;
     this.scheduler = scheduler;
+  }
+
+  public static S3Exception createSignatureV2Refusal(String operationName) {
+    return S3Error.ACCESS_DENIED.createException(
+        "A SigV2 signature does not cover the parameters of %s; presign it with SigV4"
+            + " (signature_version='s3v4')",
+        operationName);
   }
 
   /** Verifies the signature, and adds to the request the headers that its signed query holds. */
@@ -69,7 +84,11 @@ public final class Authenticator {
     }
     if (isPresignedV2) {
       SignatureV2.checkExpiry(request, nowSeconds);
-      mergeQueryHeaders(request, Set.of("content-type", "content-md5"));
+      mergeQueryHeaders(request);
+      if (request.headers().contains(AmzHeaders.OBJECT_ATTRIBUTES)) {
+        // Without its unsigned parameter "attributes", the URL would download the object.
+        throw createSignatureV2Refusal("GetObjectAttributes");
+      }
       return useAccessKey(
           request.getParameter(SignatureV2.ACCESS_KEY_PARAMETER),
           accessKey -> {
@@ -82,16 +101,16 @@ public final class Authenticator {
 
   /** Verifies the signature of a browser form's policy. Field names are in lower case. */
   public CompletableFuture<Caller> authenticateForm(Map<String, String> fields) {
-    String policy = fields.get("policy");
-    if (policy == null) {
+    if (FORM_CREDENTIAL_FIELDS.stream().noneMatch(fields::containsKey)) {
       throw S3Error.ACCESS_DENIED.createException("The form has no policy before its file");
     }
+    String policy = getRequiredField(fields, "policy");
     String accessKeyIdV2 = fields.get("awsaccesskeyid");
     if (accessKeyIdV2 != null) {
+      String signature = getRequiredField(fields, "signature");
       return useAccessKey(
           accessKeyIdV2,
           accessKey -> {
-            String signature = fields.getOrDefault("signature", "");
             SignatureV2.verify(policy, accessKey.getSecret(), signature, "policy");
             return new Caller(accessKey, null);
           });
@@ -103,15 +122,23 @@ public final class Authenticator {
     CredentialScope credential =
         CredentialScope.parse(
             fields.getOrDefault("x-amz-credential", ""), S3Error.INVALID_ARGUMENT);
+    String signature = getRequiredField(fields, "x-amz-signature");
     return useAccessKey(
         credential.accessKeyId(),
         accessKey -> {
           Signatures.checkEqual(
-              getSigningKey(accessKey, credential).sign(policy),
-              fields.getOrDefault("x-amz-signature", ""),
-              "policy");
+              getSigningKey(accessKey, credential).sign(policy), signature, "policy");
           return new Caller(accessKey, null);
         });
+  }
+
+  private static String getRequiredField(Map<String, String> fields, String name) {
+    String value = fields.get(name);
+    if (value == null) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "The form has no field %s before its file", name);
+    }
+    return value;
   }
 
   private CompletableFuture<Caller> verifyV4(S3Request request, SignatureV4 signature) {
@@ -120,7 +147,7 @@ public final class Authenticator {
         accessKey -> {
           ChunkVerifier chunkVerifier =
               signature.verify(request, getSigningKey(accessKey, signature.credential()));
-          mergeQueryHeaders(request, Set.of());
+          mergeQueryHeaders(request);
           return new Caller(accessKey, chunkVerifier);
         });
   }
@@ -151,10 +178,10 @@ public final class Authenticator {
   }
 
   /** Presigners move headers into the query. A header that is present as well takes precedence. */
-  private static void mergeQueryHeaders(S3Request request, Set<String> otherNames) {
+  private static void mergeQueryHeaders(S3Request request) {
     for (Parameter parameter : request.parameters()) {
       String name = Ascii.toLowerCase(parameter.name());
-      if ((name.startsWith(AmzHeaders.PREFIX) || otherNames.contains(name))
+      if ((name.startsWith(AmzHeaders.PREFIX) || OTHER_QUERY_HEADERS.contains(name))
           && !SIGNATURE_PARAMETERS.contains(name)
           && !parameter.equals(EMPTY_BODY_CHECKSUM)
           && !request.headers().contains(name)) {

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chunkVerifier) {
   public static final Caller ANONYMOUS = new Caller(null, null);
 
+  /** Returns whether the request's URL is signed with SigV2, which has no chunk signatures. */
+  public boolean hasSignatureV2() {
+    return accessKey != null && chunkVerifier == null;
+  }
+
   /** Returns whether the caller may apply {@code action} to a key, or to all keys of a prefix. */
   public boolean isAllowed(Action action, String bucketName, String keyOrPrefix) {
     if (accessKey == null || accessKey.getIsAdmin()) {

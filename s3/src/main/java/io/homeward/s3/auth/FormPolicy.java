@@ -53,6 +53,10 @@ public final class FormPolicy {
     return policy;
   }
 
+  public long getMaxFileSize() {
+    return maxFileSize;
+  }
+
   /** Throws if the policy forbids a file of at least {@code size} bytes. */
   public void checkMaxFileSize(long size) {
     if (size > maxFileSize) {
@@ -69,7 +73,7 @@ public final class FormPolicy {
   }
 
   private void applyCondition(JsonNode condition) {
-    if (condition.isObject()) {
+    if (condition.isObject() && !condition.isEmpty()) {
       for (var entry : condition.properties()) {
         compareField(condition, entry.getKey(), entry.getValue().asText(), false);
       }

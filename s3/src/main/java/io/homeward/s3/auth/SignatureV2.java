@@ -24,6 +24,7 @@ final class SignatureV2 {
   /** The supported parameters that SigV2 signs. It leaves all others unsigned. */
   private static final Set<String> SIGNED_PARAMETERS =
       Set.of(
+          "acl",
           "cors",
           "delete",
           "location",
@@ -50,7 +51,7 @@ final class SignatureV2 {
     if (expirySeconds == null) {
       throw S3Error.ACCESS_DENIED.createException("Expires must be in seconds since the epoch");
     }
-    if (nowSeconds > expirySeconds) {
+    if (nowSeconds >= expirySeconds) {
       throw S3Error.ACCESS_DENIED.createException("Request has expired");
     }
   }

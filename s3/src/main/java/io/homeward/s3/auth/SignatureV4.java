@@ -1,6 +1,7 @@
 package io.homeward.s3.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -16,6 +17,7 @@ import io.homeward.s3.wire.UriEncoding;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,7 +116,7 @@ record SignatureV4(
     if (signedSeconds > nowSeconds + MAX_CLOCK_SKEW.toSeconds()) {
       throw S3Error.ACCESS_DENIED.createException("Request is not valid yet");
     }
-    if (nowSeconds > signedSeconds + lifetimeSeconds) {
+    if (lifetimeSeconds == 0 || nowSeconds > signedSeconds + lifetimeSeconds) {
       throw S3Error.ACCESS_DENIED.createException("Request has expired");
     }
     return parsed;
@@ -122,7 +124,11 @@ record SignatureV4(
 
   /** Throws unless the signature is that of {@code request} under {@code key}. */
   ChunkVerifier verify(S3Request request, SigningKey key) {
-    Signatures.checkEqual(computeSignature(request, key), signature, "request");
+    String canonicalRequest = createCanonicalRequest(request);
+    if (!Signatures.isEqual(sign(canonicalRequest, ISO_8859_1, key), signature)) {
+      // The JavaScript SDK signs headers as UTF-8, which Node.js then sends as ISO-8859-1.
+      Signatures.checkEqual(sign(canonicalRequest, UTF_8, key), signature, "request");
+    }
     return new ChunkVerifier(key, timestamp, signature);
   }
 
@@ -132,6 +138,16 @@ record SignatureV4(
   }
 
   String computeSignature(S3Request request, SigningKey key) {
+    return sign(createCanonicalRequest(request), ISO_8859_1, key);
+  }
+
+  private String sign(String canonicalRequest, Charset charset, SigningKey key) {
+    byte[] hash = Digests.SHA256.create().digest(canonicalRequest.getBytes(charset));
+    return key.sign(ALGORITHM, timestamp, ByteBufUtil.hexDump(hash));
+  }
+
+  /** Returns one character per received byte. */
+  private String createCanonicalRequest(S3Request request) {
     List<String> signedNames = NAME_SPLITTER.splitToList(signedHeaders);
     checkSignedNames(request.headers(), signedNames);
     var canonical = new StringBuilder(512);
@@ -141,9 +157,7 @@ record SignatureV4(
     for (String name : signedNames) {
       appendHeader(canonical, name, request.headers());
     }
-    canonical.append('\n').append(signedHeaders).append('\n').append(payloadHash);
-    byte[] hash = Digests.SHA256.create().digest(canonical.toString().getBytes(ISO_8859_1));
-    return key.sign(ALGORITHM, timestamp, ByteBufUtil.hexDump(hash));
+    return canonical.append('\n').append(signedHeaders).append('\n').append(payloadHash).toString();
   }
 
   /** Without this check, the holder of a presigned PUT could add x-amz-copy-source. */

@@ -22,9 +22,14 @@ final class Signatures {
     }
   }
 
-  /** Compares in constant time. {@code subject} names what was signed. */
+  /** Compares in constant time. */
+  static boolean isEqual(String expected, String provided) {
+    return MessageDigest.isEqual(expected.getBytes(ISO_8859_1), provided.getBytes(ISO_8859_1));
+  }
+
+  /** {@code subject} names what was signed. */
   static void checkEqual(String expected, String provided, String subject) {
-    if (!MessageDigest.isEqual(expected.getBytes(ISO_8859_1), provided.getBytes(ISO_8859_1))) {
+    if (!isEqual(expected, provided)) {
       throw S3Error.SIGNATURE_DOES_NOT_MATCH.createException(
           "The signature of the %s does not match; check the secret key and the signing method",
           subject);

@@ -38,6 +38,22 @@ public final class ContentVerifier {
     digester = new ContentDigester(selectAlgorithm(headers, headerChecksum, trailerFormat));
   }
 
+  /**
+   * Makes a verifier of {@code headers} compute the checksum {@code required}. Throws if they
+   * announce the value of another one.
+   */
+  public static void requireChecksum(HttpHeaders headers, ChecksumFormat required) {
+    ChecksumFormat sent = ChecksumFormat.find(ChecksumFormat.parseHeaders(headers).getAlgorithm());
+    if (sent == null) {
+      sent = parseTrailerName(headers.get(AmzHeaders.TRAILER));
+    }
+    if (sent != null && sent != required) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "The part has a %s checksum, but the upload was created with %s", sent, required);
+    }
+    headers.set(AmzHeaders.SDK_CHECKSUM_ALGORITHM, required.name());
+  }
+
   /** Adds bytes, and adds them to {@code otherDigest} in the same pass. */
   public void update(ByteBuf bytes, @Nullable MessageDigest otherDigest) {
     size += bytes.readableBytes();
@@ -97,7 +113,8 @@ public final class ContentVerifier {
     if (trailerFormat != null) {
       return trailerFormat.getAlgorithm();
     }
-    String name = headers.get(AmzHeaders.SDK_CHECKSUM_ALGORITHM);
+    String name =
+        headers.get(AmzHeaders.SDK_CHECKSUM_ALGORITHM, headers.get(AmzHeaders.CHECKSUM_ALGORITHM));
     return name == null
         ? ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE
         : ChecksumFormat.parseName(name).getAlgorithm();

@@ -60,11 +60,19 @@ public final class PayloadReader {
         isChunked
             ? new AwsChunkedDecoder(selectVerifier(payloadHash, chunkVerifier), this::deliver)
             : null;
+    declaredSize = findDeclaredSize(headers);
+  }
+
+  /** Returns the size of the payload without its framing, or -1 if no header declares it. */
+  public static long findDeclaredSize(HttpHeaders headers) {
     CharSequence sizeHeader =
-        isChunked ? AmzHeaders.DECODED_CONTENT_LENGTH : HttpHeaderNames.CONTENT_LENGTH;
+        headers.get(AmzHeaders.CONTENT_SHA256, UNSIGNED).startsWith(CHUNKED_PREFIX)
+            ? AmzHeaders.DECODED_CONTENT_LENGTH
+            : HttpHeaderNames.CONTENT_LENGTH;
     String size = headers.get(sizeHeader);
-    declaredSize =
-        size == null ? -1 : S3Request.parseNumber(sizeHeader.toString(), size, 0, Long.MAX_VALUE);
+    return size == null
+        ? -1
+        : S3Request.parseNumber(sizeHeader.toString(), size, 0, Long.MAX_VALUE);
   }
 
   /** Returns the declared size of the payload, or throws if there is none. */

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,11 @@ final class Exchange implements RequestBody {
     }
     resumeBody();
     return bodyOutcome;
+  }
+
+  @Override
+  public boolean isEncrypted() {
+    return channel.pipeline().get(SslHandler.class) != null;
   }
 
   @Override
@@ -224,7 +230,8 @@ final class Exchange implements RequestBody {
   }
 
   private boolean isBodyShort() {
-    return !HttpUtil.isTransferEncodingChunked(request)
+    return request.decoderResult().isSuccess()
+        && !HttpUtil.isTransferEncodingChunked(request)
         && HttpUtil.getContentLength(request, 0L) <= MAX_KEEP_ALIVE_DISCARD_BYTES;
   }
 

@@ -149,7 +149,8 @@ final class BucketOperations {
     }
     document.close();
     if (page.size() < buckets.size()) {
-      document.add("ContinuationToken", page.getLast().getName());
+      // A name may look like a number. The suffix sorts before every character of a name.
+      document.add("ContinuationToken", page.getLast().getName() + '!');
     }
     return document;
   }

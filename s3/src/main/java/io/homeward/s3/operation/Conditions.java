@@ -3,6 +3,7 @@ package io.homeward.s3.operation;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.HttpDates;
 import io.homeward.s3.wire.S3Error;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -19,8 +20,8 @@ final class Conditions {
 
   /** Returns the condition that the index evaluates atomically with the write. */
   static WriteCondition parseWriteCondition(HttpHeaders headers) {
-    String ifMatch = headers.get(HttpHeaderNames.IF_MATCH);
-    String ifNoneMatch = headers.get(HttpHeaderNames.IF_NONE_MATCH);
+    String ifMatch = HeaderValues.findJoined(headers, HttpHeaderNames.IF_MATCH);
+    String ifNoneMatch = HeaderValues.findJoined(headers, HttpHeaderNames.IF_NONE_MATCH);
     if (ifMatch == null && ifNoneMatch == null) {
       return WriteCondition.getDefaultInstance();
     }
@@ -39,7 +40,7 @@ final class Conditions {
 
   /** Throws unless If-Match or If-Unmodified-Since holds. */
   static void checkUnchanged(HttpHeaders headers, String prefix, ObjectInfo info) {
-    String ifMatch = headers.get(prefix + "if-match");
+    String ifMatch = HeaderValues.findJoined(headers, prefix + "if-match");
     OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-unmodified-since"));
     if (ifMatch != null
         ? !matches(ifMatch, info)
@@ -52,7 +53,7 @@ final class Conditions {
 
   /** Returns whether If-None-Match or If-Modified-Since holds. */
   static boolean isModified(HttpHeaders headers, String prefix, ObjectInfo info) {
-    String ifNoneMatch = headers.get(prefix + "if-none-match");
+    String ifNoneMatch = HeaderValues.findJoined(headers, prefix + "if-none-match");
     if (ifNoneMatch != null) {
       // This comparison is weak, so it accepts the ETags that a compressing CDN hands out.
       return !matches(ifNoneMatch.replace("W/", ""), info);

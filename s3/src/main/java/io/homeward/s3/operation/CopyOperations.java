@@ -10,6 +10,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
 import io.homeward.s3.wire.EntityTags;
@@ -64,7 +65,7 @@ final class CopyOperations {
   static CompletableFuture<S3Response> copyPart(RequestContext context) {
     Source source = parseSource(context.getHeaders());
     ByteSelection selection = parseSourceRange(context.getHeaders());
-    String uploadId = MultipartOperations.getUploadId(context.request());
+    String uploadId = UploadIds.getUploadId(context.request());
     int partNumber = context.request().getPartNumber();
     return context
         .authorize(Action.ACTION_WRITE)
@@ -111,10 +112,7 @@ final class CopyOperations {
       String uploadId,
       int partNumber) {
     String key = context.getKey();
-    return context
-        .store()
-        .listParts(access, key, uploadId, 0, 1)
-        .thenApply(page -> page.getUpload().getChecksumAlgorithm())
+    return UploadIds.findChecksumAlgorithm(context, access, uploadId)
         .thenCompose(
             algorithm ->
                 context.store().copyPart(reader, access, key, uploadId, partNumber, algorithm));
@@ -141,6 +139,10 @@ final class CopyOperations {
 
   private static void checkSource(
       HttpHeaders headers, ByteSelection selection, ObjectReader reader) {
+    if (PayloadReader.findDeclaredSize(headers) > 0) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "A request with x-amz-copy-source must have no body");
+    }
     ObjectInfo info = reader.getInfo();
     Conditions.checkUnchanged(headers, Conditions.COPY_SOURCE_PREFIX, info);
     if (!Conditions.isModified(headers, Conditions.COPY_SOURCE_PREFIX, info)) {

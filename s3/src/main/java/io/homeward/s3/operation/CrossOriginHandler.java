@@ -5,6 +5,7 @@ import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.CorsRules;
 import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -36,6 +37,11 @@ final class CrossOriginHandler {
     List<String> requestedHeaders =
         HeaderValues.splitList(
             HeaderValues.getJoined(headers, HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS));
+    if (requestedHeaders.size() > S3Limits.MAX_PREFLIGHT_HEADER_COUNT) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "Access-Control-Request-Headers may name %d headers, not %d",
+          S3Limits.MAX_PREFLIGHT_HEADER_COUNT, requestedHeaders.size());
+    }
     return findRules(request)
         .thenApply(
             rules -> {

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class DeleteOperations {
   private static final Set<String> OBJECT_ELEMENTS = Set.of("Key", "VersionId", "ETag");
 
-  private record Outcome(XmlElement object, @Nullable S3Exception failure) {}
+  private static final int MAX_ENTITY_TAG_LENGTH = 256;
+
+  private record NamedObject(String key, String versionId, String entityTag) {}
+
+  private record Outcome(NamedObject object, @Nullable S3Exception failure) {}
 
   private DeleteOperations() {}
 
@@ -48,22 +52,34 @@ final class DeleteOperations {
 
   private static CompletableFuture<S3Response> deleteAll(
       RequestContext context, BucketAccess access, XmlElement root) {
-    List<XmlElement> objects = root.getChildren("Object");
+    root.checkChildNames(Set.of("Object", "Quiet"));
+    List<NamedObject> objects =
+        root.getChildren("Object").stream().map(DeleteOperations::parseObject).toList();
     if (objects.isEmpty() || objects.size() > S3Limits.MAX_PAGE_ENTRY_COUNT) {
       throw S3Error.MALFORMED_XML.createException(
           "A batch must name 1 to %d objects, not %d",
           S3Limits.MAX_PAGE_ENTRY_COUNT, objects.size());
     }
-    objects.forEach(object -> object.checkChildNames(OBJECT_ELEMENTS));
     boolean isQuiet = Boolean.parseBoolean(root.getChildText("Quiet").trim());
     return Futures.collectAll(
             objects.stream().map(object -> deleteListed(context, access, object)).toList())
         .thenApply(outcomes -> S3Response.createXml(describeOutcomes(outcomes, isQuiet)));
   }
 
+  private static NamedObject parseObject(XmlElement element) {
+    element.checkChildNames(OBJECT_ELEMENTS);
+    String entityTag = element.getChildText("ETag");
+    if (entityTag.length() > MAX_ENTITY_TAG_LENGTH) {
+      throw S3Error.MALFORMED_XML.createException(
+          "An ETag has more than %d characters", MAX_ENTITY_TAG_LENGTH);
+    }
+    return new NamedObject(
+        element.getChildText("Key"), element.getChildText("VersionId"), entityTag);
+  }
+
   private static CompletableFuture<Outcome> deleteListed(
-      RequestContext context, BucketAccess access, XmlElement object) {
-    return CompletableFuture.completedFuture(object.getChildText("Key"))
+      RequestContext context, BucketAccess access, NamedObject object) {
+    return CompletableFuture.completedFuture(object.key())
         .thenCompose(
             key -> {
               String bucketName = access.bucket().getName();
@@ -74,10 +90,10 @@ final class DeleteOperations {
                 throw AccessControl.createDenial(
                     context.caller(), Action.ACTION_DELETE, bucketName, key);
               }
-              Operation.checkVersionId(object.getChildText("VersionId"));
+              Operation.checkVersionId(object.versionId());
               WriteCondition condition =
                   WriteCondition.newBuilder()
-                      .addAllIfMatchEtags(EntityTags.parseList(object.getChildText("ETag")))
+                      .addAllIfMatchEtags(EntityTags.parseList(object.entityTag()))
                       .build();
               return context.store().deleteObject(access, key, condition);
             })
@@ -95,8 +111,8 @@ final class DeleteOperations {
       }
       document
           .open(failure == null ? "Deleted" : "Error")
-          .add("Key", outcome.object().getChildText("Key"))
-          .addIfNotEmpty("VersionId", outcome.object().getChildText("VersionId"));
+          .add("Key", outcome.object().key())
+          .addIfNotEmpty("VersionId", outcome.object().versionId());
       if (failure != null) {
         document.add("Code", failure.getError().getCode());
         document.add("Message", ResponseFinisher.describe(failure));

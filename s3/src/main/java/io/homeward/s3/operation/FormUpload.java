@@ -13,6 +13,7 @@ import io.homeward.s3.auth.FormPolicy;
 import io.homeward.s3.body.ContentVerifier;
 import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.FormDecoder;
+import io.homeward.s3.wire.Account;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.EntityTags;
 import io.homeward.s3.wire.HeaderValues;
@@ -68,9 +69,6 @@ final class FormUpload {
   }
 
   CompletableFuture<S3Response> start() {
-    if (!context.getHeaders().contains(HttpHeaderNames.CONTENT_LENGTH)) {
-      throw S3Error.MISSING_CONTENT_LENGTH.createException("A form needs a Content-Length");
-    }
     context.body().reserveMemory(S3Limits.MAX_FORM_FIELD_BYTES);
     CompletableFuture<Void> body =
         context.body().read(this::accept).whenComplete((_, _) -> isBodyEnded = true);
@@ -100,7 +98,7 @@ final class FormUpload {
     String bucketName = context.request().bucketName();
     if (!Objects.requireNonNullElse(fields.put("bucket", bucketName), bucketName)
         .equals(bucketName)) {
-      throw S3Error.INVALID_ARGUMENT.createException("The field bucket must be %s", bucketName);
+      throw S3Error.ACCESS_DENIED.createException("The field bucket must be %s", bucketName);
     }
     key = S3Request.checkKeyLength(getField("key").replace("${filename}", decoder.getFileName()));
     if (key.isEmpty()) {
@@ -109,13 +107,15 @@ final class FormUpload {
     fields.put("key", key);
     FormPolicy policy =
         FormPolicy.evaluate(fields, Instant.ofEpochMilli(scheduler.getEpochMillis()));
-    long bodySize = Long.parseLong(context.getHeaders().get(HttpHeaderNames.CONTENT_LENGTH));
-    policy.checkMaxFileSize(bodySize - 3L * S3Limits.MAX_FORM_FIELD_BYTES);
+    String contentLength = context.getHeaders().get(HttpHeaderNames.CONTENT_LENGTH);
+    long maxSize = contentLength == null ? policy.getMaxFileSize() : Long.parseLong(contentLength);
+    policy.checkMaxFileSize(maxSize - 3L * S3Limits.MAX_FORM_FIELD_BYTES);
     redirectUrl =
         HeaderValues.fromText(
             "redirect", fields.getOrDefault("success_action_redirect", getField("redirect")));
     HttpHeaders headers = convertFieldsToHeaders();
-    UnsupportedHeaders.check(headers);
+    UnsupportedHeaders.check(Operation.POST_OBJECT, headers);
+    Account.checkExpectedOwner(headers);
     ObjectMetadata metadata = MetadataHeaders.parse(headers);
     var verifier = new ContentVerifier(headers);
     WriteCondition condition = WriteCondition.getDefaultInstance();
@@ -126,7 +126,7 @@ final class FormUpload {
             access ->
                 context
                     .store()
-                    .beginObject(access, key, bodySize, metadata, condition)
+                    .beginObject(access, key, maxSize, metadata, condition)
                     .thenApply(sink -> new Admitted(access, policy, verifier, sink)));
   }
 
@@ -175,7 +175,7 @@ final class FormUpload {
   private S3Response createResponse(ObjectInfo info) {
     String entityTag = EntityTags.format(info);
     String bucketName = context.request().bucketName();
-    String location = context.request().getObjectPath(key);
+    String location = context.getObjectUrl(key);
     S3Response response;
     if (!redirectUrl.isEmpty()) {
       response = S3Response.createEmpty(HttpResponseStatus.SEE_OTHER);

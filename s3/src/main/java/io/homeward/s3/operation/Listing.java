@@ -2,6 +2,7 @@ package io.homeward.s3.operation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.protocol.cluster.Action;
@@ -21,9 +22,16 @@ import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** One request for a page of a bucket's objects or multipart uploads. */
 final class Listing {
+  /** Includes the exponents and radix prefixes that clients' XML parsers convert to a number. */
+  private static final Pattern NUMBER = Pattern.compile("(?i)[0-9][-0-9a-fox]*");
+
+  /** Precedes a token that looks like a number. It is not a character of Base64. */
+  private static final char TEXT_MARKER = '~';
+
   private final RequestContext context;
   private final S3Request request;
   private final String prefix;
@@ -215,13 +223,16 @@ final class Listing {
   }
 
   private static String encodeToken(String startAfter) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(startAfter.getBytes(UTF_8));
+    String token =
+        Base64.getUrlEncoder().withoutPadding().encodeToString(startAfter.getBytes(UTF_8));
+    return NUMBER.matcher(token).matches() ? TEXT_MARKER + token : token;
   }
 
   private static String decodeToken(String token) {
     byte[] startAfter;
     try {
-      startAfter = Base64.getUrlDecoder().decode(token);
+      startAfter =
+          Base64.getUrlDecoder().decode(CharMatcher.is(TEXT_MARKER).trimLeadingFrom(token));
     } catch (IllegalArgumentException e) {
       throw S3Error.INVALID_ARGUMENT.createException(
           "The continuation-token is malformed: %s", e.getMessage());

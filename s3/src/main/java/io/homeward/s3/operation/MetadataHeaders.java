@@ -26,8 +26,8 @@ final class MetadataHeaders {
             .setContentType(headers.get(HttpHeaderNames.CONTENT_TYPE, ""))
             .setContentEncoding(parseContentEncoding(headers))
             .setContentDisposition(headers.get(HttpHeaderNames.CONTENT_DISPOSITION, ""))
-            .setContentLanguage(headers.get(HttpHeaderNames.CONTENT_LANGUAGE, ""))
-            .setCacheControl(headers.get(HttpHeaderNames.CACHE_CONTROL, ""))
+            .setContentLanguage(HeaderValues.getJoined(headers, HttpHeaderNames.CONTENT_LANGUAGE))
+            .setCacheControl(HeaderValues.getJoined(headers, HttpHeaderNames.CACHE_CONTROL))
             .setExpires(headers.get(HttpHeaderNames.EXPIRES, ""));
     int userBytes = 0;
     for (Map.Entry<String, String> entry : parseUserMetadata(headers).entrySet()) {

@@ -1,14 +1,9 @@
 package io.homeward.s3.operation;
 
-import com.google.common.base.Ascii;
-import com.google.protobuf.ByteString;
 import io.homeward.protocol.cluster.Action;
-import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumType;
-import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
-import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
@@ -17,30 +12,16 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
-import io.homeward.s3.wire.XmlElement;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, completes, aborts and inspects a multipart upload. */
 final class MultipartOperations {
-  private static final int MAX_UPLOAD_ID_LENGTH = 128;
-  private static final int MD5_HEX_LENGTH = 32;
-  private static final String OBJECT_SIZE_HEADER = "x-amz-mp-object-size";
-
   private MultipartOperations() {}
-
-  static String getUploadId(S3Request request) {
-    String uploadId = request.getParameter("uploadId");
-    if (uploadId.isEmpty() || uploadId.length() > MAX_UPLOAD_ID_LENGTH) {
-      throw S3Error.NO_SUCH_UPLOAD.createException("The uploadId is malformed");
-    }
-    return uploadId;
-  }
 
   static CompletableFuture<S3Response> createUpload(RequestContext context) {
     HttpHeaders headers = context.getHeaders();
@@ -54,6 +35,7 @@ final class MultipartOperations {
     if (format != null) {
       upload.setChecksumAlgorithm(format.getAlgorithm()).setChecksumType(type);
     }
+    upload.setUploadIdSuffix(UploadIds.createSuffix(upload.getChecksumAlgorithm()));
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(access -> context.store().createUpload(access, upload.build()))
@@ -72,14 +54,14 @@ final class MultipartOperations {
   }
 
   static CompletableFuture<S3Response> completeUpload(RequestContext context) {
-    UploadCompletion.Builder completion = takeCompletionHeaders(context.request());
+    var parser = new CompletionParser(context.request());
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(
             access ->
                 context
                     .readText(S3Limits.MAX_LIST_DOCUMENT_BYTES)
-                    .thenApply(text -> completion.addAllParts(parseParts(text)).build())
+                    .thenApply(parser::parseDocument)
                     .thenCompose(
                         request ->
                             context.store().completeUpload(access, context.getKey(), request)))
@@ -87,7 +69,7 @@ final class MultipartOperations {
             info -> {
               XmlWriter document =
                   startDocument("CompleteMultipartUploadResult", context)
-                      .add("Location", context.request().getObjectPath(context.getKey()))
+                      .add("Location", context.getObjectUrl(context.getKey()))
                       .add("ETag", EntityTags.format(info));
               ChecksumFormat.writeObjectElements(document, info);
               return S3Response.createXml(document);
@@ -95,7 +77,7 @@ final class MultipartOperations {
   }
 
   static CompletableFuture<S3Response> abortUpload(RequestContext context) {
-    String uploadId = getUploadId(context.request());
+    String uploadId = UploadIds.getUploadId(context.request());
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(access -> context.store().abortUpload(access, context.getKey(), uploadId))
@@ -104,7 +86,7 @@ final class MultipartOperations {
 
   static CompletableFuture<S3Response> listParts(RequestContext context) {
     S3Request request = context.request();
-    String uploadId = getUploadId(request);
+    String uploadId = UploadIds.getUploadId(request);
     String markerText = request.getParameter("part-number-marker");
     int marker =
         markerText.isEmpty()
@@ -169,62 +151,11 @@ final class MultipartOperations {
           case null -> List.of(ChecksumType.CHECKSUM_TYPE_FULL_OBJECT);
         };
     for (ChecksumType type : supportedTypes) {
-      if (typeName == null || Ascii.equalsIgnoreCase(typeName, ChecksumFormat.formatType(type))) {
+      if (typeName == null || ChecksumFormat.parseType(typeName) == type) {
         return type;
       }
     }
     throw S3Error.INVALID_REQUEST.createException(
         "x-amz-checksum-type=%s cannot be used with the algorithm %s", typeName, format);
-  }
-
-  /** Removes the checksum header, because here it describes the object instead of the body. */
-  private static UploadCompletion.Builder takeCompletionHeaders(S3Request request) {
-    HttpHeaders headers = request.headers();
-    UploadCompletion.Builder completion =
-        UploadCompletion.newBuilder()
-            .setUploadId(getUploadId(request))
-            .setCondition(Conditions.parseWriteCondition(headers));
-    Checksum checksum = ChecksumFormat.parseHeaders(headers);
-    ChecksumFormat format = ChecksumFormat.find(checksum.getAlgorithm());
-    if (format != null) {
-      completion.setExpectedChecksum(checksum);
-      headers.remove(format.getHeaderName());
-    }
-    String size = headers.get(OBJECT_SIZE_HEADER);
-    if (size != null) {
-      completion.setExpectedSize(
-          S3Request.parseNumber(OBJECT_SIZE_HEADER, size, 0, Long.MAX_VALUE));
-    }
-    return completion;
-  }
-
-  private static List<CompletedPart> parseParts(String document) {
-    List<XmlElement> parts =
-        XmlElement.parse(document, "CompleteMultipartUpload").getChildren("Part");
-    if (parts.isEmpty() || parts.size() > S3Limits.MAX_PART_NUMBER) {
-      throw S3Error.MALFORMED_XML.createException(
-          "A completion must name 1 to %d parts, not %d", S3Limits.MAX_PART_NUMBER, parts.size());
-    }
-    return parts.stream().map(MultipartOperations::parsePart).toList();
-  }
-
-  private static CompletedPart parsePart(XmlElement element) {
-    long partNumber =
-        S3Request.parseNumber(
-            "PartNumber", element.getChildText("PartNumber"), 1, S3Limits.MAX_PART_NUMBER);
-    String entityTag = EntityTags.unquote(element.getChildText("ETag"));
-    if (entityTag.length() != MD5_HEX_LENGTH
-        || !entityTag.chars().allMatch(HexFormat::isHexDigit)) {
-      throw S3Error.INVALID_PART.createException("Part %d has a malformed ETag", partNumber);
-    }
-    CompletedPart.Builder part =
-        CompletedPart.newBuilder()
-            .setPartNumber((int) partNumber)
-            .setMd5(ByteString.fromHex(entityTag));
-    Checksum checksum = ChecksumFormat.parseChildren(element);
-    if (ChecksumFormat.isPresent(checksum)) {
-      part.setChecksum(checksum);
-    }
-    return part.build();
   }
 }

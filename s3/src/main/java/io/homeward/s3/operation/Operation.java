@@ -19,9 +19,11 @@ enum Operation {
   UPLOAD_PART_COPY(Target.COPY, HttpMethod.PUT, "uploadId", "partNumber"),
   COPY_OBJECT(Target.COPY, HttpMethod.PUT, ""),
   UPLOAD_PART(Target.OBJECT, HttpMethod.PUT, "uploadId", "partNumber"),
+  PUT_OBJECT_ACL(Target.OBJECT, HttpMethod.PUT, "acl", "versionId"),
   PUT_OBJECT(Target.OBJECT, HttpMethod.PUT, ""),
   LIST_PARTS(
       Target.OBJECT, HttpMethod.GET, "uploadId", "max-parts part-number-marker encoding-type"),
+  GET_OBJECT_ACL(Target.OBJECT, HttpMethod.GET, "acl", "versionId"),
   GET_OBJECT_ATTRIBUTES(Target.OBJECT, HttpMethod.GET, "attributes", "versionId"),
   GET_OBJECT_TAGGING(Target.OBJECT, HttpMethod.GET, "tagging", "versionId"),
   GET_OBJECT(Target.OBJECT, HttpMethod.GET, ""),
@@ -31,6 +33,8 @@ enum Operation {
   CREATE_MULTIPART_UPLOAD(Target.OBJECT, HttpMethod.POST, "uploads"),
   COMPLETE_MULTIPART_UPLOAD(Target.OBJECT, HttpMethod.POST, "uploadId"),
   GET_BUCKET_LOCATION(Target.BUCKET, HttpMethod.GET, "location"),
+  GET_BUCKET_ACL(Target.BUCKET, HttpMethod.GET, "acl"),
+  GET_BUCKET_OWNERSHIP_CONTROLS(Target.BUCKET, HttpMethod.GET, "ownershipControls"),
   GET_BUCKET_CORS(Target.BUCKET, HttpMethod.GET, "cors"),
   GET_BUCKET_POLICY(Target.BUCKET, HttpMethod.GET, "policy"),
   GET_BUCKET_VERSIONING(Target.BUCKET, HttpMethod.GET, "versioning"),
@@ -52,6 +56,7 @@ enum Operation {
       "prefix delimiter encoding-type continuation-token start-after max-keys fetch-owner metadata"),
   LIST_OBJECTS(Target.BUCKET, HttpMethod.GET, "", "prefix delimiter encoding-type marker max-keys"),
   HEAD_BUCKET(Target.BUCKET, HttpMethod.HEAD, ""),
+  PUT_BUCKET_ACL(Target.BUCKET, HttpMethod.PUT, "acl"),
   PUT_BUCKET_CORS(Target.BUCKET, HttpMethod.PUT, "cors"),
   PUT_BUCKET_POLICY(Target.BUCKET, HttpMethod.PUT, "policy"),
   CREATE_BUCKET(Target.BUCKET, HttpMethod.PUT, ""),
@@ -120,7 +125,7 @@ enum Operation {
           && operation.method.equals(request.method())
           && (operation.selectingParameter.isEmpty()
               || request.hasParameter(operation.selectingParameter))) {
-        request.parameters().forEach(operation::checkParameter);
+        request.parameters().forEach(parameter -> operation.checkParameter(request, parameter));
         return operation;
       }
     }
@@ -136,6 +141,33 @@ enum Operation {
     return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, name());
   }
 
+  boolean isWrite() {
+    return method.equals(HttpMethod.PUT)
+        || method.equals(HttpMethod.POST)
+        || method.equals(HttpMethod.DELETE);
+  }
+
+  /**
+   * Returns whether a SigV2 URL signs all that this operation is authorized for. It signs no
+   * listing's prefix and no body. It also omits newer subresources, so the URL of {@code DELETE
+   * /bucket?encryption} has the signature of DeleteBucket.
+   */
+  boolean isCoveredBySignatureV2() {
+    return switch (this) {
+      case HEAD_BUCKET,
+          GET_BUCKET_ACL,
+          GET_BUCKET_CORS,
+          GET_BUCKET_LOCATION,
+          GET_BUCKET_POLICY,
+          GET_BUCKET_VERSIONING,
+          GET_OBJECT_LOCK_CONFIGURATION,
+          DELETE_BUCKET_CORS,
+          DELETE_BUCKET_POLICY ->
+          true;
+      default -> target == Target.OBJECT || target == Target.COPY;
+    };
+  }
+
   /** Throws unless {@code versionId} is absent or names an unversioned object's only version. */
   static void checkVersionId(String versionId) {
     if (!versionId.isEmpty() && !versionId.equals("null")) {
@@ -144,24 +176,30 @@ enum Operation {
     }
   }
 
-  private void checkParameter(Parameter parameter) {
+  private void checkParameter(S3Request request, Parameter parameter) {
     String name = parameter.name();
     boolean isSupported =
         switch (this) {
           case PREFLIGHT -> true;
           case GET_OBJECT, HEAD_OBJECT -> !UNSUPPORTED_OBJECT_SUBRESOURCES.contains(name);
           default ->
-              name.equals(selectingParameter)
-                  || otherParameters.contains(name)
+              isArgument(name)
                   || COMMON_PARAMETERS.contains(name)
                   || AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX);
         };
     if (!isSupported) {
       throw createUnsupported(method, parameter);
     }
+    if (isArgument(name) && !parameter.value().equals(request.getParameter(name))) {
+      throw S3Error.INVALID_ARGUMENT.createException("The parameter %s has several values", name);
+    }
     if (name.equals("versionId")) {
       checkVersionId(parameter.value());
     }
+  }
+
+  private boolean isArgument(String parameterName) {
+    return parameterName.equals(selectingParameter) || otherParameters.contains(parameterName);
   }
 
   private static Target getTarget(S3Request request) {

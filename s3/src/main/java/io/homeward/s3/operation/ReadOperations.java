@@ -1,9 +1,9 @@
 package io.homeward.s3.operation;
 
-import com.google.common.base.Ascii;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
+import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.cluster.Action;
@@ -26,9 +26,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** GetObject, HeadObject, and the other reads of one object. */
@@ -43,9 +41,6 @@ final class ReadOperations {
           "response-content-type", HttpHeaderNames.CONTENT_TYPE,
           "response-expires", HttpHeaderNames.EXPIRES);
 
-  private static final Set<String> ATTRIBUTES =
-      Set.of("ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize");
-
   /** A download up to this size is served even when slow downloads have filled the buffers. */
   private static final long SMALL_DOWNLOAD_BYTES = 64 * 1024;
 
@@ -58,44 +53,19 @@ final class ReadOperations {
         .thenCompose(access -> openAndRespond(context, access, selection));
   }
 
-  static CompletableFuture<S3Response> getAttributes(RequestContext context) {
-    List<String> attributes =
-        HeaderValues.splitList(
-            HeaderValues.getJoined(context.getHeaders(), "x-amz-object-attributes"));
-    if (attributes.isEmpty() || !ATTRIBUTES.containsAll(attributes)) {
-      throw S3Error.INVALID_ARGUMENT.createException(
-          "x-amz-object-attributes=%s must name some of %s", attributes, ATTRIBUTES);
-    }
-    return findInfo(context)
-        .thenApply(
-            info ->
-                S3Response.createXml(describeAttributes(info, attributes))
-                    .setHeader(
-                        HttpHeaderNames.LAST_MODIFIED,
-                        HttpDates.format(info.getLastModifiedMillis())));
-  }
-
   /** No object has tags. The AWS CLI asks for them before it copies a large object. */
   static CompletableFuture<S3Response> getTagging(RequestContext context) {
-    return findInfo(context)
+    return context
+        .authorize(Action.ACTION_READ)
+        .thenCompose(access -> findInfo(context, access))
         .thenApply(_ -> S3Response.createXml(new XmlWriter("Tagging").add("TagSet", "")));
   }
 
-  private static CompletableFuture<ObjectInfo> findInfo(RequestContext context) {
+  static CompletableFuture<ObjectInfo> findInfo(RequestContext context, BucketAccess access) {
     return context
-        .authorize(Action.ACTION_READ)
-        .thenCompose(
-            access ->
-                context
-                    .store()
-                    .openObject(
-                        access, context.getKey(), new ByteSelection.All(), ReadIntent.INFO_ONLY))
-        .thenApply(
-            reader -> {
-              try (reader) {
-                return reader.getInfo();
-              }
-            });
+        .store()
+        .findObjectParts(access, context.getKey(), 0, 0)
+        .thenApply(ObjectParts::info);
   }
 
   private static ByteSelection parseSelection(S3Request request) {
@@ -177,9 +147,10 @@ final class ReadOperations {
       headers.set(
           HttpHeaderNames.CONTENT_RANGE,
           "bytes " + span.offset() + '-' + lastOffset + '/' + info.getSize());
-    } else if (Ascii.equalsIgnoreCase(
-        context.getHeaders().get(AmzHeaders.CHECKSUM_MODE, ""), "ENABLED")) {
-      UploadOperations.writeChecksumHeaders(headers, info);
+    }
+    if (!RangeHeader.isRange(selection)
+        && context.getHeaders().contains(AmzHeaders.CHECKSUM_MODE, "ENABLED", true)) {
+      writeChecksumHeaders(headers, selection, reader);
     }
     if (selection instanceof ByteSelection.Part && info.getPartCount() > 0) {
       headers.set("x-amz-mp-parts-count", info.getPartCount());
@@ -188,7 +159,19 @@ final class ReadOperations {
     return response;
   }
 
-  private static S3Response createCacheableResponse(
+  /** The checksum is that of the bytes in the response: the whole object, or one of its parts. */
+  private static void writeChecksumHeaders(
+      HttpHeaders headers, ByteSelection selection, ObjectReader reader) {
+    ObjectInfo info = reader.getInfo();
+    if (selection instanceof ByteSelection.All || info.getPartCount() == 0) {
+      UploadOperations.writeChecksumHeaders(headers, info);
+      return;
+    }
+    reader.getPart().ifPresent(part -> ChecksumFormat.writeHeader(headers, part.getChecksum(), 0));
+    ChecksumFormat.writeTypeHeader(headers, info.getChecksum());
+  }
+
+  static S3Response createCacheableResponse(
       HttpResponseStatus status, BucketAccess access, ObjectInfo info) {
     S3Response response =
         S3Response.createEmpty(status)
@@ -223,26 +206,5 @@ final class ReadOperations {
     return S3Error.INVALID_RANGE
         .createException("The range is outside the object's %d bytes", info.getSize())
         .addHeader(HttpHeaderNames.CONTENT_RANGE, "bytes */" + info.getSize());
-  }
-
-  private static XmlWriter describeAttributes(ObjectInfo info, List<String> attributes) {
-    var document = new XmlWriter("GetObjectAttributesResponse");
-    if (attributes.contains("ETag")) {
-      document.add("ETag", EntityTags.unquote(EntityTags.format(info)));
-    }
-    if (attributes.contains("Checksum") && ChecksumFormat.isPresent(info.getChecksum())) {
-      ChecksumFormat.writeObjectElements(document.open("Checksum"), info);
-      document.close();
-    }
-    if (attributes.contains("ObjectParts") && info.getPartCount() > 0) {
-      document.open("ObjectParts").add("PartsCount", info.getPartCount()).close();
-    }
-    if (attributes.contains("StorageClass")) {
-      document.add("StorageClass", "STANDARD");
-    }
-    if (attributes.contains("ObjectSize")) {
-      document.add("ObjectSize", info.getSize());
-    }
-    return document;
   }
 }

@@ -11,6 +11,7 @@ import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Request;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,17 @@ record RequestContext(
 
   String getKey() {
     return request.key();
+  }
+
+  /**
+   * Returns the absolute URL of {@code key} in the request's bucket, as the client addresses it.
+   */
+  String getObjectUrl(String key) {
+    boolean isHttps =
+        body.isEncrypted() || getHeaders().contains("x-forwarded-proto", "https", true);
+    String host = getHeaders().get(HttpHeaderNames.HOST);
+    String origin = host == null ? "" : (isHttps ? "https://" : "http://") + host;
+    return origin + request.getObjectPath(key);
   }
 
   /** Authorizes {@code action} on the request's key, which is empty for a whole bucket. */

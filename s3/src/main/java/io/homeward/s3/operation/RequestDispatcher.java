@@ -6,6 +6,7 @@ import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Authenticator;
 import io.homeward.s3.auth.Caller;
 import io.homeward.s3.http.RequestHandler;
+import io.homeward.s3.wire.Account;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Request;
@@ -78,7 +79,11 @@ public final class RequestDispatcher implements RequestHandler {
         caller -> {
           Operation operation = Operation.select(request);
           trace.setOperation(operation);
-          UnsupportedHeaders.check(request.headers());
+          if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
+            throw Authenticator.createSignatureV2Refusal(operation.getApiName());
+          }
+          UnsupportedHeaders.check(operation, request.headers());
+          Account.checkExpectedOwner(request.headers());
           return run(operation, new RequestContext(request, body, caller, store, accessControl));
         });
   }
@@ -91,8 +96,13 @@ public final class RequestDispatcher implements RequestHandler {
       case COPY_OBJECT -> CopyOperations.copyObject(context);
       case UPLOAD_PART_COPY -> CopyOperations.copyPart(context);
       case GET_OBJECT, HEAD_OBJECT -> ReadOperations.getObject(context);
-      case GET_OBJECT_ATTRIBUTES -> ReadOperations.getAttributes(context);
+      case GET_OBJECT_ATTRIBUTES -> new ObjectAttributes(context).getAttributes();
       case GET_OBJECT_TAGGING -> ReadOperations.getTagging(context);
+      case GET_OBJECT_ACL -> AclOperations.getObjectAcl(context);
+      case PUT_OBJECT_ACL -> AclOperations.putObjectAcl(context);
+      case GET_BUCKET_ACL -> AclOperations.getBucketAcl(context);
+      case PUT_BUCKET_ACL -> AclOperations.putBucketAcl(context);
+      case GET_BUCKET_OWNERSHIP_CONTROLS -> AclOperations.getOwnershipControls(context);
       case DELETE_OBJECT -> DeleteOperations.deleteObject(context);
       case DELETE_OBJECTS -> DeleteOperations.deleteObjects(context);
       case CREATE_MULTIPART_UPLOAD -> MultipartOperations.createUpload(context);

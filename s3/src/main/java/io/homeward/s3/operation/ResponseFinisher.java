@@ -30,6 +30,9 @@ final class ResponseFinisher {
   private static final HexFormat REQUEST_ID_FORMAT = HexFormat.of().withUpperCase();
   private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
 
+  /** A leading F, so that no client takes a request id for a number. */
+  private static final long REQUEST_ID_PREFIX = 0xFL << 60;
+
   /** Overload fails many requests, and logging each one would add to it. */
   private static final int MAX_WARNINGS_PER_SECOND = 5;
 
@@ -49,7 +52,7 @@ final class ResponseFinisher {
   /** Exactly one of {@code result} and {@code failure} is null. */
   S3Response finish(RequestTrace trace, @Nullable S3Response result, @Nullable Throwable failure) {
     updateDate();
-    String requestId = REQUEST_ID_FORMAT.toHexDigits(nextRequestId++);
+    String requestId = REQUEST_ID_FORMAT.toHexDigits(nextRequestId++ | REQUEST_ID_PREFIX);
     S3Exception exception = failure == null ? null : S3Exception.from(failure);
     S3Response response =
         exception == null

@@ -6,6 +6,7 @@ import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.s3.body.ContentVerifier;
 import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.wire.AmzHeaders;
@@ -17,7 +18,7 @@ import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 
 /** PutObject and UploadPart. The body is read only after authorization and admission. */
 final class UploadOperations {
@@ -26,11 +27,16 @@ final class UploadOperations {
   static CompletableFuture<S3Response> putObject(RequestContext context, UploadTracker tracker) {
     ObjectMetadata metadata = MetadataHeaders.parse(context.getHeaders());
     WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
-    return upload(
-            context,
-            tracker,
-            (access, size) ->
-                context.store().beginObject(access, context.getKey(), size, metadata, condition))
+    String key = context.getKey();
+    return context
+        .authorize(Action.ACTION_WRITE)
+        .thenCompose(
+            access ->
+                upload(
+                    context,
+                    access,
+                    tracker,
+                    size -> context.store().beginObject(access, key, size, metadata, condition)))
         .thenApply(
             info -> {
               S3Response response = S3Response.createEmpty(HttpResponseStatus.OK);
@@ -41,13 +47,19 @@ final class UploadOperations {
   }
 
   static CompletableFuture<S3Response> uploadPart(RequestContext context, UploadTracker tracker) {
-    String uploadId = MultipartOperations.getUploadId(context.request());
+    String uploadId = UploadIds.getUploadId(context.request());
     int partNumber = context.request().getPartNumber();
-    return upload(
-            context,
-            tracker,
-            (access, size) ->
-                context.store().beginPart(access, context.getKey(), uploadId, partNumber, size))
+    String key = context.getKey();
+    return context
+        .authorize(Action.ACTION_WRITE)
+        .thenCompose(access -> requireChecksumOfUpload(context, access, uploadId))
+        .thenCompose(
+            access ->
+                upload(
+                    context,
+                    access,
+                    tracker,
+                    size -> context.store().beginPart(access, key, uploadId, partNumber, size)))
         .thenApply(
             part -> {
               S3Response response = S3Response.createEmpty(HttpResponseStatus.OK);
@@ -58,11 +70,8 @@ final class UploadOperations {
   }
 
   static void writeChecksumHeaders(HttpHeaders headers, ObjectInfo info) {
-    if (ChecksumFormat.isPresent(info.getChecksum())) {
-      ChecksumFormat.writeHeader(headers, info.getChecksum(), info.getPartCount());
-      headers.set(
-          AmzHeaders.CHECKSUM_TYPE, ChecksumFormat.formatType(info.getChecksum().getType()));
-    }
+    ChecksumFormat.writeHeader(headers, info.getChecksum(), info.getPartCount());
+    ChecksumFormat.writeTypeHeader(headers, info.getChecksum());
   }
 
   static void checkUploadSize(long size) {
@@ -99,26 +108,35 @@ final class UploadOperations {
             });
   }
 
+  private static CompletableFuture<BucketAccess> requireChecksumOfUpload(
+      RequestContext context, BucketAccess access, String uploadId) {
+    return UploadIds.findChecksumAlgorithm(context, access, uploadId)
+        .thenApply(
+            algorithm -> {
+              ChecksumFormat format = ChecksumFormat.find(algorithm);
+              if (format != null) {
+                ContentVerifier.requireChecksum(context.getHeaders(), format);
+              }
+              return access;
+            });
+  }
+
   private static <T> CompletableFuture<T> upload(
       RequestContext context,
+      BucketAccess access,
       UploadTracker tracker,
-      BiFunction<BucketAccess, Long, CompletableFuture<UploadSink<T>>> admit) {
-    return context
-        .authorize(Action.ACTION_WRITE)
+      LongFunction<CompletableFuture<UploadSink<T>>> admit) {
+    PayloadReader payload = context.createPayloadReader();
+    checkUploadSize(payload.getDeclaredSize());
+    return admit
+        .apply(payload.getDeclaredSize())
         .thenCompose(
-            access -> {
-              PayloadReader payload = context.createPayloadReader();
-              checkUploadSize(payload.getDeclaredSize());
-              return admit
-                  .apply(access, payload.getDeclaredSize())
-                  .thenCompose(
-                      sink ->
-                          commitOrAbort(
-                              sink,
-                              payload.read(context.body(), bytes -> sink.write(bytes.retain())),
-                              access,
-                              context.getKey(),
-                              tracker));
-            });
+            sink ->
+                commitOrAbort(
+                    sink,
+                    payload.read(context.body(), bytes -> sink.write(bytes.retain())),
+                    access,
+                    context.getKey(),
+                    tracker));
   }
 }

@@ -17,6 +17,7 @@ public final class AmzHeaders {
   public static final AsciiString DATE = AsciiString.cached("x-amz-date");
   public static final AsciiString DECODED_CONTENT_LENGTH =
       AsciiString.cached("x-amz-decoded-content-length");
+  public static final AsciiString OBJECT_ATTRIBUTES = AsciiString.cached("x-amz-object-attributes");
   public static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
   public static final AsciiString SDK_CHECKSUM_ALGORITHM =
       AsciiString.cached("x-amz-sdk-checksum-algorithm");

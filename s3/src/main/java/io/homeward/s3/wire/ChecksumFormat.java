@@ -22,6 +22,7 @@ public enum ChecksumFormat {
   SHA256(ChecksumAlgorithm.CHECKSUM_ALGORITHM_SHA256, 32);
 
   public static final String HEADER_PREFIX = "x-amz-checksum-";
+  private static final String ELEMENT_PREFIX = "Checksum";
   private static final List<ChecksumFormat> ALL = List.of(values());
 
   private final ChecksumAlgorithm algorithm;
@@ -70,15 +71,24 @@ public enum ChecksumFormat {
     return found;
   }
 
-  /** Returns the checksum among the children of {@code element}, or the default instance. */
+  /** Returns the one checksum among the children of {@code element}, or the default instance. */
   public static Checksum parseChildren(XmlElement element) {
-    for (ChecksumFormat format : ALL) {
-      String text = element.getChildText("Checksum" + format.name());
-      if (!text.isEmpty()) {
-        return format.parseValue(text);
+    Checksum found = Checksum.getDefaultInstance();
+    for (XmlElement child : element.children()) {
+      if (child.name().startsWith(ELEMENT_PREFIX) && !child.text().isEmpty()) {
+        if (isPresent(found)) {
+          throw S3Error.INVALID_REQUEST.createException(
+              "Only one checksum is allowed in %s", element.name());
+        }
+        found = parseName(child.name().substring(ELEMENT_PREFIX.length())).parseValue(child.text());
       }
     }
-    return Checksum.getDefaultInstance();
+    return found;
+  }
+
+  /** Returns whether the header {@code name} holds a checksum of a supported algorithm. */
+  public static boolean isHeaderName(String name) {
+    return ALL.stream().anyMatch(format -> format.headerName.contentEqualsIgnoreCase(name));
   }
 
   public static boolean isPresent(Checksum checksum) {
@@ -93,11 +103,18 @@ public enum ChecksumFormat {
     }
   }
 
+  /** Adds the header with the type of {@code checksum}, if there is one. */
+  public static void writeTypeHeader(HttpHeaders headers, Checksum checksum) {
+    if (isPresent(checksum)) {
+      headers.set(AmzHeaders.CHECKSUM_TYPE, formatType(checksum.getType()));
+    }
+  }
+
   /** Adds the element of {@code checksum}, if there is one. */
   public static void writeElement(XmlWriter document, Checksum checksum, int partCount) {
     ChecksumFormat format = find(checksum.getAlgorithm());
     if (format != null) {
-      document.add("Checksum" + format.name(), formatValue(checksum, partCount));
+      document.add(ELEMENT_PREFIX + format.name(), formatValue(checksum, partCount));
     }
   }
 
@@ -120,6 +137,16 @@ public enum ChecksumFormat {
 
   public static String formatType(ChecksumType type) {
     return type == ChecksumType.CHECKSUM_TYPE_COMPOSITE ? "COMPOSITE" : "FULL_OBJECT";
+  }
+
+  public static ChecksumType parseType(String name) {
+    return switch (Ascii.toUpperCase(name)) {
+      case "COMPOSITE" -> ChecksumType.CHECKSUM_TYPE_COMPOSITE;
+      case "FULL_OBJECT" -> ChecksumType.CHECKSUM_TYPE_FULL_OBJECT;
+      default ->
+          throw S3Error.INVALID_REQUEST.createException(
+              "x-amz-checksum-type=%s must be COMPOSITE or FULL_OBJECT", name);
+    };
   }
 
   /** Decodes a Base64 digest of {@code byteCount} bytes, or fails with {@code error}. */

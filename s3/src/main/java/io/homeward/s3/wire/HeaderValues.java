@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Header values, which hold one character per byte, as Netty decodes and encodes them. */
 public final class HeaderValues {
@@ -30,6 +31,11 @@ public final class HeaderValues {
 
   public static List<String> splitList(String value) {
     return LIST_SPLITTER.splitToList(value);
+  }
+
+  /** Like {@link #getJoined}, but returns null for an absent header. */
+  public static @Nullable String findJoined(HttpHeaders headers, CharSequence name) {
+    return headers.contains(name) ? getJoined(headers, name) : null;
   }
 
   /** Returns all values of a header, joined by commas. */

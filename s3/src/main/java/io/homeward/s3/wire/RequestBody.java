@@ -23,6 +23,9 @@ public interface RequestBody {
    */
   CompletableFuture<Void> read(Consumer consumer);
 
+  /** Returns whether the request arrived over TLS. */
+  boolean isEncrypted();
+
   /** Reserves memory until the request has been answered, or throws SlowDown. */
   void reserveMemory(long byteCount);
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The S3 error codes. Clients retry those with a 5xx status, and RequestTimeout. */
 public enum S3Error {
+  ACCESS_CONTROL_LIST_NOT_SUPPORTED("AccessControlListNotSupported", 400),
   ACCESS_DENIED("AccessDenied", 403),
   ACCESS_FORBIDDEN("AccessForbidden", 403),
   AUTHORIZATION_HEADER_MALFORMED("AuthorizationHeaderMalformed", 400),

@@ -22,7 +22,11 @@ public final class S3Limits {
   public static final int MAX_CONFIGURATION_BYTES = 20 * 1024;
 
   public static final int MAX_XML_DEPTH = 8;
+  public static final int MAX_XML_ATTRIBUTES_PER_ELEMENT = 16;
   public static final int MAX_XML_ELEMENT_COUNT = 8 * MAX_PART_NUMBER;
+
+  /** Applies to Access-Control-Request-Headers, each of which is matched with every CORS rule. */
+  public static final int MAX_PREFLIGHT_HEADER_COUNT = 128;
 
   /** Applies to everything in a browser form but the file. */
   public static final int MAX_FORM_FIELD_BYTES = 20 * 1024;

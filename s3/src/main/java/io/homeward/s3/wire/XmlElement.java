@@ -15,6 +15,9 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
   public static XmlElement parse(String document, String rootName) {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+    // The JDK binds namespaces in quadratic time, and exempts them from its limit on attributes.
+    factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
+    factory.setProperty("jdk.xml.elementAttributeLimit", S3Limits.MAX_XML_ATTRIBUTES_PER_ELEMENT);
     // The limits count references such as "&quot;". Without a DTD nothing can expand.
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
@@ -22,12 +25,8 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
       throw S3Error.MALFORMED_XML.createException("The XML must not have a DOCTYPE");
     }
     try {
-      XMLStreamReader reader = factory.createXMLStreamReader(new StringReader(document));
-      reader.nextTag();
-      XmlElement root = new Parser(reader).readElement(1);
-      while (reader.hasNext()) {
-        reader.next();
-      }
+      XmlElement root =
+          new Parser(factory.createXMLStreamReader(new StringReader(document))).readDocument();
       if (!root.name.equals(rootName)) {
         throw S3Error.MALFORMED_XML.createException(
             "The root element is %s; expected %s", root.name, rootName);
@@ -42,14 +41,19 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
     return children.stream().filter(child -> child.name.equals(childName)).toList();
   }
 
-  /** Returns the text of the first such child, or an empty string. */
+  /** Returns the text of the only such child, or an empty string if there is none. */
   public String getChildText(String childName) {
+    String childText = null;
     for (XmlElement child : children) {
       if (child.name.equals(childName)) {
-        return child.text;
+        if (childText != null || !child.children.isEmpty()) {
+          throw S3Error.MALFORMED_XML.createException(
+              "The element %s must occur once in %s, and hold only text", childName, name);
+        }
+        childText = child.text;
       }
     }
-    return "";
+    return childText == null ? "" : childText;
   }
 
   /** Refuses children that would otherwise be ignored. */
@@ -70,16 +74,37 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
       this.reader = reader;
     }
 
-    XmlElement readElement(int depth) throws XMLStreamException {
+    XmlElement readDocument() throws XMLStreamException {
+      while (!reader.isStartElement()) {
+        readEvent();
+      }
+      XmlElement root = readElement(1);
+      while (reader.hasNext()) {
+        readEvent();
+      }
+      return root;
+    }
+
+    /** No S3 document has a processing instruction, and each distinct one is slow to parse. */
+    private int readEvent() throws XMLStreamException {
+      int event = reader.next();
+      if (event == XMLStreamConstants.PROCESSING_INSTRUCTION) {
+        throw S3Error.MALFORMED_XML.createException("The XML must have no processing instruction");
+      }
+      return event;
+    }
+
+    private XmlElement readElement(int depth) throws XMLStreamException {
       if (depth > S3Limits.MAX_XML_DEPTH || ++elementCount > S3Limits.MAX_XML_ELEMENT_COUNT) {
         throw S3Error.MALFORMED_XML.createException(
             "The XML exceeds %d levels or %d elements",
             S3Limits.MAX_XML_DEPTH, S3Limits.MAX_XML_ELEMENT_COUNT);
       }
-      String name = reader.getLocalName();
+      String qualifiedName = reader.getLocalName();
+      String name = qualifiedName.substring(qualifiedName.indexOf(':') + 1);
       var text = new StringBuilder();
       List<XmlElement> children = new ArrayList<>();
-      while (reader.next() != XMLStreamConstants.END_ELEMENT) {
+      while (readEvent() != XMLStreamConstants.END_ELEMENT) {
         if (reader.isStartElement()) {
           children.add(readElement(depth + 1));
         } else if (reader.isCharacters()) {

@@ -26,8 +26,7 @@ public final class XmlWriter {
   }
 
   private XmlWriter(String rootName, String attributes) {
-    output.append('<').append(rootName).append(attributes).append('>');
-    openElements.push(rootName);
+    open(rootName, attributes);
   }
 
   /** Starts an error document, which has no namespace. */
@@ -37,7 +36,13 @@ public final class XmlWriter {
 
   @CanIgnoreReturnValue
   public XmlWriter open(String name) {
-    output.append('<').append(name).append('>');
+    return open(name, "");
+  }
+
+  /** {@code attributes} is empty, or markup that starts with a space. */
+  @CanIgnoreReturnValue
+  public XmlWriter open(String name, String attributes) {
+    output.append('<').append(name).append(attributes).append('>');
     openElements.push(name);
     return this;
   }
@@ -67,7 +72,12 @@ public final class XmlWriter {
   /** Adds the cluster's single account as an element such as {@code Owner}. */
   @CanIgnoreReturnValue
   public XmlWriter addAccount(String name) {
-    return open(name).add("ID", "homeward").add("DisplayName", "homeward").close();
+    return open(name).addAccountElements().close();
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter addAccountElements() {
+    return add("ID", Account.ID).add("DisplayName", Account.ID);
   }
 
   @CanIgnoreReturnValue
