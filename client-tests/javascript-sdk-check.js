@@ -6,6 +6,7 @@ import path from "node:path";
 import {
   DeleteObjectsCommand,
   GetObjectCommand,
+  HeadObjectCommand,
   ListObjectsV2Command,
   PutObjectCommand,
   S3Client,
@@ -51,6 +52,19 @@ for (const name of await readdir(directory)) {
     keys.push(key);
   }
 }
+
+// With a Buffer as the body, the SDK signs this header as UTF-8 and sends it as ISO-8859-1.
+const titled = { Bucket, Key: "js/titled" };
+const Metadata = { title: "café" };
+await writer.send(new PutObjectCommand({ ...titled, Metadata, Body: Buffer.from("x") }));
+assert.deepEqual((await reader.send(new HeadObjectCommand(titled))).Metadata, Metadata);
+keys.push(titled.Key);
+
+const multipart = { Bucket, Key: "js/multipart", Body: Buffer.alloc(6 << 20) };
+const { Location } = await new Upload({ client: writer, params: multipart }).done();
+assert.equal(Location, `${process.env.UPLOAD_ENDPOINT}/${Bucket}/${multipart.Key}`);
+keys.push(multipart.Key);
+
 assert.deepEqual(await listKeys(), keys.toSorted());
 await writer.send(
   new DeleteObjectsCommand({ Bucket, Delete: { Objects: keys.map((Key) => ({ Key })) } }),
