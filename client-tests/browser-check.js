@@ -1,11 +1,8 @@
 // Drives Chromium through a cross-origin upload, playback from another region, and the console.
 // Takes the directory of a local cluster, which holds clip.mp4; see client-tests/run.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
-import path from "node:path";
 import {
   GetObjectCommand,
   PutBucketCorsCommand,
@@ -14,38 +11,26 @@ import {
 } from "@aws-sdk/client-s3";
 import { createPresignedPost } from "@aws-sdk/s3-presigned-post";
 import { getSignedUrl } from "@aws-sdk/s3-request-presigner";
-import { chromium } from "playwright-core";
+import {
+  Bucket,
+  clipFile,
+  cluster,
+  launchBrowser,
+  openPage,
+  runDevCommand,
+  TIMEOUT_MILLIS,
+  takeScreenshot,
+  writer,
+} from "./browser-harness.js";
 
-const TIMEOUT_MILLIS = 180_000;
 const HOSTILE_PREFIX = `<img src=x onerror="window.isInjected=1">/`;
 const HOSTILE_KEY = `${HOSTILE_PREFIX}<script>window.isInjected=1</script>&😀`;
-const Bucket = "clips";
 
-const directory = process.argv[2];
-const clipFile = path.join(directory, "clip.mp4");
-const cluster = JSON.parse(readFileSync(path.join(directory, "cluster.json"), "utf8"));
 const consoleUrl = cluster.nodes.find((node) => node.region === "usw").admin_endpoint;
-const writer = new S3Client({ endpoint: process.env.UPLOAD_ENDPOINT });
 const reader = new S3Client({ endpoint: process.env.READ_ENDPOINT });
 
 function setHomeBandwidth(rate) {
-  const homeward = path.join(import.meta.dirname, "../bin/homeward");
-  execFileSync(homeward, ["dev", "link", "sin", "usw", "--bandwidth", rate, "--dir", directory]);
-}
-
-async function openPage(browser, options = {}) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 }, ...options });
-  page.setDefaultTimeout(TIMEOUT_MILLIS);
-  return page;
-}
-
-async function takeScreenshot(page, name) {
-  if (process.env.SCREENSHOT_DIRECTORY) {
-    await page.screenshot({
-      path: path.join(process.env.SCREENSHOT_DIRECTORY, name),
-      fullPage: true,
-    });
-  }
+  runDevCommand("link", "sin", "usw", "--bandwidth", rate);
 }
 
 async function waitForPlayback(page, seconds) {
@@ -137,7 +122,14 @@ async function checkConsole(browser) {
   await page.getByLabel("Play from").selectOption("fra");
   await page.getByRole("button", { name: "Upload" }).click();
   await waitForPlayback(page, 1);
+  await page.locator("#demo-status").getByText("Playing from fra").waitFor();
   await page.locator("#demo-location").getByText("PENDING").waitFor();
+  // Two clips wait for a link of 2 Mbps, so no extent arrives while the estimate appears.
+  const regionPanel = page.locator("#regions section", { hasText: "usw" });
+  await regionPanel
+    .locator('dt:text("Time to drain") + dd', { hasText: /^\d+ (s|min)$/ })
+    .waitFor();
+  await regionPanel.locator('dt:text("Oldest pending") + dd', { hasText: /^[1-9]/ }).waitFor();
   await takeScreenshot(page, "console.png");
   setHomeBandwidth("1Gbps");
   await page.locator("#demo-location").getByText("HOME", { exact: true }).waitFor();
@@ -157,11 +149,7 @@ const application = createServer((_, response) => {
   response.end(`<input type="file"><video crossorigin autoplay muted></video>`);
 }).listen(0, "127.0.0.1");
 await once(application, "listening");
-const browser = await chromium.launch({
-  executablePath:
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: ["--disable-background-networking", "--disable-component-update", "--disable-quic"],
-});
+const browser = await launchBrowser();
 try {
   // So slow that the clips stay pending for minutes.
   setHomeBandwidth("2Mbps");

@@ -1,9 +1,9 @@
-const TIMEOUT_MILLIS = 20_000;
+const TIMEOUT_MILLIS = 10_000;
 
-async function callApi(path, options) {
+async function callApi(path, options, cancellation = new AbortController().signal) {
   // A URL relative to the page would inherit credentials from the address bar, which fetch refuses.
   const response = await fetch(location.origin + path, {
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    signal: AbortSignal.any([cancellation, AbortSignal.timeout(TIMEOUT_MILLIS)]),
     ...options,
   });
   const body = await response.json();
@@ -17,12 +17,9 @@ export function getJson(path, parameters = {}) {
   return callApi(`${path}?${new URLSearchParams(parameters)}`);
 }
 
-export function postJson(path, body) {
-  return callApi(path, {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(body),
-  });
+export function postJson(path, body, cancellation) {
+  const headers = { "Content-Type": "application/json" };
+  return callApi(path, { method: "POST", headers, body: JSON.stringify(body) }, cancellation);
 }
 
 export function sleep(millis) {

@@ -1,18 +1,20 @@
 import { postJson, sleep } from "./api.js";
 import { createElement, replaceContent, setOptions } from "./elements.js";
-import { formatNumber } from "./format.js";
+import { formatBytes, formatNumber } from "./format.js";
 import { showLocation } from "./location.js";
 
 const POLL_MILLIS = 1000;
 const MAX_UPLOAD_ATTEMPT_COUNT = 5;
+const STALL_TIMEOUT_MILLIS = 15_000;
 
 const form = document.getElementById("demo-form");
+const video = document.querySelector("video");
 let gateways = [];
-let currentKey = null;
+let currentDemo = new AbortController();
 
-/** Offers the regions that have a live gateway, and suggests two that are not home. */
+/** Offers the regions that have a gateway, whatever their health, and suggests two distant ones. */
 export function updateDemoRegions(status) {
-  gateways = status.nodes.filter((node) => node.endpoint !== null && node.health === "ALIVE");
+  gateways = status.nodes.filter((node) => node.endpoint !== null);
   const regions = [...new Set(gateways.map((node) => node.region))];
   const distantRegions = regions.filter((region) => !status.regions[region].is_home);
   setOptions(form.elements.uploadRegion, regions, distantRegions[0]);
@@ -24,18 +26,49 @@ function selectGateway(region) {
   return (candidates.find((node) => node.is_ready_for_uploads) ?? candidates[0]).name;
 }
 
+function showStatus(text, className = "") {
+  replaceContent("demo-status", createElement("span", className, text));
+}
+
+/** Uses XMLHttpRequest, because fetch reports no upload progress. */
+function sendFile(url, file, signal, onProgress) {
+  const request = new XMLHttpRequest();
+  let stallTimer;
+  return new Promise((resolve, reject) => {
+    const recordProgress = (sentBytes) => {
+      onProgress(sentBytes);
+      clearTimeout(stallTimer);
+      const message = `no progress for ${STALL_TIMEOUT_MILLIS / 1000} s`;
+      stallTimer = setTimeout(
+        () => reject(new DOMException(message, "TimeoutError")),
+        STALL_TIMEOUT_MILLIS,
+      );
+    };
+    signal.throwIfAborted();
+    signal.addEventListener("abort", () => reject(signal.reason));
+    request.upload.onprogress = (event) => recordProgress(event.loaded);
+    request.onerror = () => reject(new Error("network error"));
+    request.onload = () =>
+      request.status === 200 ? resolve() : reject(new Error(`HTTP status ${request.status}`));
+    request.open("PUT", url);
+    request.send(file);
+    recordProgress(0);
+  }).finally(() => {
+    clearTimeout(stallTimer);
+    request.abort();
+  });
+}
+
 /** Returns the milliseconds taken. It retries, because a new bucket's CORS rule arrives late. */
-async function uploadFile(url, file) {
+async function uploadFile(url, file, signal, onProgress) {
   for (let attempt = 1; ; attempt++) {
     const startMillis = performance.now();
     try {
-      const response = await fetch(url, { method: "PUT", body: file });
-      if (!response.ok) {
-        throw new Error(`HTTP status ${response.status}`);
-      }
+      await sendFile(url, file, signal, onProgress);
       return performance.now() - startMillis;
     } catch (error) {
-      if (attempt === MAX_UPLOAD_ATTEMPT_COUNT) {
+      signal.throwIfAborted();
+      if (attempt === MAX_UPLOAD_ATTEMPT_COUNT || error.name === "TimeoutError") {
         throw new Error(`The upload to ${new URL(url).origin} failed: ${error.message}`);
       }
       await sleep(attempt * POLL_MILLIS);
@@ -43,41 +76,64 @@ async function uploadFile(url, file) {
   }
 }
 
-async function followObject(bucket, key) {
-  currentKey = key;
-  while (currentKey === key && (await showLocation("demo-location", bucket, key)) !== "HOME") {
+async function followObject(bucket, key, signal) {
+  while (!signal.aborted && (await showLocation("demo-location", bucket, key)) !== "HOME") {
     await sleep(POLL_MILLIS);
   }
 }
 
-async function runDemo(file, uploadRegion, playRegion) {
-  const key = `${uploadRegion}/${file.name}`;
-  replaceContent("demo-status", `Uploading in ${uploadRegion}…`);
-  const demo = await postJson("/api/demo", {
-    key,
-    upload_node: selectGateway(uploadRegion),
-    play_node: selectGateway(playRegion),
-  });
-  const millis = await uploadFile(demo.upload_url, file);
-  replaceContent(
-    "demo-status",
-    `Saved in ${uploadRegion} after ${formatNumber(millis, " ms")}. Playing from ${playRegion}.`,
+function playVideo(url, region, prefix, signal) {
+  const showPlayback = (text, className) => () => showStatus(`${prefix} ${text}`, className);
+  const showLoading = showPlayback(`Loading from ${region}…`);
+  video.addEventListener("waiting", showLoading, { signal });
+  video.addEventListener("playing", showPlayback(`Playing from ${region}.`), { signal });
+  video.addEventListener(
+    "error",
+    showPlayback(`Playback from ${region} failed: it is unreachable, or this is no video.`, "bad"),
+    { signal },
   );
-  document.getElementById("demo-result").hidden = false;
-  document.querySelector("video").src = demo.play_url;
-  followObject(demo.bucket, key);
+  showLoading();
+  video.src = url;
 }
+
+async function runDemo(file, uploadRegion, playRegion, signal) {
+  const key = `${uploadRegion}/${file.name}`;
+  const showProgress = (sentBytes) =>
+    showStatus(
+      `Uploading in ${uploadRegion}: ${formatBytes(sentBytes)} of ${formatBytes(file.size)}`,
+    );
+  showProgress(0);
+  const demo = await postJson(
+    "/api/demo",
+    { key, upload_node: selectGateway(uploadRegion), play_node: selectGateway(playRegion) },
+    signal,
+  );
+  const millis = await uploadFile(demo.upload_url, file, signal, showProgress);
+  document.getElementById("demo-result").hidden = false;
+  const prefix = `Saved in ${uploadRegion} after ${formatNumber(millis, " ms")}.`;
+  playVideo(demo.play_url, playRegion, prefix, signal);
+  followObject(demo.bucket, key, signal);
+}
+
+form.elements.cancel.addEventListener("click", () =>
+  currentDemo.abort(new Error("The upload was cancelled.")),
+);
 
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const { file, uploadRegion, playRegion } = form.elements;
-  const button = form.querySelector("button");
-  button.disabled = true;
+  const { file, uploadRegion, playRegion, upload, cancel } = form.elements;
+  currentDemo.abort();
+  currentDemo = new AbortController();
+  document.getElementById("demo-result").hidden = true;
+  video.pause();
+  upload.disabled = true;
+  cancel.hidden = false;
   try {
-    await runDemo(file.files[0], uploadRegion.value, playRegion.value);
+    await runDemo(file.files[0], uploadRegion.value, playRegion.value, currentDemo.signal);
   } catch (error) {
-    replaceContent("demo-status", createElement("span", "bad", error.message));
+    showStatus(error.message, "bad");
   } finally {
-    button.disabled = false;
+    upload.disabled = false;
+    cancel.hidden = true;
   }
 });

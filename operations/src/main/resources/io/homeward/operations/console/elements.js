@@ -9,8 +9,26 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
+/** Keeps the nodes that are unchanged, because replacing one clears the user's selection in it. */
 export function replaceContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  updateChildren(document.getElementById(id), createElement("div", "", ...children));
+}
+
+function updateChildren(parent, template) {
+  const oldChildren = [...parent.childNodes];
+  for (const newChild of [...template.childNodes]) {
+    const oldChild = oldChildren.shift();
+    if (oldChild === undefined) {
+      parent.append(newChild);
+    } else if (oldChild.cloneNode().isEqualNode(newChild.cloneNode())) {
+      updateChildren(oldChild, newChild);
+    } else {
+      oldChild.replaceWith(newChild);
+    }
+  }
+  for (const surplusChild of oldChildren) {
+    surplusChild.remove();
+  }
 }
 
 export function createBadge(className, text) {
@@ -68,10 +86,10 @@ export function createAreaChart(label, samples) {
 }
 
 /** Leaves the list alone if it is unchanged, because replacing it closes an open menu. */
-export function setOptions(select, values, defaultValue) {
-  if (values.join() !== [...select.options].map((option) => option.value).join()) {
-    const selected = values.includes(select.value) ? select.value : defaultValue;
-    select.replaceChildren(
+export function setOptions(list, values, defaultValue) {
+  if (values.join() !== [...list.options].map((option) => option.value).join()) {
+    const selected = values.includes(list.value) ? list.value : defaultValue;
+    list.replaceChildren(
       ...values.map((value) => new Option(value, value, false, value === selected)),
     );
   }

@@ -7,13 +7,19 @@ import {
   replaceContent,
 } from "./elements.js";
 import { formatBandwidth, formatBytes, formatDuration, formatNumber } from "./format.js";
-import { estimateSecondsToZero, History } from "./history.js";
+import {
+  COUNTER_WINDOW_SECONDS,
+  estimateDrainSeconds,
+  estimateSecondsToZero,
+  History,
+} from "./history.js";
 
 const RANKING_ROW_COUNT = 6;
 const URGENT_FILL_SECONDS = 3600;
 const HEALTH_CLASSES = { ALIVE: "good", DOWN: "bad", UNKNOWN: "warning" };
 
 const histories = new Map();
+let lastStatus = null;
 
 function recordSample(name, value) {
   if (!histories.has(name)) {
@@ -37,14 +43,28 @@ function describeDiskUse(usage) {
   return createElement("span", "", `${formatBytes(usage.free_bytes)} free`, meter);
 }
 
-function describeRegion(name, region, uploads) {
+/** Returns the bytes that a region has sent to the home regions, or null if no such link is up. */
+function sumBytesSentHome(name, status) {
+  const counts = status.links
+    .filter((link) => link.from === name && status.regions[link.to].is_home)
+    .map((link) => link.transferred_bytes)
+    .filter((count) => count !== null);
+  return counts.length === 0 ? null : counts.reduce((sum, count) => sum + count);
+}
+
+function describeRegion(name, status, uploads) {
+  const region = status.regions[name];
   const backlog = recordSample(`backlog ${name}`, region.pending_bytes);
   // stored_bytes is null while a node is silent, and free_bytes would then seem to drop.
   const freeSpace = recordSample(
     `free ${name}`,
     region.stored_bytes === null ? null : region.free_bytes,
   );
-  const drainSeconds = estimateSecondsToZero(backlog);
+  const drainSeconds = estimateDrainSeconds(
+    backlog,
+    recordSample(`sent ${name}`, sumBytesSentHome(name, status)),
+    recordSample(`uploaded ${name}`, region.uploaded_bytes),
+  );
   const fillSeconds = estimateSecondsToZero(freeSpace);
   const badges = [
     region.is_home && createBadge("accent", "home region"),
@@ -85,10 +105,12 @@ function describeRegion(name, region, uploads) {
 }
 
 function describeLink(link) {
-  const rate = recordSample(`link ${link.from} ${link.to}`, link.transferred_bytes).getRate();
+  const rate = recordSample(`link ${link.from} ${link.to}`, link.transferred_bytes).getRate(
+    COUNTER_WINDOW_SECONDS,
+  );
   return [
     `${link.from} → ${link.to}`,
-    formatNumber(link.round_trip_millis, " ms"),
+    link.is_up === false ? createBadge("bad", "down") : formatNumber(link.round_trip_millis, " ms"),
     // A node that restarts resets its share of the counter.
     formatBandwidth(rate < 0 ? null : rate),
     formatNumber(link.queue_millis, " ms"),
@@ -137,8 +159,8 @@ export function showOverview(status, uploads) {
   replaceContent("warnings", ...status.warnings.map((text) => createElement("li", "", text)));
   replaceContent(
     "regions",
-    ...Object.entries(status.regions).map(([name, region]) =>
-      describeRegion(name, region, uploads.regions[name]),
+    ...Object.keys(status.regions).map((name) =>
+      describeRegion(name, status, uploads.regions[name]),
     ),
   );
   replaceContent(
@@ -151,12 +173,33 @@ export function showOverview(status, uploads) {
   );
   replaceContent("access-keys", createRanking("Access key", uploads.access_keys));
   replaceContent("prefixes", createRanking("Prefix", uploads.prefixes));
+  showNodes(status.nodes, status.groups);
+  document.body.classList.remove("outdated");
+  lastStatus = status;
+}
+
+/** Marks the last overview as outdated, because the node that serves the page does not answer. */
+export function showOutage(error) {
+  replaceContent(
+    "summary",
+    createElement("span", "bad", `These figures are outdated: ${error.message}`),
+  );
+  if (lastStatus !== null) {
+    showNodes(
+      lastStatus.nodes.map((node) => ({ ...node, health: "UNKNOWN" })),
+      lastStatus.groups,
+    );
+  }
+  document.body.classList.add("outdated");
+}
+
+function showNodes(nodes, groups) {
   replaceContent(
     "nodes",
     createTable(
       ["Node", "Health", "Roles", "Groups led", "Replicas", "Stored", "Disk"],
       3,
-      status.nodes.map((node) => describeNode(node, status.groups)),
+      nodes.map((node) => describeNode(node, groups)),
     ),
   );
 }

@@ -1,0 +1,138 @@
+// Drives Chromium through the console's forms, and through faults of the cluster behind it.
+import assert from "node:assert/strict";
+import { CreateBucketCommand, DeleteBucketCommand, PutObjectCommand } from "@aws-sdk/client-s3";
+import {
+  Bucket,
+  clipFile,
+  cluster,
+  launchBrowser,
+  openPage,
+  runDevCommand,
+  takeScreenshot,
+  writer,
+} from "./browser-harness.js";
+
+const SERVING_NODE = "usw-5";
+
+async function waitForRefresh(page) {
+  // The second request starts after the first answer has been shown.
+  await page.waitForRequest(/\/api\/status/);
+  await page.waitForRequest(/\/api\/status/);
+}
+
+async function locateObject(page, bucket, key) {
+  await page.getByLabel("Bucket").fill(bucket);
+  await page.getByLabel("Key", { exact: true }).fill(key);
+  await page.getByRole("button", { name: "Locate" }).click();
+}
+
+async function checkLocate(page) {
+  const result = page.locator("#location");
+  for (const Key of ["two  spaces", "late"]) {
+    await writer.send(new PutObjectCommand({ Bucket, Key, Body: "x" }));
+  }
+  await locateObject(page, "missing-bucket", "key");
+  await result.locator(".bad").getByText("missing-bucket").waitFor();
+
+  const heldRoute = new Promise((resolve) => page.route(/locate.*key=late/, resolve));
+  await locateObject(page, Bucket, "late");
+  const route = await heldRoute;
+  await locateObject(page, Bucket, "two  spaces");
+  await result.getByText("spaces").waitFor();
+  await route.continue();
+  await (await route.request().response()).finished();
+  await waitForRefresh(page);
+  assert.match(await result.innerText(), /two {2}spaces/);
+
+  await writer.send(new CreateBucketCommand({ Bucket: "temporary" }));
+  const option = page.locator('#buckets option[value="temporary"]');
+  await option.waitFor({ state: "attached" });
+  await page.getByLabel("Bucket").fill("temporary");
+  await writer.send(new DeleteBucketCommand({ Bucket: "temporary" }));
+  await option.waitFor({ state: "detached" });
+  assert.equal(await page.getByLabel("Bucket").inputValue(), "temporary");
+}
+
+async function checkLayout(page) {
+  await page.locator("#nodes").getByText("fra-5").selectText();
+  await waitForRefresh(page);
+  assert.equal(await page.evaluate(() => getSelection().toString()), "fra-5");
+
+  await page.setViewportSize({ width: 390, height: 800 });
+  for (const label of ["Key", "Video"]) {
+    assert.ok((await page.getByLabel(label, { exact: true }).boundingBox()).width >= 200, label);
+  }
+  await takeScreenshot(page, "narrow.png");
+  await page.setViewportSize({ width: 1280, height: 900 });
+}
+
+async function checkCutLink(page, first, second) {
+  const downRows = page.locator("#links tr", { hasText: "down" });
+  runDevCommand("partition", first, second);
+  await page.getByText(`The link between ${first} and ${second} is down.`).waitFor();
+  for (const direction of [`${first} → ${second}`, `${second} → ${first}`]) {
+    await downRows.getByText(direction).waitFor();
+  }
+  await takeScreenshot(page, `cut-${first}-${second}.png`);
+  assert.equal(await page.getByLabel("Upload in").inputValue(), "usw");
+  assert.equal(await page.getByLabel("Play from").inputValue(), "fra");
+  runDevCommand("heal");
+  await downRows.first().waitFor({ state: "detached" });
+}
+
+async function checkDemoFailures(page) {
+  const status = page.locator("#demo-status");
+  const uploadButton = page.getByRole("button", { name: "Upload" });
+  const file = { name: "text.mp4", mimeType: "video/mp4", buffer: Buffer.from("no video") };
+  await page.getByLabel("Video").setInputFiles(file);
+  await uploadButton.click();
+  await status.getByText("Playback from fra failed").waitFor();
+
+  await page.getByLabel("Video").setInputFiles(clipFile);
+  await page.getByLabel("Upload in").selectOption("fra");
+  runDevCommand("pause", "fra");
+  try {
+    await uploadButton.click();
+    await status.getByText("Uploading in fra: 0 B of").waitFor();
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await status.getByText("cancelled").waitFor();
+    await uploadButton.click();
+    await status.getByText("no progress").waitFor();
+  } finally {
+    runDevCommand("resume", "fra");
+  }
+}
+
+async function checkServingNodeDown(page) {
+  await page.locator("#nodes .good").first().waitFor();
+  runDevCommand("kill", SERVING_NODE);
+  try {
+    await page.getByText("These figures are outdated").waitFor();
+    assert.equal(await page.locator("#nodes .good").count(), 0);
+    await takeScreenshot(page, "outdated.png");
+  } finally {
+    runDevCommand("start", SERVING_NODE);
+  }
+  await page.locator("#nodes .good").first().waitFor();
+}
+
+const browser = await launchBrowser();
+try {
+  const page = await openPage(browser, {
+    httpCredentials: { username: cluster.access_key, password: cluster.secret_key },
+  });
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  await page.goto(cluster.nodes.find((node) => node.name === SERVING_NODE).admin_endpoint);
+  await page.getByLabel("Upload in").selectOption("usw");
+  await page.getByLabel("Play from").selectOption("fra");
+  await checkLocate(page);
+  await checkLayout(page);
+  await checkCutLink(page, "fra", "sin");
+  await checkCutLink(page, "fra", "usw");
+  await checkDemoFailures(page);
+  await checkServingNodeDown(page);
+  assert.deepEqual(problems, []);
+} finally {
+  await browser.close();
+}
