@@ -19,9 +19,13 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An admitted upload of an object or a part: it stores the body, and then commits it (I1). */
 public final class Upload<T> implements UploadSink<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
+
   /** The index checks that bytes older than this still survive two losses. */
   private static final long MAX_UNVERIFIED_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -107,6 +111,9 @@ public final class Upload<T> implements UploadSink<T> {
     boolean isOld = body.hasBytesSentBefore(context.getNanoTime() - MAX_UNVERIFIED_AGE_NANOS);
     var content = new Content(body.getSize(), md5, checksum, body.listFragments(), isOld);
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
+    if (LOG.isDebugEnabled()) {
+      LOG.debug("Sent the commit of an upload with size={}", content.size());
+    }
     resolution = write.resolution();
     return session.watchForExpiry(write.answer());
   }

@@ -1,5 +1,7 @@
 package io.homeward.integration.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.homeward.bench.BenchTarget;
 import io.homeward.bench.workload.CheckedWorkload;
 import io.homeward.bench.workload.WorkloadOptions;
@@ -23,13 +25,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  */
 class RandomFaultsIT {
   private static final long SEED = Long.getLong("faults.seed", 1);
+  private static final long HOME_LINK_SEED = 10;
   private static final int FAULT_COUNT =
       Integer.getInteger("faults.count", RandomFaults.Kind.values().length);
   private static final int STEPS_PER_SECOND = Integer.getInteger("faults.rate", 20);
 
   /** The short delays make reclamation and repair run between and during the faults. */
   @RegisterExtension
-  static final TestCluster CLUSTER =
+  final TestCluster cluster =
       new TestCluster(
           "--set", "extents.grace_period=5s",
           "--set", "extents.repair_delay=5s",
@@ -44,13 +47,28 @@ class RandomFaultsIT {
 
   @Test
   void keepsEveryPromise() throws InterruptedException {
-    var faults = new RandomFaults(CLUSTER, SEED);
+    checkPromisesUnderFaults(SEED);
+  }
+
+  @Test
+  void keepsEveryPromiseWhenHomeLinksAreCut() throws InterruptedException {
+    assertThat(checkPromisesUnderFaults(HOME_LINK_SEED))
+        .filteredOn(fault -> fault.targets().contains("sin"))
+        .map(Fault::kind)
+        .contains(RandomFaults.Kind.PARTITION, RandomFaults.Kind.ONE_WAY_PARTITION);
+  }
+
+  /** Returns the faults that it injected. */
+  private List<Fault> checkPromisesUnderFaults(long seed) throws InterruptedException {
+    var faults = new RandomFaults(cluster, seed);
+    List<Fault> injected = new ArrayList<>();
     startWorkload();
     faults.copyDisks();
 
     for (int number = 1; number <= FAULT_COUNT; number++) {
       Fault fault = faults.injectNext();
-      System.out.printf("%s faults.seed=%d, fault %d: %s%n", Instant.now(), SEED, number, fault);
+      System.out.printf("%s faults.seed=%d, fault %d: %s%n", Instant.now(), seed, number, fault);
+      injected.add(fault);
       Thread.sleep(faults.drawDurationMillis());
       fault.recovery().run();
       workloads.getLast().awaitAcknowledgedWrites(20);
@@ -67,11 +85,12 @@ class RandomFaultsIT {
       System.out.println(result.countOutcomes());
       result.assertConsistent();
     }
+    return injected;
   }
 
   private void startWorkload() {
     BenchTarget target =
-        BenchTarget.readClusterFile(CLUSTER.getDirectory().resolve(ClusterFile.NAME));
+        BenchTarget.readClusterFile(cluster.getDirectory().resolve(ClusterFile.NAME));
     workloads.add(
         CheckedWorkload.start(target, WorkloadOptions.DEFAULTS.withRate(STEPS_PER_SECOND)));
     workloads.getLast().awaitAcknowledgedWrites(20);
@@ -80,9 +99,9 @@ class RandomFaultsIT {
   /** Stops the load first, because only then can the backlog and the leaked bytes reach zero. */
   private void waitForRepair() {
     workloads.getLast().stopLoad();
-    CLUSTER.waitUntilReady();
-    CLUSTER.waitForHealthyGroups();
-    CLUSTER.waitForDrain();
-    CLUSTER.waitForCleanFsck();
+    cluster.waitUntilReady();
+    cluster.waitForHealthyGroups();
+    cluster.waitForDrain();
+    cluster.waitForCleanFsck();
   }
 }

@@ -56,6 +56,8 @@ public abstract class ClusterLifecycle
   public void startAll() {
     List<String> arguments = new ArrayList<>(List.of("dev", "--detach"));
     arguments.addAll(List.of("--base-port", String.valueOf(ports.basePort())));
+    // Production nodes have several event loops, and `dev` would choose one.
+    arguments.add("--set=network.event_loop_count=3");
     arguments.addAll(devOptions);
     run(arguments.toArray(String[]::new)).assertSuccess();
   }
@@ -139,5 +141,6 @@ public abstract class ClusterLifecycle
       watchdog.destroyForcibly();
       TestFiles.deleteTree(directory.resolve("data"));
     }
+    NodeLogs.assertNoBufferLeak(directory.resolve("logs"));
   }
 }

@@ -1,5 +1,7 @@
 package io.homeward.integration.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +15,21 @@ final class NodeLogs {
   private static final int MAX_LINE_LENGTH = 300;
 
   private NodeLogs() {}
+
+  /** The build turns on Netty's leak detection in every node. */
+  static void assertNoBufferLeak(Path logDirectory) throws IOException {
+    if (!Files.exists(logDirectory)) {
+      return;
+    }
+    try (Stream<Path> files = Files.list(logDirectory)) {
+      for (Path file : files.toList()) {
+        assertThat(Files.readAllLines(file))
+            .filteredOn(line -> line.contains("LEAK:"))
+            .as("buffer leaks in %s", file)
+            .isEmpty();
+      }
+    }
+  }
 
   static String summarize(Path logDirectory) {
     var summary = new StringBuilder("The last log lines; all are in " + logDirectory);

@@ -1,5 +1,6 @@
 package io.homeward.integration.operations;
 
+import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.integration.harness.TestCluster;
@@ -21,9 +22,35 @@ class NodeOperationsIT {
 
   private final Operator operator = new Operator(CLUSTER);
 
-  /** It goes first, because a rolling restart waits for nodes that other tests stop. */
+  /** Rolling restarts go first, because they wait for nodes that other tests stop. */
   @Test
   @Order(1)
+  void unreadyGatewayServesUntilTheDrainEnds() {
+    waitUntil(
+        "the drain to begin",
+        () ->
+            assertThat(
+                    CLUSTER
+                        .run(
+                            "rolling-restart",
+                            "--region=usw",
+                            "--drain-time=1h",
+                            "--command=false",
+                            "--timeout=5s")
+                        .errors())
+                .contains("usw-1: Serving until clients have moved"));
+
+    assertThat(operator.getStatus().nodes())
+        .filteredOn(node -> node.name().equals("usw-1"))
+        .singleElement()
+        .matches(node -> !node.isReadyForUploads() && !node.isReadyForReads());
+    CLUSTER.putObject("usw-1", "draining", new byte[1000]);
+    assertThat(CLUSTER.getObject("usw-1", "draining")).hasSize(1000);
+    operator.runOperation("rolling-restart", "--cancel");
+  }
+
+  @Test
+  @Order(2)
   void resumesARollingRestart() {
     List<String> names = CLUSTER.listNodeNames("sin");
     List<Long> oldPids = names.stream().map(name -> CLUSTER.getNode(name).pid()).toList();

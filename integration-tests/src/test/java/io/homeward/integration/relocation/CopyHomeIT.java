@@ -1,6 +1,5 @@
 package io.homeward.integration.relocation;
 
-import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static io.homeward.integration.relocation.ClusterProbes.FAST_LINK;
 import static io.homeward.integration.relocation.ClusterProbes.LARGE_SIZE;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Writes, partitions and the loss of a region while bytes are on their way home. */
@@ -124,19 +122,21 @@ class CopyHomeIT {
     objects.put("usw", "clip", 30_000);
     CLUSTER.waitForDrain();
     CLUSTER.setBandwidth("usw", "sin", SLOW_LINK);
-    objects.put("usw", "clip", LARGE_SIZE);
+    // A hedged chunk lies in a small extent of its own, which would be home at once.
+    waitUntil(
+        "a clip in one extent",
+        () -> {
+          objects.put("usw", "clip", LARGE_SIZE);
+          assertThat(objects.getLargestExtent("clip").required("bytes").asInt())
+              .isEqualTo(LARGE_SIZE);
+        });
   }
 
-  /** The read gets a 503, or loses its connection if the first bytes were home already. */
   private void assertReadFails(String region) {
-    assertThatExceptionOfType(SdkException.class)
+    assertThatExceptionOfType(S3Exception.class)
         .isThrownBy(
-            () ->
-                CLUSTER
-                    .getClientWithoutRetries(region)
-                    .getObjectAsBytes(
-                        request -> request.bucket(BUCKET).key(objects.getKey("clip"))))
-        .matches(error -> !(error instanceof S3Exception answer) || answer.statusCode() == 503);
+            () -> objects.readTail(CLUSTER.getClientWithoutRetries(region), "clip", TAIL_LENGTH))
+        .satisfies(error -> assertThat(error.statusCode()).isEqualTo(503));
   }
 
   private static void assertLostKeys(String... expectedKeys) {

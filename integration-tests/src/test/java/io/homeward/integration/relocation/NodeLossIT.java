@@ -31,10 +31,8 @@ class NodeLossIT {
       new TestCluster(
           "--regions=sin,usw",
           "--home-nodes=7",
-          "--set=extents.grace_period=3s",
           "--set=" + ClusterProbes.LOG_COPIES,
-          // Longer than a stall on a loaded machine, which must not move an intact replica.
-          "--set=extents.repair_delay=10s");
+          "--set=extents.repair_delay=3s");
 
   private final ObjectSet objects = new ObjectSet(CLUSTER);
   private CheckedWorkload load;

@@ -51,7 +51,7 @@ final class ObjectSet {
     deletedNames.add(name);
   }
 
-  private byte[] readTail(S3Client client, String name, int maxLength) {
+  byte[] readTail(S3Client client, String name, int maxLength) {
     return client
         .getObjectAsBytes(
             request -> request.bucket(BUCKET).key(getKey(name)).range("bytes=-" + maxLength))

@@ -36,6 +36,7 @@ class GatewayFailureIT {
           "--set", "extents.session_timeout=10s",
           "--set", "extents.grace_period=5s",
           "--set", "extents.erase_deadline=10s",
+          "--set", "usw-2:log.debug_loggers=io.homeward.gateway.upload.Upload",
           "--set", "usw-2:gateway.extent_idle_timeout=1h",
           "--set", "usw-2:gateway.max_extent_age=1h");
 
@@ -160,7 +161,7 @@ class GatewayFailureIT {
 
   /** Partitions hold one commit on its way home, and the reply to another on its way back. */
   private static Map<Step, SteppedRequest> failGatewayAtEachStep(Consumer<String> failNode)
-      throws IOException, InterruptedException {
+      throws IOException {
     Map<Step, SteppedRequest> uploads = new EnumMap<>(Step.class);
     for (Step step : Step.values()) {
       CLUSTER.putObject("usw-1", step.name(), step.createVersion("old"));
@@ -175,15 +176,38 @@ class GatewayFailureIT {
     try (var marker = SteppedRequest.startPut(CLUSTER, GATEWAY, "marker", new byte[1000])) {
       assertThat(marker.finish()).isEqualTo(200);
     }
+    String replacedEtag = readEtagAtHome(Step.REPLY_IN_FLIGHT);
+    String oldEtag = readEtagAtHome(Step.COMMIT_IN_FLIGHT);
     CLUSTER.partitionOneWay("sin", "usw");
     uploads.get(Step.REPLY_IN_FLIGHT).sendRest();
-    Thread.sleep(Duration.ofMillis(400));
+    // The commit has taken effect, but the gateway does not know.
+    waitUntil(
+        "the commit to reach home",
+        () -> assertThat(readEtagAtHome(Step.REPLY_IN_FLIGHT)).isNotEqualTo(replacedEtag));
+    assertThat(uploads.get(Step.REPLY_IN_FLIGHT).hasResponse()).isFalse();
     CLUSTER.partition("sin", "usw");
+    long commitCount = countSentCommits();
     uploads.get(Step.COMMIT_IN_FLIGHT).sendRest();
-    Thread.sleep(Duration.ofMillis(200));
+    // The commit has left the gateway, but has not arrived.
+    waitUntil(
+        "the commit to be sent", () -> assertThat(countSentCommits()).isGreaterThan(commitCount));
+    assertThat(readEtagAtHome(Step.COMMIT_IN_FLIGHT)).isEqualTo(oldEtag);
+    assertThat(uploads.get(Step.COMMIT_IN_FLIGHT).hasResponse()).isFalse();
     failNode.accept(GATEWAY);
     CLUSTER.heal();
     return uploads;
+  }
+
+  private static String readEtagAtHome(Step step) {
+    return CLUSTER.getClient("sin").headObject(head -> head.bucket(BUCKET).key(step.name())).eTag();
+  }
+
+  private static long countSentCommits() throws IOException {
+    return CLUSTER
+        .readLog(GATEWAY)
+        .lines()
+        .filter(line -> line.endsWith("Sent the commit of an upload with size=" + SIZE))
+        .count();
   }
 
   private static void waitForRecovery() {

@@ -92,6 +92,10 @@ final class SteppedRequest implements AutoCloseable {
     sendUpTo(body.length);
   }
 
+  boolean hasResponse() throws IOException {
+    return response.ready();
+  }
+
   /** Sends the rest of the body, and returns the status or {@link #CONNECTION_LOST}. */
   int finish() throws IOException {
     try {
