@@ -13,6 +13,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.GroupPlacement;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -65,6 +66,15 @@ public final class LocalGroups implements GroupRegistry {
 
   public CompletableFuture<GroupStatus> getStatus(int groupId) {
     return callGroup(groupId, group -> completedFuture(group.getStatus()));
+  }
+
+  public CompletableFuture<Optional<String>> findDiskFault(int groupId) {
+    return callGroup(groupId, group -> completedFuture(group.findDiskFault()));
+  }
+
+  /** See {@link ReplicatedGroup#verifyFiles}. */
+  public CompletableFuture<Optional<String>> verifyFiles(int groupId) {
+    return callGroup(groupId, ReplicatedGroup::verifyFiles);
   }
 
   /** See {@link ReplicatedGroup#forceResume}: commits that only absent voters hold are lost. */

@@ -36,7 +36,7 @@ public record GroupStatus(
      * {@link ReplicatedGroup#forceResume} resumes the group.
      */
     AWAITING_CONSENT,
-    /** Stopped by a disk error or a state machine exception. */
+    /** Stopped by a state machine exception. */
     FAILED
   }
 }

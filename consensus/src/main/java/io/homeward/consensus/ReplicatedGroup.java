@@ -53,6 +53,16 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
 
   GroupStatus getStatus();
 
+  /** Describes the damage or disk error from which this replica has not recovered yet. */
+  default Optional<String> findDiskFault() {
+    return Optional.empty();
+  }
+
+  /** Reads all of this replica's files and describes any damage, which starts its rebuild. */
+  default CompletableFuture<Optional<String>> verifyFiles() {
+    return CompletableFuture.completedFuture(findDiskFault());
+  }
+
   /**
    * Sets the target voters on the leader, and completes once they are logged. Whichever replica
    * leads then adds each new node after it has opened the group and caught up, and afterwards

@@ -1,5 +1,7 @@
 package io.homeward.operations;
 
+import io.homeward.protocol.operations.CheckIndexFilesRequest;
+import io.homeward.protocol.operations.CheckIndexFilesResponse;
 import io.homeward.protocol.operations.ForceResumeRequest;
 import io.homeward.protocol.operations.ForceResumeResponse;
 import io.homeward.protocol.operations.NodeStateRequest;
@@ -23,6 +25,14 @@ public final class OperationsMethods {
           Callers.ADMIN_EXECUTORS,
           ForceResumeRequest.parser(),
           ForceResumeResponse.parser());
+
+  public static final RpcMethod<CheckIndexFilesRequest, CheckIndexFilesResponse> CHECK_INDEX_FILES =
+      new RpcMethod<>(
+          820,
+          "operations.checkIndexFiles",
+          Callers.MEMBERS,
+          CheckIndexFilesRequest.parser(),
+          CheckIndexFilesResponse.parser());
 
   private OperationsMethods() {}
 }

@@ -17,6 +17,7 @@ import io.homeward.operations.status.LocalState;
 import io.homeward.operations.status.StatusCollector;
 import io.homeward.operations.status.StatusGauges;
 import io.homeward.protocol.operations.ForceResumeResponse;
+import io.homeward.replication.FsckReport;
 import io.homeward.rpc.RpcServer;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -43,6 +44,7 @@ public final class OperationsNode {
     router = new AdminRouter(context.cluster().getView());
     var localState = new LocalState(context.cluster(), roles, meters);
     registerRpcMethods(rpcServer, localState);
+    new IndexFileCheck(context).registerMethod(rpcServer);
     router.addPublicPage("/live", () -> HttpReply.createText(HttpReply.OK, "live\n"));
     router.addPublicPage("/ready/uploads", () -> describeReadiness(localState.isReadyForUploads()));
     router.addPublicPage("/ready/reads", () -> describeReadiness(localState.isReadyForReads()));
@@ -52,11 +54,7 @@ public final class OperationsNode {
     router.addMethod(AdminMethods.LOCATE_OBJECT, new ObjectLocator(context, random)::locateObject);
     router.addMethod(AdminMethods.LIST_LOST_KEYS, new LostKeyFinder(context)::listLostKeys);
     router.addMethod(
-        AdminMethods.CHECK_CONSISTENCY,
-        request ->
-            context
-                .callReplication(admin -> admin.checkConsistency(request.verifyBlocks()))
-                .join());
+        AdminMethods.CHECK_CONSISTENCY, request -> checkConsistency(request.verifyBlocks()));
     new AccessAdmin(context).registerRoutes(router);
     new FoundingAdmin(context, authorityCertificate).registerRoutes(router);
     new NodeOperations(context).registerRoutes(router);
@@ -86,6 +84,13 @@ public final class OperationsNode {
                 .getGroups()
                 .forceResume(request.getGroupId())
                 .thenApply(_ -> ForceResumeResponse.getDefaultInstance()));
+  }
+
+  /** The index files come first, so that the scan of the rows does not hide what it runs into. */
+  private FsckReport checkConsistency(boolean verifiesBlocks) {
+    IndexFileCheck.Findings findings = new IndexFileCheck(context).checkNodes(verifiesBlocks);
+    return findings.addTo(
+        context.callReplication(admin -> admin.checkConsistency(verifiesBlocks)).join());
   }
 
   private HttpReply scrapeClusterMetrics() {

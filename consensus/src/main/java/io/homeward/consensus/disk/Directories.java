@@ -2,11 +2,13 @@ package io.homeward.consensus.disk;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.homeward.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Lists and deletes directories that may be absent. */
@@ -30,5 +32,13 @@ final class Directories {
         .filter(name -> name.startsWith(prefix))
         .map(name -> Long.parseLong(name.substring(prefix.length())))
         .max(Comparator.naturalOrder());
+  }
+
+  static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  static void syncParent(Path path) throws IOException {
+    DurableFiles.syncPath(getParent(path));
   }
 }

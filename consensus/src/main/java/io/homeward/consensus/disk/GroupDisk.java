@@ -1,19 +1,25 @@
 package io.homeward.consensus.disk;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.homeward.common.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -23,25 +29,236 @@ import org.slf4j.LoggerFactory;
  * One replica's log, snapshots and rows. The log and the latest snapshot are the durable history.
  * The rows, in the highest-numbered directory {@code rows-N}, can be rebuilt from them. Every
  * method blocks.
+ *
+ * <p>A replica whose history is damaged reports none, like an empty disk. Its files stay in place
+ * until {@link #startRebuild}, because they may be the last copy of everything that is not damaged.
  */
 public final class GroupDisk {
   private static final Logger LOG = LoggerFactory.getLogger(GroupDisk.class);
   private static final String ROWS_PREFIX = "rows-";
 
+  private final NodeDisk nodeDisk;
   private final Path directory;
   private final GroupLog log;
   private final Options rowOptions;
+  private final Consumer<DiskException> onFailure;
+  private final Quarantine quarantine;
+  private final long lastEntryTerm;
+  private volatile @Nullable RocksKeyValueStore currentRows;
+  private volatile boolean isDamaged;
+  private volatile Optional<String> unrepairedDamage = Optional.empty();
 
-  GroupDisk(Path directory, GroupLog log, Options rowOptions) throws IOException {
+  GroupDisk(
+      NodeDisk nodeDisk,
+      Path directory,
+      GroupLog log,
+      Options rowOptions,
+      Consumer<DiskException> onFailure)
+      throws DiskException {
+    this.nodeDisk = nodeDisk;
     this.directory = directory;
     this.log = log;
     this.rowOptions = rowOptions;
+    this.onFailure = onFailure;
+    quarantine = new Quarantine(directory);
+    checkHistory(this::checkLogStart);
+    lastEntryTerm = log.readLastTerm();
+  }
+
+  @FunctionalInterface
+  private interface Check {
+    void run() throws IOException;
+  }
+
+  private void checkLogStart() throws IOException {
+    Optional<SnapshotFiles> snapshot = findSnapshot();
+    if (snapshot.isPresent()) {
+      snapshot.get().verifyMetadata();
+    }
     long snapshotIndex = readSnapshotMeta().getLastIncludedIndex();
     LogEntry first = log.findFirstEntry();
-    // A gap remains of an interrupted erase. Rows without any history belong to no known group.
-    if (first == null ? snapshotIndex == 0 : first.getId().getIndex() > snapshotIndex + 1) {
-      erase();
+    boolean hasGap = first != null && first.getId().getIndex() > snapshotIndex + 1;
+    if (hasGap && Files.exists(directory)) {
+      throw DiskException.createDamage(
+          directory,
+          "the snapshot ends at index=%d, before the log starts".formatted(snapshotIndex));
     }
+    // A gap remains of an interrupted erase. Rows without any history belong to no known group.
+    if (hasGap || (first == null && snapshotIndex == 0)) {
+      eraseHistory();
+    }
+  }
+
+  /** Marks the replica as damaged if {@code check} finds it so. */
+  private void checkHistory(Check check) throws DiskException {
+    try {
+      try {
+        if (!quarantine.isMarked()) {
+          check.run();
+        }
+      } catch (IOException | UncheckedIOException e) {
+        DiskException failure = DiskException.wrap(directory, e);
+        if (failure.getKind() != DiskException.Kind.DAMAGED) {
+          throw failure;
+        }
+        LOG.error("The replica needs a copy from its group: {}", failure.getMessage());
+        quarantine.writeMarker(failure);
+      }
+      unrepairedDamage = quarantine.readCause();
+      isDamaged = quarantine.isMarked();
+    } catch (IOException e) {
+      throw DiskException.wrap(directory, e);
+    }
+  }
+
+  /**
+   * Verifies the whole history after a failure. If it is intact, this deletes the rows, which must
+   * be closed, so that they are rebuilt from it.
+   */
+  public void diagnoseFailure() throws DiskException {
+    checkHistory(
+        () -> {
+          verifySnapshot(_ -> {});
+          log.verifyEntries();
+          Directories.deleteIfExists(getRowsDirectory());
+        });
+  }
+
+  /** Returns whether the history is damaged. Its rows must then not be opened. Never blocks. */
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** Returns the term that the log ended in when it was opened. Never blocks. */
+  public long getLastEntryTerm() {
+    return lastEntryTerm;
+  }
+
+  /** Describes the damage to the history, until {@link #finishRebuild}. Never blocks. */
+  public Optional<String> findUnrepairedDamage() {
+    return unrepairedDamage;
+  }
+
+  /** Empties a damaged replica. Call it only when the group has another history to copy. */
+  public void startRebuild() throws IOException {
+    // The files of an earlier attempt are worth more than those of its unfinished rebuild.
+    if (Files.exists(directory) && !Files.exists(quarantine.getDirectory()) && hasSpaceForCopy()) {
+      Files.move(directory, quarantine.getDirectory());
+      log.createCheckpoint(quarantine.getDirectory().resolve("log"));
+    }
+    eraseHistory();
+    quarantine.moveMarker();
+    isDamaged = false;
+  }
+
+  /** Deletes the damaged files, once the replica has the group's whole history again. */
+  public void finishRebuild() throws IOException {
+    Directories.deleteIfExists(quarantine.getDirectory());
+    nodeDisk.deleteDamagedLogs();
+    unrepairedDamage = Optional.empty();
+  }
+
+  private boolean hasSpaceForCopy() throws IOException {
+    long snapshotBytes = 0;
+    for (Path table : listSnapshotTables()) {
+      snapshotBytes += Files.size(table);
+    }
+    return Files.getFileStore(directory).getUsableSpace() > 2 * snapshotBytes;
+  }
+
+  /**
+   * Verifies every file of a replica that may be running, and reports damage as its failure.
+   *
+   * @param onProgress receives the size of each verified file, and may block or throw
+   * @return the description of what is damaged or cannot be read
+   */
+  public Optional<String> verifyFiles(LongConsumer onProgress) {
+    if (isDamaged) {
+      return unrepairedDamage;
+    }
+    try {
+      log.verifyTables(onProgress);
+      TableFiles.verifyTables(this::listRowTables, onProgress);
+      verifySnapshot(onProgress);
+      return unrepairedDamage;
+    } catch (IOException e) {
+      return Optional.of(String.valueOf(reportDamage(e).getMessage()));
+    }
+  }
+
+  /** Verifies the latest snapshot's file {@code name} before a peer downloads it. */
+  public void verifySnapshotFile(String name) throws DiskException {
+    try {
+      Optional<SnapshotFiles> snapshot = findSnapshot();
+      if (name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE) && snapshot.isPresent()) {
+        verifyWhileLatest(snapshot.get(), snapshot.get()::verifyMetadata);
+      }
+      for (Path table : listSnapshotTables()) {
+        if (table.toString().endsWith(name) && snapshot.isPresent()) {
+          verifyWhileLatest(snapshot.get(), () -> TableFiles.verifyTable(table));
+        }
+      }
+    } catch (IOException e) {
+      throw reportDamage(e);
+    }
+  }
+
+  private DiskException reportDamage(IOException cause) {
+    DiskException failure = DiskException.wrap(directory, cause);
+    if (failure.getKind() == DiskException.Kind.DAMAGED) {
+      onFailure.accept(failure);
+    }
+    return failure;
+  }
+
+  /** Skips the tables that are hard links to the open rows, which have their own check. */
+  private void verifySnapshot(LongConsumer onProgress) throws IOException {
+    SnapshotFiles snapshot = findSnapshot().orElse(null);
+    if (snapshot != null) {
+      Set<Path> rowNames = listRowTables().stream().map(Path::getFileName).collect(toSet());
+      Path rowsDirectory = getRowsDirectory();
+      verifyWhileLatest(
+          snapshot,
+          () -> {
+            snapshot.verifyMetadata();
+            for (Path table : snapshot.listTables()) {
+              Path name = table.getFileName();
+              if (!rowNames.contains(name) || !isSameFile(table, rowsDirectory.resolve(name))) {
+                TableFiles.verifyTable(table);
+                onProgress.accept(Files.size(table));
+              }
+            }
+          });
+    }
+  }
+
+  private static boolean isSameFile(Path first, Path second) throws IOException {
+    try {
+      return Files.isSameFile(first, second);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** JRaft deletes a snapshot at any time after its successor exists. */
+  private void verifyWhileLatest(SnapshotFiles snapshot, Check check) throws IOException {
+    try {
+      check.run();
+    } catch (IOException e) {
+      if (findSnapshot().equals(Optional.of(snapshot))) {
+        throw e;
+      }
+    }
+  }
+
+  private List<Path> listRowTables() {
+    RocksKeyValueStore rows = currentRows;
+    return rows == null ? List.of() : rows.listTables();
+  }
+
+  private List<Path> listSnapshotTables() throws IOException {
+    Optional<SnapshotFiles> snapshot = findSnapshot();
+    return snapshot.isEmpty() ? List.of() : snapshot.get().listTables();
   }
 
   public GroupLog getLog() {
@@ -54,6 +271,9 @@ public final class GroupDisk {
 
   /** The result is exact only while the replica is stopped. */
   public LogSummary readSummary() throws IOException {
+    if (isDamaged) {
+      return new LogSummary(new LogId(0, 0), List.of(), List.of());
+    }
     SnapshotMeta snapshot = readSnapshotMeta();
     var lastId = new LogId(snapshot.getLastIncludedIndex(), snapshot.getLastIncludedTerm());
     LogEntry last = log.findLastEntry();
@@ -74,15 +294,18 @@ public final class GroupDisk {
   /** Opens the rows as they were last flushed, or empty ones if they are missing or damaged. */
   public RocksKeyValueStore openRows() throws IOException {
     DurableFiles.createDirectories(getSnapshotDirectory());
-    Path current = directory.resolve(ROWS_PREFIX + findLastRowsNumber());
+    Path current = getRowsDirectory();
     for (Path child : Directories.listChildren(directory)) {
       if (!child.equals(current) && !child.equals(getSnapshotDirectory())) {
         Directories.deleteIfExists(child);
       }
     }
     try {
-      return new RocksKeyValueStore(rowOptions, current);
-    } catch (RocksDBException e) {
+      return openStore(current);
+    } catch (DiskException e) {
+      if (e.getKind() == DiskException.Kind.FULL) {
+        throw e;
+      }
       LOG.warn("Rebuilding the rows in {} from the snapshot and the log", current, e);
       Directories.deleteIfExists(current);
       return openStore(current);
@@ -99,7 +322,7 @@ public final class GroupDisk {
     for (Path source : Directories.listChildren(checkpoint)) {
       DurableFiles.syncPath(source);
       Path target = temporary.resolve(source.getFileName());
-      if (source.toString().endsWith(".sst")) {
+      if (TableFiles.isTable(source)) {
         Files.createLink(target, source);
       } else {
         DurableFiles.syncPath(Files.copy(source, target));
@@ -118,8 +341,14 @@ public final class GroupDisk {
 
   /** Deletes everything but the term. The replica must be stopped and its rows closed. */
   public void erase() throws IOException {
+    eraseHistory();
+    quarantine.delete();
+    nodeDisk.deleteDamagedLogs();
+  }
+
+  private void eraseHistory() throws IOException {
     if (Files.exists(directory)) {
-      Path parent = Objects.requireNonNull(directory.toAbsolutePath().getParent());
+      Path parent = Directories.getParent(directory);
       Path erased = parent.resolve(directory.getFileName() + ".erased");
       Directories.deleteIfExists(erased);
       // The rename is atomic, so a crash leaves no partial snapshot behind.
@@ -132,33 +361,35 @@ public final class GroupDisk {
     }
   }
 
-  private RocksKeyValueStore openStore(Path rowsDirectory) throws IOException {
+  private RocksKeyValueStore openStore(Path rowsDirectory) throws DiskException {
     try {
-      return new RocksKeyValueStore(rowOptions, rowsDirectory);
+      var rows = new RocksKeyValueStore(rowOptions, rowsDirectory, onFailure);
+      currentRows = rows;
+      return rows;
     } catch (RocksDBException e) {
-      throw new IOException("Cannot open the rows in " + rowsDirectory, e);
+      throw DiskException.wrap(rowsDirectory, e);
     }
+  }
+
+  private Path getRowsDirectory() throws IOException {
+    return directory.resolve(ROWS_PREFIX + findLastRowsNumber());
   }
 
   private long findLastRowsNumber() throws IOException {
     return Directories.findHighestNumber(directory, ROWS_PREFIX).orElse(1L);
   }
 
+  private Optional<SnapshotFiles> findSnapshot() throws IOException {
+    return Directories.findHighestNumber(getSnapshotDirectory(), Snapshot.JRAFT_SNAPSHOT_PREFIX)
+        .map(index -> getSnapshotDirectory().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index))
+        .map(SnapshotFiles::new);
+  }
+
   private SnapshotMeta readSnapshotMeta() throws IOException {
-    Optional<Long> index =
-        Directories.findHighestNumber(getSnapshotDirectory(), Snapshot.JRAFT_SNAPSHOT_PREFIX);
-    if (index.isEmpty()) {
-      return SnapshotMeta.getDefaultInstance();
-    }
-    Path file =
-        getSnapshotDirectory()
-            .resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index.get())
-            .resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
-    var table = new LocalSnapshotMetaTable(new RaftOptions());
-    if (!table.loadFromFile(file.toString()) || !table.hasMeta()) {
-      throw new IOException("Cannot read the snapshot description " + file);
-    }
-    return table.getMeta();
+    Optional<SnapshotFiles> snapshot = findSnapshot();
+    return snapshot.isEmpty()
+        ? SnapshotMeta.getDefaultInstance()
+        : snapshot.get().readDescription().getMeta();
   }
 
   private static List<PeerId> parsePeers(List<String> texts) {

@@ -4,24 +4,29 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDB;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * One group's entries and term in the node's shared log. Every change is synced before it returns,
- * and a failure is an {@link java.io.UncheckedIOException}. One thread changes the entries; any
- * thread may read.
+ * and a failure is an {@link UncheckedIOException}. One thread changes the entries; any thread may
+ * read.
  *
  * <p>A key is the group id, a {@link Section} and an index, all big-endian.
  */
@@ -40,21 +45,24 @@ public final class GroupLog {
     void fill(WriteBatch batch) throws RocksDBException;
   }
 
+  @FunctionalInterface
+  private interface IteratorOperation<T> {
+    T run(RocksIterator iterator) throws RocksDBException;
+  }
+
   private static final int PREFIX_LENGTH = Integer.BYTES + 1;
 
   /** JRaft forgets an entry once it is applied, but asks for its term with every message. */
   private static final int RECENT_ENTRY_COUNT = 16;
 
-  private final RocksDB database;
-  private final WriteOptions syncedWrite;
+  private final SharedLog sharedLog;
   private final int groupId;
   private final AtomicReferenceArray<@Nullable LogEntry> recentEntries =
       new AtomicReferenceArray<>(RECENT_ENTRY_COUNT);
   private volatile long term;
 
-  GroupLog(RocksDB database, WriteOptions syncedWrite, int groupId) {
-    this.database = database;
-    this.syncedWrite = syncedWrite;
+  GroupLog(SharedLog sharedLog, int groupId) {
+    this.sharedLog = sharedLog;
     this.groupId = groupId;
     byte[] storedTerm = readValue(createKey(Section.TERM, 0));
     term = storedTerm == null ? 0 : Longs.fromByteArray(storedTerm);
@@ -73,17 +81,20 @@ public final class GroupLog {
   }
 
   public @Nullable LogEntry findFirstEntry() {
-    try (RocksIterator iterator = database.newIterator()) {
-      iterator.seek(createKey(Section.ENTRIES, 0));
-      return readEntry(iterator, Section.ENTRIES);
-    }
+    return seekEntry(iterator -> iterator.seek(createKey(Section.ENTRIES, 0)));
   }
 
   public @Nullable LogEntry findLastEntry() {
-    try (RocksIterator iterator = database.newIterator()) {
-      iterator.seekForPrev(createKey(Section.ENTRIES, Long.MAX_VALUE));
-      return readEntry(iterator, Section.ENTRIES);
-    }
+    return seekEntry(iterator -> iterator.seekForPrev(createKey(Section.ENTRIES, Long.MAX_VALUE)));
+  }
+
+  private @Nullable LogEntry seekEntry(Consumer<RocksIterator> seek) {
+    return callWithIterator(
+            iterator -> {
+              seek.accept(iterator);
+              return Optional.ofNullable(readEntry(iterator, Section.ENTRIES));
+            })
+        .orElse(null);
   }
 
   public @Nullable LogEntry findEntry(long index) {
@@ -96,15 +107,16 @@ public final class GroupLog {
   }
 
   public List<LogEntry> listConfigurationEntries() {
-    List<LogEntry> entries = new ArrayList<>();
-    try (RocksIterator iterator = database.newIterator()) {
-      iterator.seek(createKey(Section.CONFIGURATIONS, 0));
-      for (LogEntry entry; (entry = readEntry(iterator, Section.CONFIGURATIONS)) != null; ) {
-        entries.add(entry);
-        iterator.next();
-      }
-    }
-    return entries;
+    return callWithIterator(
+        iterator -> {
+          List<LogEntry> entries = new ArrayList<>();
+          iterator.seek(createKey(Section.CONFIGURATIONS, 0));
+          for (LogEntry entry; (entry = readEntry(iterator, Section.CONFIGURATIONS)) != null; ) {
+            entries.add(entry);
+            iterator.next();
+          }
+          return entries;
+        });
   }
 
   public void appendEntries(List<LogEntry> entries) {
@@ -135,29 +147,86 @@ public final class GroupLog {
         });
   }
 
+  /** Returns the term of the last entry, or zero if there is none or it cannot be decoded. */
+  long readLastTerm() {
+    try {
+      LogEntry last = findLastEntry();
+      return last == null || last.isCorrupted() ? 0 : last.getId().getTerm();
+    } catch (UncheckedIOException _) {
+      return 0;
+    }
+  }
+
+  /** Reads every entry, and fails if one is damaged or missing between two others. */
+  void verifyEntries() {
+    callWithIterator(
+        iterator -> {
+          long previousIndex = 0;
+          iterator.seek(createKey(Section.ENTRIES, 0));
+          for (LogEntry entry;
+              (entry = readEntry(iterator, Section.ENTRIES)) != null;
+              iterator.next()) {
+            long index = entry.getId().getIndex();
+            if (entry.isCorrupted() || (previousIndex > 0 && index != previousIndex + 1)) {
+              throw createDamage(
+                  "the entry after index=" + previousIndex + " is damaged or missing");
+            }
+            previousIndex = index;
+          }
+          return previousIndex;
+        });
+  }
+
+  /** Verifies the shared log's tables that may hold this group's keys. */
+  void verifyTables(LongConsumer onProgress) throws DiskException {
+    try {
+      TableFiles.verifyTables(() -> sharedLog.listTables(this::mayHoldGroup), onProgress);
+    } catch (DiskException e) {
+      throw e.getKind() == DiskException.Kind.DAMAGED ? sharedLog.fail(e) : e;
+    }
+  }
+
+  /** Writes a copy of the whole shared log, mostly of hard links, to the new {@code target}. */
+  void createCheckpoint(Path target) {
+    sharedLog.call(
+        database -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(target.toString());
+            return target;
+          }
+        });
+  }
+
+  private boolean mayHoldGroup(LiveFileMetaData table) {
+    return Arrays.compareUnsigned(table.smallestKey(), Ints.toByteArray(groupId + 1)) < 0
+        && Arrays.compareUnsigned(table.largestKey(), Ints.toByteArray(groupId)) >= 0;
+  }
+
   private void writeSynced(BatchFiller filler) {
     try (var batch = new WriteBatch()) {
       filler.fill(batch);
-      database.write(syncedWrite, batch);
+      sharedLog.writeSynced(batch);
     } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
+      throw new UncheckedIOException(DiskException.wrap("groupId=" + groupId, e));
     }
   }
 
   private byte @Nullable [] readValue(byte[] key) {
-    try {
-      return database.get(key);
-    } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
-    }
+    return sharedLog.call(database -> Optional.ofNullable(database.get(key))).orElse(null);
   }
 
-  private @Nullable LogEntry readEntry(RocksIterator iterator, Section section) {
-    try {
-      iterator.status();
-    } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
-    }
+  private <T> T callWithIterator(IteratorOperation<T> operation) {
+    return sharedLog.call(
+        database -> {
+          try (RocksIterator iterator = database.newIterator()) {
+            return operation.run(iterator);
+          }
+        });
+  }
+
+  private @Nullable LogEntry readEntry(RocksIterator iterator, Section section)
+      throws RocksDBException {
+    iterator.status();
     boolean isInSection =
         iterator.isValid()
             && Arrays.mismatch(iterator.key(), createKey(section, -1)) >= PREFIX_LENGTH;
@@ -165,8 +234,16 @@ public final class GroupLog {
   }
 
   private LogEntry decodeEntry(byte[] encoded) {
-    return Objects.requireNonNull(
-        CODEC.decoder().decode(encoded), () -> "Corrupt log entry in groupId=" + groupId);
+    LogEntry entry = CODEC.decoder().decode(encoded);
+    if (entry == null) {
+      throw createDamage("an entry cannot be decoded");
+    }
+    return entry;
+  }
+
+  private UncheckedIOException createDamage(String finding) {
+    return new UncheckedIOException(
+        DiskException.createDamage("The log of groupId=" + groupId, finding));
   }
 
   private byte[] createKey(Section section, long index) {

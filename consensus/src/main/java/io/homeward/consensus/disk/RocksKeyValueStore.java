@@ -5,9 +5,12 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Phaser;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Options;
@@ -26,6 +29,7 @@ import org.rocksdb.WriteOptions;
  */
 public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final Path directory;
+  private final Consumer<DiskException> onFailure;
   private final RocksDB database;
   private final WriteOptions writeOptions;
   private final WriteBatch writeBatch;
@@ -33,8 +37,13 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   /** Has one party for the store, and one for each open snapshot. */
   private final Phaser users = new Phaser(1);
 
-  RocksKeyValueStore(Options options, Path directory) throws RocksDBException {
+  private boolean isClosed;
+
+  /** {@code onFailure} is told of each failure before it is thrown, on the caller's thread. */
+  RocksKeyValueStore(Options options, Path directory, Consumer<DiskException> onFailure)
+      throws RocksDBException {
     this.directory = directory;
+    this.onFailure = onFailure;
     database = RocksDB.open(options, directory.toString());
     writeOptions = new WriteOptions().setDisableWAL(true);
     writeBatch = new WriteBatch();
@@ -49,7 +58,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     try {
       return database.get(key);
     } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
+      throw reportFailure(e);
     }
   }
 
@@ -80,7 +89,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       batch.forEachChange(this::addChange);
       database.write(writeOptions, writeBatch);
     } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
+      throw reportFailure(e);
     } finally {
       writeBatch.clear();
     }
@@ -91,7 +100,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     try {
       return database.getLongProperty("rocksdb.live-sst-files-size");
     } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
+      throw reportFailure(e);
     }
   }
 
@@ -103,17 +112,33 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     try (Checkpoint checkpoint = Checkpoint.create(database)) {
       checkpoint.createCheckpoint(target.toString());
     } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
+      throw reportFailure(e);
     }
   }
 
   /** Waits until every snapshot is closed. */
   @Override
   public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
     users.arriveAndAwaitAdvance();
     database.close();
     writeBatch.close();
     writeOptions.close();
+  }
+
+  /** Returns the live table files, or none after {@link #close}. Any thread may call it. */
+  synchronized List<Path> listTables() {
+    return isClosed
+        ? List.of()
+        : database.getLiveFilesMetaData().stream().map(TableFiles::getPath).toList();
+  }
+
+  private UncheckedIOException reportFailure(RocksDBException cause) {
+    DiskException failure = DiskException.wrap(directory, cause);
+    onFailure.accept(failure);
+    return new UncheckedIOException(failure);
   }
 
   private void addChange(byte[] key, byte @Nullable [] value) {
@@ -124,7 +149,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
         writeBatch.put(key, value);
       }
     } catch (RocksDBException e) {
-      throw RocksResources.wrapFailure(e);
+      throw reportFailure(e);
     }
   }
 
@@ -141,7 +166,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       try (var readOptions = new ReadOptions()) {
         return database.get(readOptions.setSnapshot(snapshot), key);
       } catch (RocksDBException e) {
-        throw RocksResources.wrapFailure(e);
+        throw reportFailure(e);
       }
     }
 
@@ -191,7 +216,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
         // A read error also invalidates the iterator, and must not pass for the end of the range.
         iterator.status();
       } catch (RocksDBException e) {
-        throw RocksResources.wrapFailure(e);
+        throw reportFailure(e);
       }
       return null;
     }

@@ -1,8 +1,6 @@
 package io.homeward.consensus.disk;
 
 import io.homeward.consensus.ConsensusSettings;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -14,7 +12,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** The RocksDB options and block cache of one node. */
@@ -69,10 +66,6 @@ final class RocksResources implements AutoCloseable {
         List.of(
             TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                 DELETION_WINDOW_KEY_COUNT, DELETION_TRIGGER_KEY_COUNT, 0)));
-  }
-
-  static UncheckedIOException wrapFailure(RocksDBException failure) {
-    return new UncheckedIOException(new IOException(failure));
   }
 
   Options getLogOptions() {

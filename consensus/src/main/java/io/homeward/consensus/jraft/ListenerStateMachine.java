@@ -5,24 +5,24 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.EnumOutter.ErrorType;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.common.io.MoreFiles;
 import io.homeward.consensus.Leadership;
+import io.homeward.consensus.disk.DiskException;
+import io.homeward.consensus.disk.SnapshotFiles;
 import io.homeward.consensus.jraft.RaftListener.CommittedEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Translates JRaft's callbacks for a {@link RaftListener}. */
 final class ListenerStateMachine extends StateMachineAdapter {
-  private static final String CHECKPOINT_NAME = "rows";
 
   /** Keeps a replay from occupying the scheduler in one long task. */
   private static final int MAX_DELIVERY_BYTES = 64 << 10;
@@ -58,23 +58,20 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    Path checkpoint = Path.of(writer.getPath(), CHECKPOINT_NAME);
+    var files = new SnapshotFiles(Path.of(writer.getPath()));
     listener
-        .saveCheckpoint(checkpoint)
-        .thenRun(() -> addFiles(writer, checkpoint))
+        .saveCheckpoint(files.getCheckpointDirectory())
+        .thenRun(() -> addFiles(writer, files))
         .whenComplete(
             (_, failure) ->
                 done.run(failure == null ? Status.OK() : new Status(RaftError.EIO, "%s", failure)));
   }
 
-  private static void addFiles(SnapshotWriter writer, Path checkpoint) {
+  private void addFiles(SnapshotWriter writer, SnapshotFiles files) {
     try {
-      for (Path file : MoreFiles.listFiles(checkpoint)) {
-        if (Files.size(file) > 0) {
-          writer.addFile(CHECKPOINT_NAME + "/" + file.getFileName());
-        }
-      }
+      files.writeChecksum(writer.getCurrentMeta()).forEach(writer::addFile);
     } catch (IOException e) {
+      listener.onFailure(DiskException.wrap(files.directory(), e));
       throw new UncheckedIOException(e);
     }
   }
@@ -83,7 +80,8 @@ final class ListenerStateMachine extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       listener.loadCheckpoint(
-          Path.of(reader.getPath(), CHECKPOINT_NAME), reader.load().getLastIncludedIndex());
+          new SnapshotFiles(Path.of(reader.getPath())).getCheckpointDirectory(),
+          reader.load().getLastIncludedIndex());
       return true;
     } catch (IOException | UncheckedIOException e) {
       listener.onFailure(e);
@@ -128,6 +126,10 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   @Override
   public void onError(RaftException failure) {
-    listener.onFailure(new IOException(failure.getStatus().toString(), failure));
+    String message = failure.getStatus().toString();
+    listener.onFailure(
+        failure.getType() == ErrorType.ERROR_TYPE_STATE_MACHINE
+            ? new IOException(message, failure)
+            : new DiskException(DiskException.Kind.UNEXPLAINED, message, failure));
   }
 }

@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.RaftRequest;
@@ -94,7 +95,11 @@ public final class RaftNode {
     fixHeartbeatInterval(electionTimeout);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     if (!node.init(options)) {
-      throw new IOException("JRaft cannot start " + node.getNodeId() + "; see its log messages");
+      stop();
+      throw new DiskException(
+          DiskException.Kind.UNEXPLAINED,
+          "JRaft cannot start " + node.getNodeId() + "; see its log messages",
+          null);
     }
   }
 

@@ -72,11 +72,18 @@ final class RaftReceiver {
           node.handleTimeoutNowRequest(TimeoutNowRequest.parseFrom(body), closure);
       case KIND_INSTALL_SNAPSHOT ->
           node.handleInstallSnapshot(InstallSnapshotRequest.parseFrom(body), closure);
-      case KIND_GET_FILE ->
-          FileService.getInstance().handleGetFile(GetFileRequest.parseFrom(body), closure);
+      case KIND_GET_FILE -> handleGetFile(GetFileRequest.parseFrom(body), closure);
       case KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IOException("Unknown kind=" + request.getKindValue());
     };
+  }
+
+  private Message handleGetFile(GetFileRequest request, RpcRequestClosure closure)
+      throws IOException {
+    if (request.getOffset() == 0) {
+      disk.verifySnapshotFile(request.getFilename());
+    }
+    return FileService.getInstance().handleGetFile(request, closure);
   }
 
   private @Nullable Message handleAppend(AppendEntriesRequest request, RpcRequestClosure closure) {

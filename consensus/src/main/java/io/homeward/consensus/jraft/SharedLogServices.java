@@ -6,10 +6,12 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.homeward.consensus.disk.GroupLog;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -30,6 +32,11 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
     return new EntryStorage();
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return new VerifyingSnapshotStorage(options);
   }
 
   @Override
@@ -83,7 +90,13 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
 
     @Override
     public @Nullable LogEntry getEntry(long index) {
-      return log.findEntry(index);
+      try {
+        return log.findEntry(index);
+      } catch (UncheckedIOException e) {
+        // JRaft stops on a missing entry, whereas an exception would leave its locks held.
+        onFailure.accept(e);
+        return null;
+      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.homeward.consensus.raft;
 
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.NodeDisk;
 import io.homeward.consensus.jraft.JraftRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -40,6 +41,18 @@ record HostContext(
           }
         },
         runtime.getBlockingExecutor());
+  }
+
+  /** Like {@link #runBlocking}, for a task whose only way to fail is the disk. */
+  CompletableFuture<Void> runOnDisk(BlockingTask task) {
+    return runBlocking(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException e) {
+            throw DiskException.wrap("The consensus directory", e);
+          }
+        });
   }
 
   CompletableFuture<Void> runBlocking(BlockingTask task) {

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.jraft.RaftListener.CommittedEntry;
@@ -102,12 +103,12 @@ final class LogApplier<C extends MessageLite, R> {
   }
 
   void openRows(GroupDisk disk) throws IOException {
-    queueRows(disk, disk.openRows());
+    queueRows(disk, disk::openRows);
   }
 
   void loadCheckpoint(GroupDisk disk, Path checkpoint, long lastIncludedIndex) throws IOException {
     if (lastIncludedIndex > queuedIndex) {
-      queueRows(disk, disk.restoreRows(checkpoint));
+      queueRows(disk, () -> disk.restoreRows(checkpoint));
     }
   }
 
@@ -134,7 +135,7 @@ final class LogApplier<C extends MessageLite, R> {
     if (!parsed.isEmpty()) {
       long parsedBytes = byteCount;
       queuedBytes.addAndGet(parsedBytes);
-      queueTask(() -> applyEntries(parsed, parsedBytes));
+      scheduler.execute(() -> runUnlessFailed(() -> applyEntries(parsed, parsedBytes)));
     }
   }
 
@@ -186,13 +187,18 @@ final class LogApplier<C extends MessageLite, R> {
     completions.forEach(Runnable::run);
   }
 
-  private void queueRows(GroupDisk disk, RocksKeyValueStore rows) throws IOException {
-    byte[] encoded = rows.get(APPLIED_STATE_KEY);
-    AppliedState state =
-        encoded == null ? AppliedState.getDefaultInstance() : AppliedState.parseFrom(encoded);
-    requireVersion("The state machine's store", state.getFormatVersion(), FORMAT_VERSION);
+  private void queueRows(GroupDisk disk, HostContext.BlockingCall<RocksKeyValueStore> opening)
+      throws IOException {
+    RocksKeyValueStore rows;
+    try {
+      rows = opening.call();
+    } catch (IOException e) {
+      throw DiskException.wrap("The rows", e);
+    }
+    AppliedState state = readAppliedState(rows);
     queuedIndex = state.getAppliedIndex();
-    queueTask(
+    // The rows change hands even after a failure, so that closeRows closes them.
+    scheduler.execute(
         () -> {
           RocksKeyValueStore previous = store;
           store = rows;
@@ -204,23 +210,34 @@ final class LogApplier<C extends MessageLite, R> {
                     .thenCompose(_ -> host.runBlocking(() -> disk.deleteRows(previous)))
                     .exceptionally(_ -> null);
           }
-          stateMachine.reloadState(rows);
+          runUnlessFailed(() -> stateMachine.reloadState(rows));
         });
   }
 
-  private void queueTask(Runnable task) {
-    scheduler.execute(
-        () -> {
-          try {
-            if (!hasFailed) {
-              task.run();
-            }
-          } catch (RuntimeException | Error e) {
-            // No later entry may be applied on top of the missing one.
-            hasFailed = true;
-            onFailure.accept(e);
-          }
-        });
+  /** Closes {@code rows} on a failure. */
+  private static AppliedState readAppliedState(RocksKeyValueStore rows) throws IOException {
+    try {
+      byte[] encoded = rows.get(APPLIED_STATE_KEY);
+      AppliedState state =
+          encoded == null ? AppliedState.getDefaultInstance() : AppliedState.parseFrom(encoded);
+      requireVersion("The state machine's store", state.getFormatVersion(), FORMAT_VERSION);
+      return state;
+    } catch (IOException | RuntimeException e) {
+      rows.close();
+      throw e;
+    }
+  }
+
+  private void runUnlessFailed(Runnable task) {
+    try {
+      if (!hasFailed) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      // No later entry may be applied on top of the missing one.
+      hasFailed = true;
+      onFailure.accept(e);
+    }
   }
 
   private RocksKeyValueStore getHealthyStore() {

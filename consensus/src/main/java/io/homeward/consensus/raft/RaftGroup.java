@@ -16,6 +16,7 @@ import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.membership.GroupFinder;
 import io.homeward.consensus.membership.GroupPeers;
 import io.homeward.consensus.membership.LocalReplica;
@@ -50,8 +51,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private final HostContext host;
   private final Scheduler scheduler;
   private final LeadershipTracker tracker;
-  private final LogApplier<C, R> applier;
-  private final ReplicaLifecycle<C, R> lifecycle;
+  private final ReplicaSupervisor<C, R> supervisor;
   private final GroupFinder finder;
   private final Counter commandCounter;
   private final Counter electionCounter;
@@ -72,19 +72,19 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     this.scheduler = scheduler;
     int groupId = options.groupId();
     tracker = new LeadershipTracker(scheduler);
-    applier = new LogApplier<>(host, scheduler, stateMachine, this::fail);
-    var backoff = new ElectionBackoff(host.settings().electionTimeout(), scheduler.getNanoTime());
-    lifecycle =
-        new ReplicaLifecycle<>(
-            new Incarnation.Context<>(
-                host, groupId, scheduler, tracker, applier, backoff, this::fail),
-            predecessorClosed);
+    supervisor =
+        new ReplicaSupervisor<>(
+            host, groupId, scheduler, tracker, stateMachine, predecessorClosed, this::fail);
     finder =
         new GroupFinder(
             host.nodeId(), this, new GroupPeers(groupId, host.runtime().getRpcClient(), scheduler));
     commandCounter = host.meters().counter("homeward.consensus.commands", "group", "" + groupId);
     electionCounter =
         host.meters().counter("homeward.consensus.elections.won", "group", "" + groupId);
+  }
+
+  private ReplicaLifecycle<C, R> getLifecycle() {
+    return supervisor.getLifecycle();
   }
 
   Scheduler getScheduler() {
@@ -102,7 +102,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   /** Must be the first task that the group runs on its scheduler. */
   void start() {
-    lifecycle.open();
+    supervisor.start();
     if (!isClosing) {
       tracker.addListener(leadership -> electionCounter.increment(leadership.isLeader() ? 1 : 0));
       finder.start();
@@ -111,9 +111,13 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   private void runMaintenance() {
-    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    Incarnation<C, R> incarnation = getLifecycle().findRunning();
     if (incarnation != null) {
       incarnation.runMaintenance();
+    }
+    // The entry that makes this identity a voter follows the leader's whole history.
+    if (isVoter() && getLeadership().leaderNodeId() != Leadership.NO_LEADER) {
+      supervisor.finishRecovery();
     }
     // Followers talk to each other only in an election, which must not wait for handshakes.
     for (int nodeId : getAppliedState().getTargetVoterNodeIdsList()) {
@@ -123,7 +127,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   /** Runs on the network scheduler. */
   CompletableFuture<RaftResponse> handleRaftRequest(RaftRequest request) {
-    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    Incarnation<C, R> incarnation = getLifecycle().findRunning();
     if (incarnation == null
         || incarnation.getNode().getMember().getIncarnation() != request.getTargetIncarnation()) {
       return failedFuture(
@@ -134,19 +138,19 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   CompletableFuture<ReplicaReport> handleInspect() {
-    return lifecycle.inspect().thenApply(this::completeReport);
+    return getLifecycle().inspect().thenApply(this::completeReport);
   }
 
   CompletableFuture<ReplicaReport> handleFreeze() {
-    return lifecycle.freeze().thenApply(this::completeReport);
+    return getLifecycle().freeze().thenApply(this::completeReport);
   }
 
   private ReplicaReport completeReport(ReplicaReport.Builder report) {
-    return report.setMayCreate(options.mayCreate()).build();
+    return report.setMayCreate(options.mayCreate() && !supervisor.hasUnrepairedDamage()).build();
   }
 
   CompletableFuture<ResumeResponse> handleResume(ResumeRequest request) {
-    return lifecycle.resume(request).thenApply(_ -> ResumeResponse.getDefaultInstance());
+    return getLifecycle().resume(request).thenApply(_ -> ResumeResponse.getDefaultInstance());
   }
 
   CompletableFuture<JoinResponse> handleJoin(JoinRequest request) {
@@ -162,7 +166,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
     return callAsLeader(leader -> leader.getReadBarrier().awaitConfirmation())
-        .thenApply(_ -> query.apply(applier.getRows()));
+        .thenApply(_ -> query.apply(supervisor.getApplier().getRows()))
+        .exceptionallyCompose(this::redirectAfterDiskFailure);
   }
 
   @Override
@@ -172,7 +177,26 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         .thenCompose(
             _ ->
                 Futures.completeOn(
-                    scheduler, host.readThreads().runQuery(applier.openSnapshot(), size, query)));
+                    scheduler,
+                    host.readThreads()
+                        .runQuery(supervisor.getApplier().openSnapshot(), size, query)))
+        .exceptionallyCompose(this::redirectAfterDiskFailure);
+  }
+
+  /** This replica gives up its leadership, and the next leader can answer. */
+  private <T> CompletableFuture<T> redirectAfterDiskFailure(Throwable failure) {
+    return failedFuture(
+        DiskException.find(failure).isPresent() ? tracker.createNotLeaderError() : failure);
+  }
+
+  @Override
+  public Optional<String> findDiskFault() {
+    return supervisor.findFault();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> verifyFiles() {
+    return supervisor.verifyFiles();
   }
 
   @Override
@@ -201,7 +225,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   private <T> CompletableFuture<T> callAsLeader(
       Function<Incarnation<C, R>, CompletableFuture<T>> operation) {
-    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    Incarnation<C, R> incarnation = getLifecycle().findRunning();
     return incarnation != null && getLeadership().isLeader()
         ? operation.apply(incarnation)
         : failedFuture(tracker.createNotLeaderError());
@@ -214,7 +238,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public KeyValueReader getLocalState() {
-    return applier.getRows();
+    return supervisor.getApplier().getRows();
   }
 
   @Override
@@ -235,7 +259,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public GroupStatus getStatus() {
     List<Integer> targetNodeIds = getAppliedState().getTargetVoterNodeIdsList();
-    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    Incarnation<C, R> incarnation = getLifecycle().findRunning();
     VoterState voterState = incarnation == null ? null : incarnation.findVoterState();
     State state = isVoter() ? State.FOLLOWER : State.JOINING;
     List<Integer> unavailableNodeIds = List.of();
@@ -275,24 +299,24 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public AppliedState getAppliedState() {
-    return applier.getAppliedState();
+    return supervisor.getApplier().getAppliedState();
   }
 
   @Override
   public List<Member> listVoters() {
-    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    Incarnation<C, R> incarnation = getLifecycle().findRunning();
     return incarnation == null ? List.of() : incarnation.getNode().listVoters();
   }
 
   @Override
   public boolean isVoter() {
-    Incarnation<C, R> incarnation = lifecycle.findRunning();
+    Incarnation<C, R> incarnation = getLifecycle().findRunning();
     return incarnation != null && listVoters().contains(incarnation.getNode().getMember());
   }
 
   @Override
   public CompletableFuture<Member> prepareToJoin(long leaderTerm) {
-    return lifecycle.prepareToJoin(leaderTerm);
+    return getLifecycle().prepareToJoin(leaderTerm);
   }
 
   @Override
@@ -310,7 +334,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
       isClosing = true;
       finder.close();
       maintenance.cancel();
-      lifecycle.close(shouldErase).whenComplete((_, failure) -> finishClosing(failure));
+      supervisor.close(shouldErase).whenComplete((_, failure) -> finishClosing(failure));
     }
     return closed.copy();
   }

@@ -33,8 +33,8 @@ public final class RaftHost implements GroupHost, AutoCloseable {
    * Returns at once, and opens {@code directory} in the background.
    *
    * @param rpcClient its scheduler sends and receives the Raft messages of all groups
-   * @param onFatalError is told when a replica has stopped after a disk error or a state machine
-   *     exception. Only a restart of the process brings the replica back.
+   * @param onFatalError is told when a replica has stopped after a state machine exception, or on a
+   *     newer format. Only a restart of the process brings the replica back.
    */
   public RaftHost(
       int nodeId,

@@ -9,15 +9,19 @@ import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.consensus.disk.NodeDisk;
 import io.homeward.consensus.jraft.Members;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeRequest;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   private final HostContext host;
   private final Scheduler scheduler;
   private final CompletableFuture<GroupDisk> groupDisk;
+  private final Scrubber scrubber = new Scrubber();
   private CompletableFuture<?> lastOperation;
   private volatile @Nullable Incarnation<C, R> running;
   private Member member;
@@ -46,8 +51,15 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   private boolean isClosed;
   private long resumeDeadlineNanos;
 
-  /** Touches the disk only after {@code predecessorClosed}. */
-  ReplicaLifecycle(Incarnation.Context<C, R> context, CompletableFuture<Void> predecessorClosed) {
+  /**
+   * Touches the disk only after {@code predecessorClosed}.
+   *
+   * @param shouldDiagnose whether the predecessor's failure may come from damage to its own files
+   */
+  ReplicaLifecycle(
+      Incarnation.Context<C, R> context,
+      CompletableFuture<Void> predecessorClosed,
+      boolean shouldDiagnose) {
     this.context = context;
     host = context.host();
     scheduler = context.scheduler();
@@ -56,8 +68,25 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     groupDisk =
         predecessorClosed
             .thenCompose(_ -> host.disk())
-            .thenCompose(disk -> host.callBlocking(() -> disk.openGroup(context.groupId())));
+            .thenCompose(disk -> host.callBlocking(() -> openDisk(disk, shouldDiagnose)));
     lastOperation = groupDisk;
+  }
+
+  private GroupDisk openDisk(NodeDisk nodeDisk, boolean shouldDiagnose) throws IOException {
+    GroupDisk disk =
+        nodeDisk.openGroup(
+            context.groupId(), failure -> scheduler.execute(() -> reportFailure(failure)));
+    if (shouldDiagnose) {
+      disk.diagnoseFailure();
+    }
+    return disk;
+  }
+
+  /** Returns the disk once it is open. */
+  Optional<GroupDisk> findDisk() {
+    return groupDisk.state() == Future.State.SUCCESS
+        ? Optional.of(groupDisk.resultNow())
+        : Optional.empty();
   }
 
   /** Any thread may call it. */
@@ -67,7 +96,13 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
 
   /** Opens the rows, so that the first start need not wait for that. */
   void open() {
-    enqueue(disk -> failOnError(runBlocking(() -> context.applier().openRows(disk))));
+    enqueue(
+        disk -> {
+          host.runBlocking(() -> scrubber.run(disk));
+          return disk.isDamaged()
+              ? completedFuture(null)
+              : failOnError(runBlocking(() -> context.applier().openRows(disk)));
+        });
   }
 
   /** Runs after every earlier operation, and fails if the replica is closed by then. */
@@ -98,7 +133,8 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
             throw createRefusal("has left the identity that this resume names");
           }
           return failOnError(
-                  eraseIfSuperseded(disk, request.getBestLogTerm())
+                  rebuildIfDamaged(disk)
+                      .thenCompose(_ -> eraseIfSuperseded(disk, request.getBestLogTerm()))
                       .thenCompose(_ -> start(disk, request.getTerm(), request.getVotersList())))
               .thenRun(
                   () -> resumeDeadlineNanos = scheduler.getNanoTime() + RESUME_TIMEOUT.toNanos());
@@ -113,8 +149,13 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
               && current.getForcedResumeCount() >= Terms.getForcedResumeCount(leaderTerm)) {
             return completedFuture(member);
           }
+          if (disk.isDamaged() && leaderTerm < disk.getLastEntryTerm()) {
+            throw createRefusal(
+                "keeps its damaged files, which are newer than leaderTerm=" + leaderTerm);
+          }
           return failOnError(
                   stopRunning()
+                      .thenCompose(_ -> rebuildIfDamaged(disk))
                       .thenCompose(_ -> eraseIfSuperseded(disk, leaderTerm))
                       .thenCompose(
                           _ -> {
@@ -125,9 +166,16 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
         });
   }
 
+  /** Deletes the damaged files that a rebuild has replaced. */
+  void finishRebuild() {
+    enqueue(
+        disk -> failOnError(Futures.completeOn(scheduler, host.runOnDisk(disk::finishRebuild))));
+  }
+
   /** Ends the replica for good, whatever has failed before. */
   CompletableFuture<Void> close(boolean shouldErase) {
     isClosed = true;
+    scrubber.stop();
     CompletableFuture<Void> stopped = stopRunning();
     CompletableFuture<Void> closed =
         CompletableFuture.allOf(lastOperation, stopped)
@@ -187,6 +235,16 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     return current == null
         ? completedFuture(null)
         : current.stop().whenCompleteAsync((_, _) -> {}, scheduler);
+  }
+
+  private CompletableFuture<Void> rebuildIfDamaged(GroupDisk disk) {
+    if (!disk.isDamaged()) {
+      return completedFuture(null);
+    }
+    LOG.warn("Group {} replaces its damaged replica by a copy", context.groupId());
+    return host.runOnDisk(disk::startRebuild)
+        .thenComposeAsync(_ -> runBlocking(() -> context.applier().openRows(disk)), scheduler)
+        .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 
   /** A replica that missed a forced resume may have applied commits that the group has lost. */

@@ -24,7 +24,7 @@ class GroupDiskTest {
   void keepsTheGroupsOfOneLogApartAcrossARestart() throws IOException {
     try (NodeDisk disk = openDisk()) {
       for (int groupId = 0; groupId < 3; groupId++) {
-        GroupLog log = disk.openGroup(groupId).getLog();
+        GroupLog log = disk.openGroup(groupId, _ -> {}).getLog();
         log.raiseTerm(10 + groupId);
         log.appendEntries(List.of(createEntry(1, "a"), createEntry(2, "b"), createEntry(3, "c")));
         log.deleteEntries(groupId + 1, Long.MAX_VALUE);
@@ -32,9 +32,9 @@ class GroupDiskTest {
       }
     }
     try (NodeDisk disk = openDisk()) {
-      assertThat(disk.openGroup(0).readSummary())
+      assertThat(disk.openGroup(0, _ -> {}).readSummary())
           .isEqualTo(new LogSummary(new LogId(0, 0), List.of(), List.of()));
-      GroupDisk group = disk.openGroup(2);
+      GroupDisk group = disk.openGroup(2, _ -> {});
       assertThat(group.getLog().getTerm()).isEqualTo(12);
       assertThat(group.readSummary())
           .isEqualTo(new LogSummary(new LogId(2, 5), List.of(new PeerId("b", 1)), List.of()));
@@ -44,16 +44,16 @@ class GroupDiskTest {
   @Test
   void erasesALogWhoseSnapshotIsMissing() throws IOException {
     try (NodeDisk disk = openDisk()) {
-      disk.openGroup(1).getLog().appendEntries(List.of(createEntry(8, "a")));
+      disk.openGroup(1, _ -> {}).getLog().appendEntries(List.of(createEntry(8, "a")));
 
-      assertThat(disk.openGroup(1).readSummary().lastId().getIndex()).isZero();
+      assertThat(disk.openGroup(1, _ -> {}).readSummary().lastId().getIndex()).isZero();
     }
   }
 
   @Test
   void startsOverFromDamagedRowsAndRestoresACheckpoint() throws IOException {
     try (NodeDisk disk = openDisk()) {
-      GroupDisk group = disk.openGroup(1);
+      GroupDisk group = disk.openGroup(1, _ -> {});
       Path checkpoint = directory.resolve("checkpoint");
       try (RocksKeyValueStore rows = group.openRows()) {
         KeyValueBatch batch = rows.createBatch();

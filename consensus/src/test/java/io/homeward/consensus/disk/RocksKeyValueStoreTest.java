@@ -27,7 +27,7 @@ class RocksKeyValueStoreTest {
   @Test
   void rocksStoreBehavesLikeASortedMap(@TempDir Path directory) throws IOException {
     try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
-        RocksKeyValueStore store = disk.openGroup(1).openRows()) {
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
       runRandomBatches(store);
     }
   }
@@ -35,7 +35,7 @@ class RocksKeyValueStoreTest {
   @Test
   void snapshotIgnoresLaterWritesAndDelaysClosing(@TempDir Path directory) throws IOException {
     try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS)) {
-      RocksKeyValueStore store = disk.openGroup(1).openRows();
+      RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows();
       runRandomBatches(store);
       CompletableFuture<Void> closing;
       try (var snapshot = store.openSnapshot()) {

@@ -14,6 +14,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -129,12 +130,13 @@ class RaftGroupTest {
   @Test
   void acknowledgesNothingThatAMajorityFailedToWrite() throws IOException {
     List<Integer> damaged = FIVE_NODES.stream().filter(id -> id != leader).limit(3).toList();
+    List<Path> obstacles = new ArrayList<>();
     for (int nodeId : damaged) {
       // The log cannot create its next file, whichever number that has.
       for (int number = 1; number < 100; number++) {
         Path file = cluster.getDirectory(nodeId).resolve("log/%06d.log".formatted(number));
         if (!Files.exists(file)) {
-          Files.createDirectory(file);
+          obstacles.add(Files.createDirectory(file));
         }
       }
     }
@@ -144,14 +146,27 @@ class RaftGroupTest {
         .until(
             () -> {
               cluster.listLeaders().forEach(id -> proposeAndWait(id, largeValue));
-              return cluster.getFatalErrors().keySet().containsAll(damaged);
+              return damaged.stream().allMatch(this::hasDiskFault);
             });
 
     for (int nodeId : FIVE_NODES) {
       assertThat(proposeAndWait(nodeId, StringValue.of("late"))).isFalse();
     }
-    damaged.forEach(id -> assertThat(cluster.getStatus(id).state()).isEqualTo(State.FAILED));
-    damaged.forEach(cluster.getFatalErrors()::remove);
+    assertThat(damaged)
+        .allMatch(id -> hasDiskFault(id) && cluster.getStatus(id).state() != State.FOLLOWER);
+
+    for (Path obstacle : obstacles) {
+      Files.deleteIfExists(obstacle);
+    }
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  private boolean hasDiskFault(int nodeId) {
+    return cluster
+        .callAsync(nodeId, group -> CompletableFuture.completedFuture(group.findDiskFault()))
+        .join()
+        .isPresent();
   }
 
   private boolean proposeAndWait(int nodeId, StringValue value) {

@@ -113,10 +113,6 @@ final class RaftTestCluster implements AutoCloseable {
     network.isolate(Set.of(nodeIds));
   }
 
-  Map<Integer, Throwable> getFatalErrors() {
-    return fatalErrors;
-  }
-
   <T> CompletableFuture<T> callAsync(
       int nodeId,
       Function<ReplicatedGroup<StringValue, EntryContext>, CompletableFuture<T>> operation) {

@@ -82,7 +82,13 @@ public final class LocalState {
   }
 
   private CompletableFuture<GroupState> describeGroup(int groupId) {
-    return cluster.getGroups().getStatus(groupId).thenApply(status -> toMessage(groupId, status));
+    return cluster
+        .getGroups()
+        .getStatus(groupId)
+        .thenApply(status -> toMessage(groupId, status))
+        .thenCombine(
+            cluster.getGroups().findDiskFault(groupId),
+            (state, fault) -> state.toBuilder().setDiskFault(fault.orElse("")).build());
   }
 
   private static GroupState toMessage(int groupId, GroupStatus status) {

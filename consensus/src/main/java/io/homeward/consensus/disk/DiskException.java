@@ -1,0 +1,78 @@
+package io.homeward.consensus.disk;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** A failure of a replica's files. It stops that replica, and nothing else on its node. */
+public final class DiskException extends IOException {
+  /** What the failure says about the stored bytes. */
+  public enum Kind {
+    /** Stored bytes are wrong, missing or unreadable. */
+    DAMAGED,
+    /** A write found no space. */
+    FULL,
+    /** An operation failed for another reason. */
+    UNEXPLAINED,
+    /** The shared log has failed. {@link NodeDisk} finds out which groups that has damaged. */
+    SHARED_LOG
+  }
+
+  private final Kind kind;
+
+  public DiskException(Kind kind, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.kind = kind;
+  }
+
+  /** Classifies {@code cause}, which an access to {@code subject} has thrown. */
+  public static DiskException wrap(Object subject, Throwable cause) {
+    return find(cause)
+        .orElseGet(
+            () ->
+                new DiskException(
+                    classify(cause),
+                    subject + ": " + Throwables.getRootCause(cause).getMessage(),
+                    cause));
+  }
+
+  /** Returns the first instance among {@code failure} and its causes. */
+  public static Optional<DiskException> find(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .filter(DiskException.class::isInstance)
+        .map(DiskException.class::cast)
+        .findFirst();
+  }
+
+  static DiskException createDamage(Object subject, String finding) {
+    return new DiskException(Kind.DAMAGED, subject + ": " + finding, null);
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  /** Neither RocksDB nor the JDK reports {@code errno}, except as its message. */
+  private static Kind classify(Throwable failure) {
+    Throwable root = Throwables.getRootCause(failure);
+    String message = String.valueOf(root.getMessage());
+    if (message.contains("No space left on device") || message.contains("quota exceeded")) {
+      return Kind.FULL;
+    }
+    boolean isCorruption =
+        root instanceof RocksDBException rocks
+            && rocks.getStatus() != null
+            && (rocks.getStatus().getCode() == Status.Code.Corruption
+                || rocks.getStatus().getCode() == Status.Code.NotSupported);
+    return isCorruption
+            || root instanceof NoSuchFileException
+            || message.contains("No such file or directory")
+            || message.contains("Input/output error")
+        ? Kind.DAMAGED
+        : Kind.UNEXPLAINED;
+  }
+}

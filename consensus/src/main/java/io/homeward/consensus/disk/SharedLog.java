@@ -1,0 +1,152 @@
+package io.homeward.consensus.disk;
+
+import io.homeward.common.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The RocksDB database that holds the Raft logs of all groups of a node, whose group commit lets
+ * concurrent appends share one fsync. Any thread may call it.
+ *
+ * <p>Its first failure is final and stops every group: a later fsync could succeed although the
+ * kernel has dropped the earlier pages. {@link NodeDisk} then opens a new instance.
+ */
+final class SharedLog implements AutoCloseable {
+  @FunctionalInterface
+  interface Operation<T> {
+    T run(RocksDB database) throws RocksDBException;
+  }
+
+  private static final byte[] FORMAT_KEY = {(byte) 0xFF};
+  private static final byte[] FORMAT_VERSION = {1};
+
+  private final Path directory;
+  private final RocksDB database;
+  private final WriteOptions syncedWrite;
+  private final Map<Integer, Consumer<DiskException>> listenersByGroupId =
+      new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable DiskException> failure = new AtomicReference<>();
+
+  /** Held for reading during every use of {@link #database}. */
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  private boolean isClosed;
+
+  /** Opens or creates {@code directory}. Only a newer format is no {@link DiskException}. */
+  SharedLog(Options options, Path directory) throws IOException {
+    this.directory = directory;
+    try {
+      DurableFiles.createDirectories(directory);
+      database = RocksDB.open(options, directory.toString());
+    } catch (IOException | RocksDBException e) {
+      throw DiskException.wrap(directory, e);
+    }
+    syncedWrite = new WriteOptions().setSync(true);
+    byte[] version;
+    try {
+      version = database.get(FORMAT_KEY);
+      if (version == null) {
+        database.put(syncedWrite, FORMAT_KEY, FORMAT_VERSION);
+      }
+    } catch (RocksDBException e) {
+      close();
+      throw DiskException.wrap(directory, e);
+    }
+    if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
+      close();
+      throw new IOException(
+          "The Raft log in %s has formatVersion=%s, but this release reads %s"
+              .formatted(directory, Arrays.toString(version), Arrays.toString(FORMAT_VERSION)));
+    }
+  }
+
+  /** Replaces the listener that is told of the log's failure on behalf of {@code groupId}. */
+  void setListener(int groupId, Consumer<DiskException> listener) {
+    listenersByGroupId.put(groupId, listener);
+  }
+
+  @Nullable DiskException findFailure() {
+    return failure.get();
+  }
+
+  /** A failure is an {@link UncheckedIOException} with a {@link DiskException}. */
+  <T> T call(Operation<T> operation) {
+    closeLock.readLock().lock();
+    try {
+      if (isClosed || failure.get() != null) {
+        throw new UncheckedIOException(describeFailure());
+      }
+      return operation.run(database);
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(fail(DiskException.wrap(directory, e)));
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  void writeSynced(WriteBatch batch) {
+    call(
+        opened -> {
+          opened.write(syncedWrite, batch);
+          return batch;
+        });
+  }
+
+  /** Returns the live tables that match {@code filter}, or none after {@link #close}. */
+  List<Path> listTables(Predicate<LiveFileMetaData> filter) {
+    closeLock.readLock().lock();
+    try {
+      return isClosed
+          ? List.of()
+          : database.getLiveFilesMetaData().stream()
+              .filter(filter)
+              .map(TableFiles::getPath)
+              .toList();
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  /** Ends this instance because of {@code cause}, and returns what its groups are told. */
+  DiskException fail(DiskException cause) {
+    if (failure.compareAndSet(null, cause)) {
+      listenersByGroupId.values().forEach(listener -> listener.accept(describeFailure()));
+    }
+    return describeFailure();
+  }
+
+  private DiskException describeFailure() {
+    DiskException cause = failure.get();
+    String message = cause == null ? directory + " is closed" : String.valueOf(cause.getMessage());
+    return new DiskException(DiskException.Kind.SHARED_LOG, message, cause);
+  }
+
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      isClosed = true;
+      database.close();
+      syncedWrite.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+}
