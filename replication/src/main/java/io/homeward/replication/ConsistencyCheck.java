@@ -93,6 +93,7 @@ final class ConsistencyCheck {
                     underReplicatedExtentCount,
                     leakedReplicaCount,
                     leakedBytes,
+                    /* damagedIndexReplicaCount= */ 0,
                     List.copyOf(unreachable),
                     List.copyOf(problems)));
   }

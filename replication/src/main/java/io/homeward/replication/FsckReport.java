@@ -1,6 +1,7 @@
 package io.homeward.replication;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The differences between the index and the disks.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
  *     on a node that is down
  * @param leakedReplicaCount replicas that stayed on a disk although no row refers to them
+ * @param damagedIndexReplicaCount replicas of the index with a damaged file or a disk error
  * @param unreachable the nodes and shards that could not be checked. A node that is down, and on
  *     which no live extent depends, is not listed.
  * @param problems descriptions of the first findings
@@ -22,6 +24,7 @@ public record FsckReport(
     long underReplicatedExtentCount,
     long leakedReplicaCount,
     long leakedBytes,
+    long damagedIndexReplicaCount,
     List<String> unreachable,
     List<String> problems) {
 
@@ -30,6 +33,20 @@ public record FsckReport(
         && danglingObjectCount == 0
         && underReplicatedExtentCount == 0
         && leakedReplicaCount == 0
+        && damagedIndexReplicaCount == 0
         && unreachable.isEmpty();
+  }
+
+  /** Adds one description for each faulty index replica, and what could not be checked. */
+  public FsckReport withIndexFindings(List<String> faults, List<String> unchecked) {
+    return new FsckReport(
+        checkedReplicaCount,
+        missingExtentCount,
+        underReplicatedExtentCount,
+        leakedReplicaCount,
+        leakedBytes,
+        faults.size(),
+        Stream.concat(unreachable.stream(), unchecked.stream()).toList(),
+        Stream.concat(faults.stream(), problems.stream()).toList());
   }
 }

@@ -37,11 +37,13 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
     output.println(
         "Leaked replicas:          %d (%s)"
             .formatted(report.leakedReplicaCount(), Units.formatSize(report.leakedBytes())));
+    output.println("Damaged index replicas:   " + report.damagedIndexReplicaCount());
     output.println("Not checked:              " + TextTable.formatValue(report.unreachable()));
   }
 
   @Override
   void checkAnswer(FsckReport report) {
-    checkState(report.isClean(), "Data is missing, under-replicated, leaked or unreachable");
+    checkState(
+        report.isClean(), "Data is missing, damaged, under-replicated, leaked or unreachable");
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one {@link ClusterStatus} from the answers of the nodes and the shards. */
@@ -67,8 +68,17 @@ public final class StatusCollector {
         nodes,
         groups,
         links,
-        Warnings.listWarnings(
-            regions, nodes, groups, links, lostCount.orElse(0L), snapshot.isAccessEnforced()));
+        Stream.concat(
+                Warnings.listWarnings(
+                    regions,
+                    nodes,
+                    groups,
+                    links,
+                    lostCount.orElse(0L),
+                    snapshot.isAccessEnforced())
+                    .stream(),
+                DiskWarnings.listWarnings(survey).stream())
+            .toList());
   }
 
   private RegionStatus describeRegion(String name) {
