@@ -42,6 +42,7 @@ public record FsckReport(
     return new FsckReport(
         checkedReplicaCount,
         missingExtentCount,
+        danglingObjectCount,
         underReplicatedExtentCount,
         leakedReplicaCount,
         leakedBytes,

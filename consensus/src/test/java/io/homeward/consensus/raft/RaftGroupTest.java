@@ -141,11 +141,13 @@ class RaftGroupTest {
       }
     }
     // Each of these commands fills a log file.
-    StringValue largeValue = StringValue.of("x".repeat(5 << 20));
+    String padding = "x".repeat(5 << 20);
     awaitWithTimeout()
         .until(
             () -> {
-              cluster.listLeaders().forEach(id -> proposeAndWait(id, largeValue));
+              cluster
+                  .listLeaders()
+                  .forEach(id -> proposeAndWait(id, StringValue.of(System.nanoTime() + padding)));
               return damaged.stream().allMatch(this::hasDiskFault);
             });
 
