@@ -27,6 +27,11 @@ groups:
         expr: max(homeward_cluster_lost_extents) > 0
         labels: {severity: page}
         annotations: {summary: "Objects are lost; run homeward lost-keys."}
+      - alert: HomewardExtentsUnavailable
+        expr: max(homeward_cluster_unavailable_extents) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Objects cannot be read until nodes return; run homeward status."}
       - alert: HomewardDisksFillWithin30Minutes
         expr: min by (region) (predict_linear(homeward_cluster_region_free_bytes[5m], 1800)) < 0
         for: 2m

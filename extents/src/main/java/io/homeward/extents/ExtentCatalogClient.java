@@ -19,10 +19,12 @@ import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -121,30 +123,39 @@ public final class ExtentCatalogClient {
 
   /** Returns current locations, in any order and without the extents that no longer exist. */
   public CompletableFuture<List<ExtentLocation>> locateExtents(Collection<Long> extentIds) {
-    return callPerShard(
-            extentIds.stream().distinct().toList(),
-            Long::longValue,
-            group ->
-                CatalogRequest.newBuilder()
-                    .setLocateExtents(ExtentIdList.newBuilder().addAllExtentIds(group)))
+    return callLocate(extentIds)
         .thenApply(
             responses ->
                 responses.stream().flatMap(each -> each.getLocationsList().stream()).toList());
   }
 
+  /** Returns those of {@code extentIds} that are lost, or have no row. */
+  public CompletableFuture<Set<Long>> findLostExtentIds(Collection<Long> extentIds) {
+    return callLocate(extentIds).thenApply(ExtentCatalogClient::collectLostExtentIds);
+  }
+
   /**
-   * Returns whether every fragment would survive the loss of two more nodes. Those that would not
-   * are repaired at once, so the caller may ask again shortly.
+   * Asks the storage nodes whether every fragment would survive the loss of two more nodes. Those
+   * that would not are repaired at once, so the caller may ask again shortly.
+   *
+   * @param inspectedReplicas replicas that were just found, and need no second inspection
    */
-  public CompletableFuture<Boolean> isRedundant(List<Fragment> fragments) {
+  public CompletableFuture<Redundancy> checkRedundancy(
+      List<Fragment> fragments, List<ReplicaInfo> inspectedReplicas) {
     return callPerShard(
             fragments,
             Fragment::getExtentId,
             group ->
                 CatalogRequest.newBuilder()
-                    .setCheckRedundancy(CheckRedundancy.newBuilder().addAllFragments(group)))
+                    .setCheckRedundancy(
+                        CheckRedundancy.newBuilder()
+                            .addAllFragments(group)
+                            .addAllInspectedReplicas(inspectedReplicas)))
         .thenApply(
-            responses -> responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK));
+            responses ->
+                new Redundancy(
+                    responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK),
+                    collectLostExtentIds(responses)));
   }
 
   /** Returns the fragments whose extent does not exist, or that overlap a released range. */
@@ -169,6 +180,21 @@ public final class ExtentCatalogClient {
                 CatalogRequest.newBuilder()
                     .setReportDamage(ReplicaKeyList.newBuilder().addAllKeys(group)))
         .thenApply(_ -> null);
+  }
+
+  private CompletableFuture<List<CatalogResponse>> callLocate(Collection<Long> extentIds) {
+    return callPerShard(
+        extentIds.stream().distinct().toList(),
+        Long::longValue,
+        group ->
+            CatalogRequest.newBuilder()
+                .setLocateExtents(ExtentIdList.newBuilder().addAllExtentIds(group)));
+  }
+
+  private static Set<Long> collectLostExtentIds(List<CatalogResponse> responses) {
+    Set<Long> extentIds = new HashSet<>();
+    responses.forEach(response -> extentIds.addAll(response.getLostExtentIdsList()));
+    return extentIds;
   }
 
   private static FragmentList toFragmentList(List<Fragment> fragments) {

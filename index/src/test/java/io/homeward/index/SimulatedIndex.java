@@ -29,6 +29,8 @@ import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.InspectReplicasResponse;
+import io.homeward.storage.StorageMethods;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -47,6 +49,7 @@ final class SimulatedIndex {
   static final Duration MULTIPART_EXPIRY = Duration.ofMinutes(5);
   static final BucketRef BUCKET = new BucketRef(TestMaps.BUCKET_ID, "sin", 1);
   static final List<Integer> HOME_NODE_IDS = List.of(1, 2, 3, 4, 5);
+  static final List<Integer> STORAGE_NODE_IDS = List.of(8, 9, 10);
 
   final SimulatedScheduler scheduler = new SimulatedScheduler();
   final Random random = new Random(1);
@@ -63,6 +66,7 @@ final class SimulatedIndex {
         (source, target) ->
             (source <= 5) == (target <= 5) ? Duration.ofNanos(200_000) : ROUND_TRIP.dividedBy(2));
     HOME_NODE_IDS.forEach(this::startIndexNode);
+    STORAGE_NODE_IDS.forEach(this::startStorageNode);
     scheduler.runFor(Duration.ofSeconds(1));
     for (int shardId = 1; shardId <= SHARD_COUNT; shardId++) {
       consensus.electLeader(shardId, shardId);
@@ -99,6 +103,23 @@ final class SimulatedIndex {
         .start(endpoint);
   }
 
+  /** Stands in for a storage node that has every replica. */
+  private void startStorageNode(int nodeId) {
+    network
+        .addNode(nodeId, scheduler)
+        .register(
+            StorageMethods.INSPECT,
+            scheduler,
+            (_, request) -> {
+              var response = InspectReplicasResponse.newBuilder();
+              request
+                  .getKeysList()
+                  .forEach(
+                      key -> response.addReplicasBuilder().setKey(key).setLength(Long.MAX_VALUE));
+              return CompletableFuture.completedFuture(response.build());
+            });
+  }
+
   void killIndexNode(int nodeId) {
     processes.get(nodeId).stop();
     network.removeNode(nodeId);
@@ -132,7 +153,7 @@ final class SimulatedIndex {
     private long nextOffset;
 
     Client(int nodeId) {
-      this(nodeId, "usw", List.of(8, 9, 10));
+      this(nodeId, "usw", STORAGE_NODE_IDS);
     }
 
     Client(int nodeId, String extentRegion, List<Integer> storageNodeIds) {

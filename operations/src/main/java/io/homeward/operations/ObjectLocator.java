@@ -19,9 +19,11 @@ import io.homeward.storage.Placements;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the extents and nodes that hold an object's bytes now. Its calls block. */
 final class ObjectLocator {
@@ -62,13 +64,21 @@ final class ObjectLocator {
       page = lookUpObject(name, bucketRef, request.build());
     }
     List<ObjectLocation.Extent> extents = describeExtents(bytesByExtentId);
-    boolean isHome =
-        extents.stream().allMatch(extent -> extent.region().equals(bucket.getHomeRegion()));
-    return new ObjectLocation(
-        isHome ? ObjectLocation.HOME : ObjectLocation.PENDING,
-        size,
-        bucket.getHomeRegion(),
-        extents);
+    String state = getState(extents, bucket.getHomeRegion());
+    if (state.equals(ObjectLocation.LOST)) {
+      // The extents of a replaced version lose their rows too. This fails if it was replaced.
+      lookUpObject(name, bucketRef, request.setIncludeFragments(false).build());
+    }
+    return new ObjectLocation(state, size, bucket.getHomeRegion(), extents);
+  }
+
+  private static String getState(List<ObjectLocation.Extent> extents, String homeRegion) {
+    if (extents.stream().anyMatch(ObjectLocation.Extent::isLost)) {
+      return ObjectLocation.LOST;
+    }
+    return extents.stream().allMatch(extent -> extent.region().equals(homeRegion))
+        ? ObjectLocation.HOME
+        : ObjectLocation.PENDING;
   }
 
   private LookupResult lookUpObject(ObjectName name, BucketRef bucket, LookupRequest request) {
@@ -91,23 +101,28 @@ final class ObjectLocator {
     Map<Long, ExtentLocation> locations =
         context.startCall(() -> catalog.locateExtents(bytesByExtentId.keySet())).join().stream()
             .collect(Collectors.toMap(ExtentLocation::getExtentId, location -> location));
+    Set<Long> lostIds =
+        context.startCall(() -> catalog.findLostExtentIds(bytesByExtentId.keySet())).join();
     return bytesByExtentId.entrySet().stream()
         .map(
-            entry -> {
-              ExtentLocation location = locations.get(entry.getKey());
-              if (location == null) {
-                throw new AdminException(
-                    AdminException.UNAVAILABLE, "The object changed while it was being located");
-              }
-              return describeExtent(location, entry.getValue());
-            })
+            entry ->
+                describeExtent(
+                    entry.getKey(),
+                    locations.get(entry.getKey()),
+                    entry.getValue(),
+                    lostIds.contains(entry.getKey())))
         .toList();
   }
 
-  private ObjectLocation.Extent describeExtent(ExtentLocation location, long bytes) {
+  private ObjectLocation.Extent describeExtent(
+      long extentId, @Nullable ExtentLocation location, long bytes, boolean isLost) {
+    String id = "%016x".formatted(extentId);
+    if (location == null) {
+      return new ObjectLocation.Extent(id, "", List.of(), "", bytes, /* isLost= */ true);
+    }
     Layout layout = location.getPlacement().getLayout();
     return new ObjectLocation.Extent(
-        "%016x".formatted(location.getExtentId()),
+        id,
         location.getRegion(),
         location.getPlacement().getReplicasList().stream()
             .map(replica -> context.getNodeName(replica.getNodeId()))
@@ -115,6 +130,7 @@ final class ObjectLocator {
         Placements.isCoded(layout)
             ? layout.getDataCount() + "+" + layout.getParityCount()
             : "copies",
-        bytes);
+        bytes,
+        isLost);
   }
 }

@@ -1,12 +1,16 @@
 package io.homeward.replication;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ListExtents;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Pages through the extent rows of a shard. */
 final class ExtentPages {
@@ -16,9 +20,24 @@ final class ExtentPages {
 
   static CompletableFuture<Void> forEachRow(
       ShardRouter router, int shardId, ListExtents.Filter filter, Consumer<ExtentRow> consumer) {
+    return forEachPage(
+        router,
+        shardId,
+        ListExtents.newBuilder().setFilter(filter),
+        rows -> {
+          rows.forEach(consumer);
+          return completedFuture(null);
+        });
+  }
+
+  /** Passes each page to {@code handler}, and waits for it before the next page. */
+  static CompletableFuture<Void> forEachPage(
+      ShardRouter router,
+      int shardId,
+      ListExtents.Builder request,
+      Function<List<ExtentRow>, CompletableFuture<Void>> handler) {
     var done = new CompletableFuture<Void>();
-    var request = ListExtents.newBuilder().setFilter(filter).setLimit(PAGE_SIZE);
-    readPage(router, shardId, request, consumer, done);
+    readPage(router, shardId, request.setLimit(PAGE_SIZE), handler, done);
     return done;
   }
 
@@ -26,16 +45,16 @@ final class ExtentPages {
       ShardRouter router,
       int shardId,
       ListExtents.Builder request,
-      Consumer<ExtentRow> consumer,
+      Function<List<ExtentRow>, CompletableFuture<Void>> handler,
       CompletableFuture<Void> done) {
     router
         .callCatalog(shardId, CatalogRequest.newBuilder().setListExtents(request).build())
+        .thenCompose(page -> handler.apply(page.getRowsList()).thenApply(_ -> page))
         .thenAccept(
             page -> {
-              page.getRowsList().forEach(consumer);
               if (page.getHasMore()) {
                 request.setStartAfterExtentId(ExtentRows.getId(page.getRowsList().getLast()));
-                readPage(router, shardId, request, consumer, done);
+                readPage(router, shardId, request, handler, done);
               } else {
                 done.complete(null);
               }

@@ -20,6 +20,7 @@ import io.homeward.storage.StorageClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,6 +30,7 @@ import java.util.function.Function;
  * {@code rpc} and {@code router}; its futures complete there.
  */
 public final class ReplicationAdmin {
+  private final RpcClient rpc;
   private final Scheduler scheduler;
   private final StorageClient storage;
   private final ShardRouter router;
@@ -37,6 +39,7 @@ public final class ReplicationAdmin {
 
   public ReplicationAdmin(
       RpcClient rpc, ShardRouter router, ClusterView view, ClusterHealth health) {
+    this.rpc = rpc;
     this.scheduler = rpc.getScheduler();
     this.storage = new StorageClient(rpc);
     this.router = router;
@@ -52,9 +55,7 @@ public final class ReplicationAdmin {
             snapshot.getShards(),
             shard -> addStatistics(shard, statistics).exceptionally(_ -> null))
         .thenCompose(
-            _ ->
-                new ReplicationStatusCollector(snapshot, health, scheduler, storage, statistics)
-                    .collect());
+            _ -> new ReplicationStatusCollector(snapshot, health, rpc, statistics).collect());
   }
 
   /** Checks the index against the disks. With {@code verifiesBlocks}, every block is read. */
@@ -86,8 +87,8 @@ public final class ReplicationAdmin {
   }
 
   /**
-   * Returns the extents whose live bytes were only on removed nodes. For a lost region the list is
-   * complete once its backlog is zero. It fails if a shard is unreachable.
+   * Returns the extents with live bytes that are on no node. For a lost region the list is complete
+   * once its backlog is zero. It fails if a shard is unreachable.
    */
   public CompletableFuture<List<ExtentLocation>> listLostExtents() {
     List<ExtentLocation> lost = new ArrayList<>();
@@ -100,6 +101,14 @@ public final class ReplicationAdmin {
                     ListExtents.Filter.FILTER_LOST,
                     row -> lost.add(row.getLocation())))
         .thenApply(_ -> lost);
+  }
+
+  /**
+   * Returns the extents that are not lost yet, but that the other nodes cannot be shown to cover if
+   * {@code nodeIds} are removed. It fails if a shard is unreachable.
+   */
+  public CompletableFuture<Set<Long>> listExtentIdsAtRisk(Set<Integer> nodeIds) {
+    return new RemovalRisk(view.getSnapshot(), health, rpc, router, nodeIds).listExtentIds();
   }
 
   private CompletableFuture<Void> addStatistics(

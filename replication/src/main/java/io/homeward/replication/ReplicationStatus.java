@@ -14,7 +14,7 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
   /**
    * The live bytes in one region that are not home yet, open extents included.
    *
-   * @param oldestAge how long ago the oldest pending extent was sealed
+   * @param oldestAge the time since the first write to the oldest of these extents
    */
   public record Backlog(long pendingBytes, long pendingExtentCount, Duration oldestAge) {
     static final Backlog EMPTY = new Backlog(0, 0, Duration.ZERO);
@@ -31,11 +31,13 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
    * Counts over all shards.
    *
    * @param underReplicatedExtentCount extents with a damaged replica, or one on a node that is down
-   * @param lostExtentCount extents with live bytes, too few of whose nodes remain in the cluster
+   * @param unavailableExtentCount those of them that cannot be read until a node returns
+   * @param lostExtentCount extents with live bytes that are on no node of the cluster
    * @param replicaCountsByNodeId replicas that rows refer to; lacks the nodes that have none
    */
   public record Totals(
       long underReplicatedExtentCount,
+      long unavailableExtentCount,
       long lostExtentCount,
       Map<Integer, Long> replicaCountsByNodeId) {}
 }

@@ -2,8 +2,6 @@ package io.homeward.replication;
 
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.common.Futures;
-import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentIds;
 import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.Region;
@@ -12,21 +10,18 @@ import io.homeward.protocol.extents.CatalogStatistics;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaInfo;
-import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.replication.ReplicationStatus.Backlog;
 import io.homeward.replication.ReplicationStatus.Totals;
+import io.homeward.rpc.RpcClient;
 import io.homeward.storage.Placements;
-import io.homeward.storage.StorageClient;
+import io.homeward.storage.ReplicaInspection;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Builds one {@link ReplicationStatus}. Shards count the sealed extents; the length of an open
@@ -37,59 +32,39 @@ final class ReplicationStatusCollector {
 
   private final ClusterSnapshot snapshot;
   private final ClusterHealth health;
-  private final Scheduler scheduler;
-  private final StorageClient storage;
+  private final RpcClient rpc;
   private final Map<Integer, CatalogStatistics> statisticsByShardId;
-  private final Map<Long, Long> replicaLengthsByExtentId = new HashMap<>();
-  private final Set<Integer> answeredNodeIds = new HashSet<>();
+  private final ReplicaInspection inspection = new ReplicaInspection();
 
   /** {@code statisticsByShardId} lacks the shards that did not answer. */
   ReplicationStatusCollector(
       ClusterSnapshot snapshot,
       ClusterHealth health,
-      Scheduler scheduler,
-      StorageClient storage,
+      RpcClient rpc,
       Map<Integer, CatalogStatistics> statisticsByShardId) {
     this.snapshot = snapshot;
     this.health = health;
-    this.scheduler = scheduler;
-    this.storage = storage;
+    this.rpc = rpc;
     this.statisticsByShardId = statisticsByShardId;
   }
 
   CompletableFuture<ReplicationStatus> collect() {
-    Map<Integer, List<ReplicaKey>> keysByNodeId = new TreeMap<>();
-    for (ExtentRow row : listOpenExtents()) {
-      if (isPending(row) || hasDownReplica(row)) {
-        for (Replica replica : ExtentRows.getPlacement(row).getReplicasList()) {
-          keysByNodeId
-              .computeIfAbsent(replica.getNodeId(), _ -> new ArrayList<>())
-              .add(Placements.createKey(ExtentRows.getId(row), replica.getReplicaId()));
-        }
-      }
-    }
-    List<CompletableFuture<Void>> inspections =
-        keysByNodeId.entrySet().stream()
-            .filter(entry -> !health.isDown(entry.getKey()))
-            .map(entry -> inspect(entry.getKey(), entry.getValue()))
-            .toList();
-    return CompletableFuture.anyOf(
-            Futures.collectAll(inspections), Futures.sleep(scheduler, INSPECTION_TIMEOUT))
+    listOpenExtents().stream()
+        .filter(row -> isPending(row) || hasDownReplica(row))
+        .forEach(this::addToInspection);
+    statisticsByShardId.values().stream()
+        .flatMap(statistics -> statistics.getBacklogsMap().values().stream())
+        .flatMap(backlog -> backlog.getOldestExtentsList().stream())
+        .forEach(this::addToInspection);
+    return inspection
+        .run(rpc, INSPECTION_TIMEOUT)
         .thenApply(_ -> new ReplicationStatus(sumBacklogs(), sumTotals()));
   }
 
-  private CompletableFuture<Void> inspect(int nodeId, List<ReplicaKey> keys) {
-    return storage
-        .inspectReplicas(nodeId, keys, /* verify= */ false)
-        .thenAccept(
-            replicas -> {
-              answeredNodeIds.add(nodeId);
-              for (ReplicaInfo replica : replicas) {
-                replicaLengthsByExtentId.merge(
-                    replica.getKey().getExtentId(), replica.getLength(), Math::max);
-              }
-            })
-        .exceptionally(_ -> null);
+  private void addToInspection(ExtentRow row) {
+    listReplicas(row).stream()
+        .filter(replica -> !health.isDown(replica.getNodeId()))
+        .forEach(replica -> inspection.addReplica(ExtentRows.getId(row), replica));
   }
 
   private Map<String, Backlog> sumBacklogs() {
@@ -117,15 +92,21 @@ final class ReplicationStatusCollector {
                 new Backlog(
                     sealed.getPendingBytes(),
                     sealed.getPendingExtentCount(),
-                    Duration.ofMillis(sealed.getOldestAgeMillis())));
+                    Duration.ofMillis(
+                        sealed.getOldestExtentsList().stream()
+                            .mapToLong(this::getAgeMillis)
+                            .reduce(sealed.getOldestAgeMillis(), Math::max))));
       }
       for (ExtentRow row : statistics.getOpenExtentsList()) {
         if (ExtentRows.getRegion(row).equals(region)) {
-          if (listNodeIds(row).stream().noneMatch(answeredNodeIds::contains)) {
+          if (listReplicas(row).stream()
+              .noneMatch(replica -> inspection.isAnswered(ExtentRows.getId(row), replica))) {
             return Optional.empty();
           }
           long liveBytes = getOpenLiveBytes(row);
-          total = total.add(new Backlog(liveBytes, liveBytes > 0 ? 1 : 0, Duration.ZERO));
+          if (liveBytes > 0) {
+            total = total.add(new Backlog(liveBytes, 1, Duration.ofMillis(getAgeMillis(row))));
+          }
         }
       }
     }
@@ -141,21 +122,24 @@ final class ReplicationStatusCollector {
             .filter(row -> hasDownReplica(row) && getOpenLiveBytes(row) > 0)
             .count();
     long lostCount = 0;
+    long unavailableCount = 0;
     Map<Integer, Long> replicaCounts = new TreeMap<>();
     for (CatalogStatistics statistics : statisticsByShardId.values()) {
       underReplicatedCount += statistics.getUnderReplicatedExtentCount();
       lostCount += statistics.getLostExtentCount();
+      unavailableCount += statistics.getUnavailableExtentCount();
       statistics
           .getNodesMap()
           .forEach((nodeId, usage) -> replicaCounts.merge(nodeId, usage.getCount(), Long::sum));
     }
-    return Optional.of(new Totals(underReplicatedCount, lostCount, replicaCounts));
+    return Optional.of(
+        new Totals(underReplicatedCount, unavailableCount, lostCount, replicaCounts));
   }
 
   /** Never returns 0 for an extent with bytes, because its releases may lie past those bytes. */
   private long getOpenLiveBytes(ExtentRow row) {
     long length =
-        replicaLengthsByExtentId.getOrDefault(ExtentRows.getId(row), 0L)
+        listFoundReplicas(row).mapToLong(ReplicaInfo::getLength).max().orElse(0)
             * Placements.getRequiredReplicaCount(ExtentRows.getPlacement(row).getLayout());
     return length == 0 ? 0 : Math.max(1, length - row.getReleasedBytes());
   }
@@ -172,10 +156,19 @@ final class ReplicationStatusCollector {
   }
 
   private boolean hasDownReplica(ExtentRow row) {
-    return listNodeIds(row).stream().anyMatch(health::isDown);
+    return listReplicas(row).stream().map(Replica::getNodeId).anyMatch(health::isDown);
   }
 
-  private static List<Integer> listNodeIds(ExtentRow row) {
-    return ExtentRows.getPlacement(row).getReplicasList().stream().map(Replica::getNodeId).toList();
+  private long getAgeMillis(ExtentRow row) {
+    return listFoundReplicas(row).mapToLong(ReplicaInfo::getAgeMillis).max().orElse(0);
+  }
+
+  private Stream<ReplicaInfo> listFoundReplicas(ExtentRow row) {
+    return listReplicas(row).stream()
+        .flatMap(replica -> inspection.findReplica(ExtentRows.getId(row), replica).stream());
+  }
+
+  private static List<Replica> listReplicas(ExtentRow row) {
+    return ExtentRows.getPlacement(row).getReplicasList();
   }
 }

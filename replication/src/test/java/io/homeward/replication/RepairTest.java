@@ -160,9 +160,19 @@ class RepairTest {
     cluster.kill(cluster.getNodeIds(extentId).getFirst());
     cluster.runForSeconds(3);
 
-    assertThat(cluster.scheduler.await(writer.catalog.isRedundant(fragments))).isFalse();
+    assertThat(
+            cluster
+                .scheduler
+                .await(writer.catalog.checkRedundancy(fragments, List.of()))
+                .isSufficient())
+        .isFalse();
     cluster.runForSeconds(1);
-    assertThat(cluster.scheduler.await(writer.catalog.isRedundant(fragments))).isTrue();
+    assertThat(
+            cluster
+                .scheduler
+                .await(writer.catalog.checkRedundancy(fragments, List.of()))
+                .isSufficient())
+        .isTrue();
   }
 
   @Test

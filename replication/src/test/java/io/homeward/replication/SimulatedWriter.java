@@ -78,6 +78,11 @@ final class SimulatedWriter {
   /** Returns a sealed and settled extent. */
   long writeExtent(int length, Integer... nodeIds) {
     long extentId = writeOpenExtent(length, nodeIds);
+    sealExtent(extentId, length);
+    return extentId;
+  }
+
+  void sealExtent(long extentId, int length) {
     storage.seal(cluster.getRow(extentId).getLocation());
     var update =
         UpdateExtents.newBuilder()
@@ -85,7 +90,6 @@ final class SimulatedWriter {
             .addSeals(ExtentSeal.newBuilder().setExtentId(extentId).setLength(length))
             .addSettledExtentIds(extentId);
     await(catalog.updateExtents(SimulatedCluster.HOME, update.build()));
-    return extentId;
   }
 
   void release(long extentId, long offset, long length) {

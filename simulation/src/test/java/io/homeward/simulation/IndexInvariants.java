@@ -22,17 +22,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<Long, Replica> isReplicaWritten;
+  private final BooleanSupplier mayHaveLostBytes;
   private final Map<Integer, ReferenceShard> shardsById = new TreeMap<>();
 
   /** {@code isReplicaWritten} tells whether a replica of the extent with an id reached its disk. */
   IndexInvariants(
-      Violations violations, KeyHistories histories, BiPredicate<Long, Replica> isReplicaWritten) {
+      Violations violations,
+      KeyHistories histories,
+      BiPredicate<Long, Replica> isReplicaWritten,
+      BooleanSupplier mayHaveLostBytes) {
+    this.mayHaveLostBytes = mayHaveLostBytes;
     this.violations = violations;
     this.histories = histories;
     this.isReplicaWritten = isReplicaWritten;
@@ -104,6 +110,10 @@ final class IndexInvariants {
     long relocatedExtentId = command.getCatalog().getCompleteTask().getLease().getExtentId();
     Optional<ExtentRow> before = shard.getCatalog().findExtent(relocatedExtentId);
     shard.applyCommand(context, command);
+    violations.check(
+        !command.getCatalog().hasMarkUnreadable() || mayHaveLostBytes.getAsBoolean(),
+        "An extent is reported as lost after at most two losses: %s",
+        command);
     if (before.isPresent()) {
       findExtent(relocatedExtentId).ifPresent(after -> checkSwap(before.get(), after));
     }

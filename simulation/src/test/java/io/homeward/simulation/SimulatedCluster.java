@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.testing.InMemoryConsensus;
+import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.Replica;
@@ -28,7 +29,7 @@ final class SimulatedCluster {
   final Violations violations = new Violations();
   final KeyHistories histories = new KeyHistories(timeline, violations);
   final IndexInvariants invariants =
-      new IndexInvariants(violations, histories, this::isReplicaWritten);
+      new IndexInvariants(violations, histories, this::isReplicaWritten, this::mayHaveLostBytes);
   final InMemoryConsensus consensus = new InMemoryConsensus(timeline);
   final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -124,6 +125,10 @@ final class SimulatedCluster {
     return damagedNodeIds.contains(replica.getNodeId())
         || getNode(replica.getNodeId()).getDisk().getFileNames().stream()
             .anyMatch(name -> (name + "-").contains(id));
+  }
+
+  private boolean mayHaveLostBytes() {
+    return damagedNodeIds.size() > ExtentRows.TOLERATED_FAILURE_COUNT;
   }
 
   private void checkDeletedBuckets() {

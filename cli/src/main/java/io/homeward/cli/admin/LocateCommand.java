@@ -28,7 +28,12 @@ public final class LocateCommand extends QueryCommand<ObjectLocation> {
             .formatted(location.state(), Units.formatSize(location.size()), location.homeRegion()));
     var table = new TextTable("EXTENT", "REGION", "LAYOUT", "BYTES", "NODES");
     for (ObjectLocation.Extent extent : location.extents()) {
-      table.addRow(extent.id(), extent.region(), extent.layout(), extent.bytes(), extent.nodes());
+      table.addRow(
+          extent.id(),
+          extent.isLost() ? ObjectLocation.LOST : extent.region(),
+          extent.layout(),
+          extent.bytes(),
+          extent.nodes());
     }
     table.print(output);
   }

@@ -8,6 +8,7 @@ import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMethods;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 
 /** Lists the objects that must be uploaded again. */
@@ -21,11 +22,18 @@ public final class LostKeysCommand extends AdminCommand {
   }
 
   static void printLostKeys(AdminClient client, PrintWriter output) throws IOException {
+    printKeys(
+        cursor -> client.call(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor)), "", output);
+  }
+
+  /** {@code fetchPage} receives a cursor. Each line starts with {@code prefix}. */
+  static void printKeys(Function<String, LostKeyPage> fetchPage, String prefix, PrintWriter output)
+      throws IOException {
     String cursor = "";
     while (cursor != null) {
-      LostKeyPage page = client.call(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor));
+      LostKeyPage page = fetchPage.apply(cursor);
       for (ObjectName object : page.objects()) {
-        output.println(AdminJson.MAPPER.writeValueAsString(object));
+        output.println(prefix + AdminJson.MAPPER.writeValueAsString(object));
       }
       cursor = page.nextCursor();
     }

@@ -54,13 +54,17 @@ public final class NodeCommands {
   @Command(
       name = "remove-lost",
       description = "Remove a node that is gone for good, and wait until its data is repaired.")
-  static final class RemoveLostNode extends OperationCommand {
+  static final class RemoveLostNode extends RemoveLostCommand {
     @Parameters(paramLabel = "NODE", description = "The node's name.")
     private String name;
 
+    RemoveLostNode() {
+      super(AdminMethods.LIST_NODE_KEYS_AT_RISK, AdminMethods.REMOVE_LOST_NODE);
+    }
+
     @Override
-    Progress runStep(AdminClient client, long checkpoint) {
-      return client.call(AdminMethods.REMOVE_LOST_NODE, new Step(name, checkpoint));
+    String getName() {
+      return name;
     }
   }
 }

@@ -7,8 +7,6 @@ import io.homeward.operations.api.AdminMessages.NewRegion;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
-import java.io.IOException;
-import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -65,27 +63,27 @@ public final class RegionCommands {
   @Command(
       name = "remove-lost",
       description = "Fence a region that is gone for good, and list the objects lost with it.")
-  static final class RemoveLostRegion extends OperationCommand {
+  static final class RemoveLostRegion extends RemoveLostCommand {
     @Parameters(paramLabel = "REGION", description = "An unreachable region without index shards.")
     private String name;
 
-    @Option(names = "--accept-data-loss", description = "Confirm that its pending bytes are lost.")
-    private boolean isLossAccepted;
-
-    @Override
-    Progress runStep(AdminClient client, long checkpoint) {
-      return client.call(AdminMethods.FENCE_LOST_REGION, new Step(name, checkpoint));
+    RemoveLostRegion() {
+      super(AdminMethods.LIST_REGION_KEYS_AT_RISK, AdminMethods.FENCE_LOST_REGION);
     }
 
     @Override
-    void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
+    String getName() {
+      return name;
+    }
+
+    /** A region that is only cut off cannot be told from one that is lost, so this always asks. */
+    @Override
+    void checkConsent(boolean isLossAccepted) {
       checkArgument(
           isLossAccepted,
           "Objects whose only copies are in region=%s will be unreadable even if it returns;"
               + " confirm with --accept-data-loss",
           name);
-      super.run(client, output);
-      LostKeysCommand.printLostKeys(client, output);
     }
   }
 }

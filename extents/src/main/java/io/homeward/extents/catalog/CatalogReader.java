@@ -159,10 +159,9 @@ public final class CatalogReader {
             Placements.createKey(CatalogKeys.getNumber(key, 1), CatalogKeys.getNumber(key, 2)));
   }
 
-  /** Returns the pending extent in {@code region} that was sealed first. */
-  public Optional<ExtentRow> findOldestPendingExtent(String region) {
-    return findExtents(listLastNumbers(CatalogKeys.create(Table.PENDING, region), 1)).stream()
-        .findFirst();
+  /** Returns the pending extents in {@code region} that were sealed first. */
+  public List<ExtentRow> listOldestPendingExtents(String region, int limit) {
+    return findExtents(listLastNumbers(CatalogKeys.create(Table.PENDING, region), limit));
   }
 
   /** Returns the count and live bytes of sealed extents, for each region but the home region. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
+import io.homeward.extents.ExtentRows;
 import io.homeward.extents.leader.Task.Lane;
 import io.homeward.protocol.extents.AbandonTask;
 import io.homeward.protocol.extents.AcquireTask;
@@ -14,9 +15,7 @@ import io.homeward.protocol.extents.CatalogResponse.Status;
 import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
-import io.homeward.protocol.storage.Fragment;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,6 +35,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final SessionKeeper sessions;
   private final LeaseKeeper leases;
   private final TaskScheduler tasks;
+  private final RedundancyChecker redundancy;
   private final ReplicaDeleter deleter;
   private final Cancellable ticker;
   private final ExtentBackoff backoff = new ExtentBackoff();
@@ -57,6 +57,7 @@ public final class CatalogLeader implements AutoCloseable {
     var planner = new TaskPlanner(environment, leasePlanner, backoff, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
+    redundancy = new RedundancyChecker(environment, log, tasks);
     deleter = new ReplicaDeleter(environment, log);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
     environment.getScheduler().execute(scanner::run);
@@ -80,7 +81,6 @@ public final class CatalogLeader implements AutoCloseable {
               catalog ->
                   CatalogQueries.locateExtents(
                       catalog, request.getLocateExtents().getExtentIdsList()));
-      case CHECK_REDUNDANCY -> checkRedundancy(request.getCheckRedundancy().getFragmentsList());
       case FIND_DEAD_FRAGMENTS ->
           log.read(
               catalog ->
@@ -90,6 +90,7 @@ public final class CatalogLeader implements AutoCloseable {
                               .filter(fragment -> !catalog.isLive(fragment))
                               .toList())
                       .build());
+      case CHECK_REDUNDANCY -> redundancy.checkRedundancy(request.getCheckRedundancy());
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
       case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
       case COMPLETE_TASK -> completeTask(request.getCompleteTask());
@@ -144,15 +145,6 @@ public final class CatalogLeader implements AutoCloseable {
     return changed.build();
   }
 
-  private CompletableFuture<CatalogResponse> checkRedundancy(List<Fragment> fragments) {
-    return log.read(catalog -> queries.listFragileExtentIds(catalog, fragments))
-        .thenApply(
-            fragileIds -> {
-              fragileIds.forEach(tasks::expedite);
-              return createResponse(fragileIds.isEmpty());
-            });
-  }
-
   private CompletableFuture<CatalogResponse> acquireTask(AcquireTask acquire) {
     return environment
         .view()
@@ -189,7 +181,21 @@ public final class CatalogLeader implements AutoCloseable {
           abandon.getIsExtentAtFault(),
           environment.getNanoTime());
     }
-    return log.proposeForCaller(CatalogCommand.newBuilder().setRevokeLease(abandon.getLease()));
+    CatalogCommand.Builder command = CatalogCommand.newBuilder();
+    return log.proposeForCaller(
+        provesLoss(abandon)
+            ? command.setMarkUnreadable(abandon.getLease())
+            : command.setRevokeLease(abandon.getLease()));
+  }
+
+  /** Damage alone proves no loss: replicas with different bad blocks still repair each other. */
+  private boolean provesLoss(AbandonTask abandon) {
+    return abandon.getIsExtentAtFault()
+        && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2
+        && log.getLocalState()
+            .findExtent(abandon.getLease().getExtentId())
+            .filter(row -> ExtentRows.hasReadableBytes(row) && nodes.lacksUndamagedReplicas(row))
+            .isPresent();
   }
 
   private CompletableFuture<CatalogResponse> startRound(RebalancePlanner.Round round) {
@@ -198,7 +204,7 @@ public final class CatalogLeader implements AutoCloseable {
         .thenApply(_ -> CatalogResponse.newBuilder().setRebalance(round.progress()).build());
   }
 
-  private static CatalogResponse createResponse(boolean isSuccess) {
+  static CatalogResponse createResponse(boolean isSuccess) {
     return CatalogResponse.newBuilder()
         .setStatus(isSuccess ? Status.STATUS_OK : Status.STATUS_REJECTED)
         .build();

@@ -11,9 +11,10 @@ import io.homeward.protocol.extents.ListReferences;
 import io.homeward.protocol.extents.RegionBacklog;
 import io.homeward.protocol.extents.ReplicaReference;
 import io.homeward.protocol.extents.UsageRow;
-import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaKey;
-import java.util.HashSet;
+import io.homeward.storage.Placements;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,9 @@ final class CatalogQueries {
   /** Beyond this many replicas of one node, an extent that lost two is counted twice. */
   private static final int MAX_EXAMINED_REPLICAS = 1024;
 
+  /** The extent that was written first need not be the one that was sealed first. */
+  private static final int OLDEST_EXTENT_COUNT = 32;
+
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
 
@@ -34,25 +38,20 @@ final class CatalogQueries {
   }
 
   static CatalogResponse locateExtents(CatalogReader catalog, List<Long> extentIds) {
+    List<ExtentRow> rows = catalog.findExtents(extentIds);
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
-    catalog.findExtents(extentIds).forEach(row -> response.addLocations(row.getLocation()));
-    return response.build();
+    rows.forEach(row -> response.addLocations(row.getLocation()));
+    return response.addAllLostExtentIds(listLostExtentIds(extentIds, rows)).build();
   }
 
-  /** Returns the extents in which a fragment would not survive two more losses. */
-  List<Long> listFragileExtentIds(CatalogReader catalog, List<Fragment> fragments) {
-    return fragments.stream()
-        .map(Fragment::getExtentId)
-        .distinct()
-        .filter(extentId -> catalog.findExtent(extentId).filter(this::isRedundant).isEmpty())
-        .toList();
-  }
-
-  private boolean isRedundant(ExtentRow row) {
-    return ExtentRows.countSpareReplicas(
-            ExtentRows.getPlacement(row),
-            replica -> !replica.hasPrefixLength() && nodes.isIntact(row, replica))
-        >= ExtentRows.TOLERATED_FAILURE_COUNT;
+  /** Returns those of {@code extentIds} that are lost, or have no row among {@code rows}. */
+  static List<Long> listLostExtentIds(List<Long> extentIds, List<ExtentRow> rows) {
+    Set<Long> remainingIds = new LinkedHashSet<>(extentIds);
+    rows.stream()
+        .filter(row -> !ExtentRows.isLost(row))
+        .map(ExtentRows::getId)
+        .forEach(remainingIds::remove);
+    return List.copyOf(remainingIds);
   }
 
   static CatalogResponse listReferences(CatalogReader catalog, ListReferences request) {
@@ -81,6 +80,16 @@ final class CatalogQueries {
   static CatalogResponse listExtents(CatalogReader catalog, ListExtents request) {
     int limit = Math.clamp(request.getLimit(), 1, MAX_PAGE_SIZE);
     long startAfter = request.getStartAfterExtentId();
+    if (request.getNodeId() != 0) {
+      List<ReplicaKey> keys =
+          catalog.listReferences(
+              request.getNodeId(), Placements.createKey(startAfter + 1, 0), limit);
+      return CatalogResponse.newBuilder()
+          .addAllRows(
+              catalog.findExtents(keys.stream().map(ReplicaKey::getExtentId).distinct().toList()))
+          .setHasMore(keys.size() == limit)
+          .build();
+    }
     List<ExtentRow> rows =
         request.getFilter() == ListExtents.Filter.FILTER_LOST
             ? catalog.findExtents(catalog.listFlaggedExtentIds(ExtentFlag.LOST, startAfter, limit))
@@ -93,19 +102,21 @@ final class CatalogQueries {
     CatalogStatistics.Builder statistics =
         CatalogStatistics.newBuilder()
             .putAllNodes(usageByNodeId)
-            .setUnderReplicatedExtentCount(countUnderReplicatedExtents(catalog, usageByNodeId))
             .setLostExtentCount(catalog.countFlaggedExtents(ExtentFlag.LOST))
             .addAllOpenExtents(catalog.listFlaggedExtents(ExtentFlag.OPEN));
+    countDegradedExtents(catalog, statistics);
     long nowMillis = environment.getScheduler().getEpochMillis();
     catalog
         .getPendingUsageByRegion()
         .forEach(
             (region, usage) -> {
-              long oldestMillis =
-                  catalog.findOldestPendingExtent(region).orElseThrow().getSealedAtMillis();
+              List<ExtentRow> oldest =
+                  catalog.listOldestPendingExtents(region, OLDEST_EXTENT_COUNT);
+              long oldestMillis = oldest.getFirst().getSealedAtMillis();
               statistics.putBacklogs(
                   region,
                   RegionBacklog.newBuilder()
+                      .addAllOldestExtents(oldest)
                       .setPendingBytes(usage.getBytes())
                       .setPendingExtentCount(usage.getCount())
                       .setOldestAgeMillis(Math.max(0, nowMillis - oldestMillis))
@@ -115,23 +126,27 @@ final class CatalogQueries {
   }
 
   /** Counts sealed extents with live bytes that have a damaged replica, or one on a failed node. */
-  private long countUnderReplicatedExtents(
-      CatalogReader catalog, Map<Integer, UsageRow> usageByNodeId) {
-    Set<Long> extentIds = new HashSet<>();
+  private void countDegradedExtents(CatalogReader catalog, CatalogStatistics.Builder statistics) {
+    Map<Long, ExtentRow> rowsById = new HashMap<>();
     long unexaminedCount = 0;
-    for (Map.Entry<Integer, UsageRow> node : usageByNodeId.entrySet()) {
+    for (Map.Entry<Integer, UsageRow> node : statistics.getNodesMap().entrySet()) {
       if (nodes.isGone(node.getKey())) {
         List<ReplicaKey> keys =
             catalog.listReferences(
                 node.getKey(), ReplicaKey.getDefaultInstance(), MAX_EXAMINED_REPLICAS);
         catalog.findExtents(keys.stream().map(ReplicaKey::getExtentId).toList()).stream()
-            .filter(row -> ExtentRows.hasLiveBytes(row) && row.getDamagedReplicaIdsCount() == 0)
-            .filter(row -> hasReplicaOn(row, node.getKey()))
-            .forEach(row -> extentIds.add(ExtentRows.getId(row)));
+            .filter(row -> ExtentRows.hasReadableBytes(row) && hasReplicaOn(row, node.getKey()))
+            .forEach(row -> rowsById.put(ExtentRows.getId(row), row));
         unexaminedCount += node.getValue().getCount() - keys.size();
       }
     }
-    return extentIds.size() + unexaminedCount + catalog.countFlaggedExtents(ExtentFlag.DAMAGED);
+    long undamagedCount =
+        rowsById.values().stream().filter(row -> row.getDamagedReplicaIdsCount() == 0).count();
+    statistics
+        .setUnderReplicatedExtentCount(
+            undamagedCount + unexaminedCount + catalog.countFlaggedExtents(ExtentFlag.DAMAGED))
+        .setUnavailableExtentCount(
+            rowsById.values().stream().filter(row -> nodes.countSpareReplicas(row) < 0).count());
   }
 
   private static boolean hasReplicaOn(ExtentRow row, int nodeId) {

@@ -11,7 +11,10 @@ import io.homeward.protocol.storage.Replica;
 import java.time.Duration;
 import java.util.List;
 
-/** Combines the cluster map with node health. A node of unknown health counts as working. */
+/**
+ * Combines the cluster map with node health, to plan tasks. A node of unknown health counts as
+ * working, so this is no evidence that bytes exist; see {@link RedundancyChecker}.
+ */
 record NodeStates(ClusterView view, ClusterHealth health) {
   boolean isRemoved(int nodeId) {
     return hasState(nodeId, NodeState.NODE_STATE_REMOVED);
@@ -38,6 +41,14 @@ record NodeStates(ClusterView view, ClusterHealth health) {
   int countSpareReplicas(ExtentRow row) {
     return ExtentRows.countSpareReplicas(
         ExtentRows.getPlacement(row), replica -> isIntact(row, replica));
+  }
+
+  /** Returns whether the undamaged replicas do not cover the extent, even if all nodes return. */
+  boolean lacksUndamagedReplicas(ExtentRow row) {
+    return ExtentRows.countSpareReplicas(
+            ExtentRows.getPlacement(row),
+            replica -> !isRemoved(replica.getNodeId()) && !ExtentRows.isDamaged(row, replica))
+        < 0;
   }
 
   /** Returns the storage nodes that are alive and may receive new work. */

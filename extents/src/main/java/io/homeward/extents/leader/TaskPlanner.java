@@ -11,6 +11,7 @@ import io.homeward.protocol.storage.WritePurpose;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Derives an extent's next task from its row and the state of its nodes. */
@@ -44,8 +45,9 @@ final class TaskPlanner {
    * Plans for a sealed extent.
    *
    * @param isAwaited a request waits for the extent's repair
+   * @param silentReplicaIds replicas that did not answer that request
    */
-  Optional<Task> planSealed(ExtentRow row, boolean isAwaited) {
+  Optional<Task> planSealed(ExtentRow row, boolean isAwaited, Set<Long> silentReplicaIds) {
     if (ExtentRows.isFullyReleased(row)) {
       return createTimedTask(row, Action.DROP, row.getLastDropAfterMillis());
     }
@@ -53,7 +55,7 @@ final class TaskPlanner {
       return Optional.empty();
     }
     if (row.hasLease()) {
-      return planPreemption(row, isAwaited);
+      return planPreemption(row, isAwaited, silentReplicaIds);
     }
     if (ExtentRows.countSpareReplicas(
             ExtentRows.getPlacement(row), replica -> !nodes.isRemoved(replica.getNodeId()))
@@ -64,7 +66,8 @@ final class TaskPlanner {
     boolean isLastCopy = nodes.countSpareReplicas(row) <= 0;
     Duration delay =
         isHome && !isLastCopy ? environment.settings().repairDelay() : getShortRepairDelay();
-    List<Replica> failed = listFailedReplicas(row, isAwaited ? Duration.ZERO : delay);
+    List<Replica> failed =
+        listFailedReplicas(row, isAwaited ? Duration.ZERO : delay, silentReplicaIds);
     if (!failed.isEmpty()) {
       TaskPriority priority = isAwaited ? TaskPriority.AWAITED : TaskPriority.REPAIR;
       return planRepair(row, failed, isLastCopy ? TaskPriority.LAST_COPY : priority);
@@ -76,7 +79,8 @@ final class TaskPlanner {
   }
 
   /** A copy home may take minutes on a slow link, which is too long to wait with fewer replicas. */
-  private Optional<Task> planPreemption(ExtentRow row, boolean isAwaited) {
+  private Optional<Task> planPreemption(
+      ExtentRow row, boolean isAwaited, Set<Long> silentReplicaIds) {
     if (ExtentRows.getRegion(row).equals(homeRegion)
         || row.getLease().getPurpose() != WritePurpose.WRITE_PURPOSE_RELOCATION) {
       return Optional.empty();
@@ -85,7 +89,8 @@ final class TaskPlanner {
         nodes.countSpareReplicas(row) <= 0
             ? getShortRepairDelay()
             : environment.settings().repairDelay();
-    List<Replica> failed = listFailedReplicas(row, isAwaited ? Duration.ZERO : delay);
+    List<Replica> failed =
+        listFailedReplicas(row, isAwaited ? Duration.ZERO : delay, silentReplicaIds);
     return !failed.isEmpty() && canRepairInPlace(row, failed)
         ? createTimedTask(row, Action.PREEMPT, 0)
         : Optional.empty();
@@ -100,7 +105,7 @@ final class TaskPlanner {
 
   /** Plans for an open extent whose session has expired, but cannot be recovered yet. */
   Optional<Task> planOrphaned(ExtentRow row) {
-    List<Replica> failed = listFailedReplicas(row, getShortRepairDelay());
+    List<Replica> failed = listFailedReplicas(row, getShortRepairDelay(), Set.of());
     return row.hasLease()
             || failed.isEmpty()
             || nodes.countSpareReplicas(row) >= ExtentRows.TOLERATED_FAILURE_COUNT
@@ -141,11 +146,14 @@ final class TaskPlanner {
         : Optional.empty();
   }
 
-  private List<Replica> listFailedReplicas(ExtentRow row, Duration delay) {
+  private List<Replica> listFailedReplicas(
+      ExtentRow row, Duration delay, Set<Long> silentReplicaIds) {
     return filterReplicas(
         row,
         replica ->
-            ExtentRows.isDamaged(row, replica) || nodes.isGoneFor(replica.getNodeId(), delay));
+            ExtentRows.isDamaged(row, replica)
+                || nodes.isGoneFor(replica.getNodeId(), delay)
+                || silentReplicaIds.contains(replica.getReplicaId()));
   }
 
   private static List<Replica> filterReplicas(ExtentRow row, Predicate<Replica> predicate) {

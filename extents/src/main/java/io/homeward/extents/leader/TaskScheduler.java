@@ -12,6 +12,7 @@ import io.homeward.protocol.extents.LeaseRef;
 import io.homeward.protocol.extents.RelocationTask;
 import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ExtentLocation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,9 @@ final class TaskScheduler {
   private static final Duration AWAITED_DURATION = Duration.ofSeconds(5);
   private static final int MAX_ENTRIES_PER_STEP = 64;
 
+  /** A request waits for the extent's repair, and could not confirm some of its replicas. */
+  private record AwaitedRepair(long untilNanos, Set<Long> silentReplicaIds) {}
+
   private final LeaderEnvironment environment;
   private final CatalogLog log;
   private final TaskPlanner planner;
@@ -41,7 +45,7 @@ final class TaskScheduler {
   private final NodeStates nodes;
   private final TaskQueue queue = new TaskQueue();
   private final ExtentBackoff backoff;
-  private final Map<Long, Long> awaitedUntilNanosByExtentId = new HashMap<>();
+  private final Map<Long, AwaitedRepair> awaitedRepairsByExtentId = new HashMap<>();
   private final Map<Lane, Long> blockedUntilNanosByLane = new HashMap<>();
 
   /** Extents for which a command of this scheduler is in flight. */
@@ -76,10 +80,12 @@ final class TaskScheduler {
     }
   }
 
-  /** Raises the priority of the extent's task for a few seconds. */
-  void expedite(long extentId) {
+  /**
+   * For a few seconds, raises the task's priority and treats {@code silentReplicaIds} as failed.
+   */
+  void expedite(long extentId, Set<Long> silentReplicaIds) {
     long untilNanos = environment.getNanoTime() + AWAITED_DURATION.toNanos();
-    awaitedUntilNanosByExtentId.put(extentId, untilNanos);
+    awaitedRepairsByExtentId.put(extentId, new AwaitedRepair(untilNanos, silentReplicaIds));
     reschedule(extentId);
   }
 
@@ -89,7 +95,7 @@ final class TaskScheduler {
 
   void tick() {
     long nowNanos = environment.getNanoTime();
-    awaitedUntilNanosByExtentId.values().removeIf(untilNanos -> untilNanos - nowNanos < 0);
+    awaitedRepairsByExtentId.values().removeIf(awaited -> awaited.untilNanos() - nowNanos < 0);
     queue.takeDue(nowNanos, 4 * MAX_ENTRIES_PER_STEP).forEach(this::reschedule);
     for (Lane lane : queue.listLanes()) {
       if (isOpen(lane)) {
@@ -164,7 +170,7 @@ final class TaskScheduler {
     TaskLease lease = row.getLease();
     RelocationTask.Builder description =
         RelocationTask.newBuilder()
-            .setSource(row.getLocation())
+            .setSource(omitRemovedNodes(row.getLocation()))
             .setLease(lease)
             .setSealedLength(row.getLength())
             .setRank(task.rank());
@@ -174,6 +180,21 @@ final class TaskScheduler {
               .listRetainedRanges(task.extentId(), row.getLength(), lease.getCutoffMillis()));
     }
     return description.build();
+  }
+
+  /**
+   * A worker would wait for a removed node forever, instead of reporting that bytes are missing.
+   */
+  private ExtentLocation omitRemovedNodes(ExtentLocation location) {
+    ExtentLocation.Builder source = location.toBuilder();
+    source
+        .getPlacementBuilder()
+        .clearReplicas()
+        .addAllReplicas(
+            location.getPlacement().getReplicasList().stream()
+                .filter(replica -> !nodes.isRemoved(replica.getNodeId()))
+                .toList());
+    return source.build();
   }
 
   private CatalogResponse.Builder createResponse(Lane lane) {
@@ -221,7 +242,9 @@ final class TaskScheduler {
       return Optional.empty();
     }
     if (row.getSealed()) {
-      return planner.planSealed(row, awaitedUntilNanosByExtentId.containsKey(extentId));
+      AwaitedRepair awaited = awaitedRepairsByExtentId.get(extentId);
+      return planner.planSealed(
+          row, awaited != null, awaited == null ? Set.of() : awaited.silentReplicaIds());
     }
     // A live writer seals the extent when one of its replicas fails.
     return planner

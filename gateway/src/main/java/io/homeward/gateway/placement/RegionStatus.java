@@ -1,5 +1,6 @@
 package io.homeward.gateway.placement;
 
+import com.google.common.math.LongMath;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.NodeHealth;
 import io.homeward.cluster.NodeHealth.Liveness;
@@ -115,7 +116,7 @@ public final class RegionStatus {
     capacityBytes = 0;
     double usedBytes = 0;
     for (NodeStatus node : storageNodes) {
-      capacityBytes += node.getCapacityBytes();
+      capacityBytes = LongMath.saturatedAdd(capacityBytes, node.getCapacityBytes());
       usedBytes += node.getCapacityBytes() * node.getFillRatio();
     }
     double thirdLowestRatio =

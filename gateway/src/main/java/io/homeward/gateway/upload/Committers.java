@@ -34,6 +34,7 @@ public final class Committers {
               .addAllFragments(content.fragments())
               .setCondition(condition)
               .setVerifyDurability(content.isOld())
+              .addAllInspectedReplicas(content.inspectedReplicas())
               .build());
     };
   }
@@ -58,6 +59,7 @@ public final class Committers {
               .setPart(part)
               .addAllFragments(content.fragments())
               .setVerifyDurability(content.isOld())
+              .addAllInspectedReplicas(content.inspectedReplicas())
               .build());
     };
   }

@@ -3,6 +3,7 @@ package io.homeward.gateway.upload;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -14,7 +15,10 @@ import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.storage.ReplicaInspection;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
@@ -29,9 +33,17 @@ public final class Upload<T> implements UploadSink<T> {
   /** The index checks that bytes older than this still survive two losses. */
   private static final long MAX_UNVERIFIED_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** What an upload has stored. */
+  /** Without an answer by then, the index asks the replicas, at the cost of a round trip. */
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofMillis(100);
+
+  /** What an upload has stored. {@code inspectedReplicas} are evidence for its old bytes. */
   record Content(
-      long size, ByteString md5, Checksum checksum, List<Fragment> fragments, boolean isOld) {}
+      long size,
+      ByteString md5,
+      Checksum checksum,
+      List<Fragment> fragments,
+      boolean isOld,
+      List<ReplicaInfo> inspectedReplicas) {}
 
   /** Sends the index write that hands over an upload's ranges. */
   @FunctionalInterface
@@ -92,8 +104,11 @@ public final class Upload<T> implements UploadSink<T> {
       ByteString md5, Checksum checksum, long lastByteNanos) {
     long syncedNanos = context.getNanoTime();
     metrics.syncWait().record(syncedNanos - lastByteNanos, NANOSECONDS);
-    return indexAccess
-        .call(access, bucket -> submitWrite(bucket, md5, checksum))
+    return inspectOldReplicas(syncedNanos)
+        .thenCompose(
+            replicas ->
+                indexAccess.call(
+                    access, bucket -> submitWrite(bucket, md5, checksum, replicas, syncedNanos)))
         .whenComplete(
             (_, failure) -> {
               resolution.thenAccept(this::resolveRanges);
@@ -104,12 +119,43 @@ public final class Upload<T> implements UploadSink<T> {
             });
   }
 
-  private CompletableFuture<T> submitWrite(BucketRef bucket, ByteString md5, Checksum checksum) {
+  /** Inspects the replicas in this region, so that the index need not ask across the link. */
+  private CompletableFuture<List<ReplicaInfo>> inspectOldReplicas(long nowNanos) {
+    if (!body.hasBytesSentBefore(nowNanos - MAX_UNVERIFIED_AGE_NANOS)
+        || context.clusterView().getSnapshot().featureVersion() < FeatureVersion.V2) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var inspection = new ReplicaInspection();
+    for (ExtentLocation extent : body.listExtents()) {
+      if (extent.getRegion().equals(context.region())) {
+        extent.getPlacement().getReplicasList().stream()
+            .filter(replica -> !context.health().isDown(replica.getNodeId()))
+            .forEach(replica -> inspection.addReplica(extent.getExtentId(), replica));
+      }
+    }
+    return inspection
+        .run(context.rpc(), INSPECTION_TIMEOUT)
+        .thenApply(ReplicaInspection::listFoundReplicas);
+  }
+
+  private CompletableFuture<T> submitWrite(
+      BucketRef bucket,
+      ByteString md5,
+      Checksum checksum,
+      List<ReplicaInfo> inspectedReplicas,
+      long inspectedNanos) {
     if (!session.acceptsUploads()) {
       return CompletableFuture.failedFuture(Failures.createSessionEnded());
     }
-    boolean isOld = body.hasBytesSentBefore(context.getNanoTime() - MAX_UNVERIFIED_AGE_NANOS);
-    var content = new Content(body.getSize(), md5, checksum, body.listFragments(), isOld);
+    long limitNanos = context.getNanoTime() - MAX_UNVERIFIED_AGE_NANOS;
+    var content =
+        new Content(
+            body.getSize(),
+            md5,
+            checksum,
+            body.listFragments(),
+            body.hasBytesSentBefore(limitNanos),
+            inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of());
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {
       LOG.debug("Sent the commit of an upload with size={}", content.size());

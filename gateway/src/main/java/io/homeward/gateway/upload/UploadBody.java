@@ -7,7 +7,9 @@ import io.homeward.gateway.session.Chunk;
 import io.homeward.gateway.session.Chunk.StoredRange;
 import io.homeward.gateway.session.ChunkKind;
 import io.homeward.gateway.session.ChunkWriter;
+import io.homeward.gateway.session.OpenExtent;
 import io.homeward.protocol.gateway.SourceBytes;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -121,6 +123,14 @@ final class UploadBody implements Chunk.Listener {
               .build());
     }
     return fragments;
+  }
+
+  List<ExtentLocation> listExtents() {
+    return rangesByChunkIndex.values().stream()
+        .map(StoredRange::extent)
+        .distinct()
+        .map(OpenExtent::getLocation)
+        .toList();
   }
 
   boolean hasBytesSentBefore(long limitNanos) {

@@ -150,6 +150,7 @@ final class LeaderService implements AutoCloseable {
               .scanPage(query.getDanglingKeysCursor())
               .thenApply(keys -> Envelope.of(QueryResult.newBuilder().setFoundKeys(keys).build()));
       case LIST -> listPage(query).thenApply(Envelope::of);
+      case LIST_PARTS -> new PartLister(loop, group).listParts(query).thenApply(Envelope::of);
       default ->
           group
               .readInBackground(

@@ -3,18 +3,26 @@ package io.homeward.index.host;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
-import io.homeward.index.shard.UploadTable;
+import io.homeward.extents.Redundancy;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.index.ShardTime;
 import io.homeward.protocol.index.Write;
+import io.homeward.protocol.object.CompletedPart;
+import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What a leader does before it logs a client's write: it moves the deadline to its own clock, and
@@ -74,9 +82,7 @@ final class WriteProposer {
     if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET) {
       return Optional.of(logWrite(write));
     }
-    return readLeaderTime(group)
-        .flatMap(now -> moveDeadline(write, now))
-        .map(moved -> logWhenDurable(moved, findOldFragments(moved)));
+    return readLeaderTime(group).flatMap(now -> moveDeadline(write, now)).map(this::logWhenDurable);
   }
 
   private Optional<Write> moveDeadline(Write write, ShardTime now) {
@@ -88,37 +94,73 @@ final class WriteProposer {
         .map(deadline -> write.toBuilder().setDeadline(deadline).build());
   }
 
-  private List<Fragment> findOldFragments(Write write) {
+  /** The gateway's inspection counts only once: a check that follows a wait asks the nodes. */
+  private CompletableFuture<CommandResult> logWhenDurable(Write write) {
     if (write.getPutObject().getVerifyDurability()) {
-      return write.getPutObject().getFragmentsList();
+      PutObject put = write.getPutObject();
+      return logWhenDurable(
+          write.toBuilder().setPutObject(put.toBuilder().clearInspectedReplicas()).build(),
+          put.getFragmentsList(),
+          put.getInspectedReplicasList(),
+          _ -> List.of());
     }
     if (write.getPutPart().getVerifyDurability()) {
-      return write.getPutPart().getFragmentsList();
+      PutPart put = write.getPutPart();
+      return logWhenDurable(
+          write.toBuilder().setPutPart(put.toBuilder().clearInspectedReplicas()).build(),
+          put.getFragmentsList(),
+          put.getInspectedReplicasList(),
+          _ -> List.of());
     }
-    return write.hasCompleteUpload()
-        ? UploadTable.readNamedFragments(
-            group.getLocalState(), write.getCompleteUpload().getCompletion())
-        : List.of();
+    if (write.hasCompleteUpload()) {
+      UploadCompletion completion = write.getCompleteUpload().getCompletion();
+      var parts =
+          PartFragments.read(
+              group.getLocalState(),
+              completion.getUploadId(),
+              completion.getPartsList().stream().map(CompletedPart::getPartNumber).toList());
+      return logWhenDurable(write, parts.listFragments(), List.of(), parts::listPartNumbersIn);
+    }
+    return logWrite(write);
   }
 
-  private CompletableFuture<CommandResult> logWhenDurable(Write write, List<Fragment> fragments) {
-    if (fragments.isEmpty()) {
-      return logWrite(write);
-    }
+  /** {@code listPartNumbers} returns the named parts that have bytes in the given extents. */
+  private CompletableFuture<CommandResult> logWhenDurable(
+      Write write,
+      List<Fragment> fragments,
+      List<ReplicaInfo> inspectedReplicas,
+      Function<Set<Long>, List<Integer>> listPartNumbers) {
     return loop.createCatalogClient()
-        .isRedundant(fragments)
-        .exceptionally(_ -> false)
+        .checkRedundancy(fragments, inspectedReplicas)
+        .exceptionally(_ -> Redundancy.UNKNOWN)
         .thenCompose(
-            isRedundant -> {
-              if (isRedundant) {
+            redundancy -> {
+              if (redundancy.isSufficient()) {
                 return logWrite(write);
               }
+              if (redundancy.lostExtentIds().isEmpty() && hasTimeForRepair(write.getDeadline())) {
+                return Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
+                    .thenCompose(_ -> logWhenDurable(write));
+              }
               // The refusal is logged, because another copy of this write may have passed.
-              return hasTimeForRepair(write.getDeadline())
-                  ? Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
-                      .thenCompose(_ -> logWhenDurable(write, findOldFragments(write)))
-                  : logWrite(write.toBuilder().setIsNotDurable(true).build());
+              return logWrite(write.toBuilder().setIsNotDurable(true).build())
+                  .thenApply(
+                      result ->
+                          nameLostParts(result, listPartNumbers.apply(redundancy.lostExtentIds())));
             });
+  }
+
+  /** Repeating a completion cannot bring lost parts back, so the client must send them again. */
+  private static CommandResult nameLostParts(CommandResult result, List<Integer> partNumbers) {
+    if (partNumbers.isEmpty() || result.getStatus() != IndexStatus.INDEX_STATUS_NOT_DURABLE) {
+      return result;
+    }
+    return result.toBuilder()
+        .setStatus(IndexStatus.INDEX_STATUS_INVALID_PART)
+        .setMessage(
+            "The bytes of part %d are lost; upload the parts that ListParts omits again"
+                .formatted(partNumbers.getFirst()))
+        .build();
   }
 
   private boolean hasTimeForRepair(ShardTime deadline) {

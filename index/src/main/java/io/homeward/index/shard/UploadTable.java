@@ -143,19 +143,20 @@ public final class UploadTable {
     }
   }
 
-  /** Returns the fragments of the existing parts that {@code completion} names. */
-  public static List<Fragment> readNamedFragments(
-      KeyValueReader store, UploadCompletion completion) {
-    long number = parseUploadId(completion.getUploadId());
-    List<Fragment> fragments = new ArrayList<>();
-    for (CompletedPart named : completion.getPartsList()) {
-      byte[] rowKey = RowKeys.createKey(RowKeys.PART, number, named.getPartNumber());
-      SegmentRow part = Rows.findRow(store, SegmentRow.parser(), rowKey);
+  /** Returns the fragments of those of {@code partNumbers} that exist, by part number. */
+  public static NavigableMap<Integer, List<Fragment>> readPartFragments(
+      KeyValueReader store, String uploadId, List<Integer> partNumbers) {
+    long number = parseUploadId(uploadId);
+    NavigableMap<Integer, List<Fragment>> fragmentsByPartNumber = new TreeMap<>();
+    for (int partNumber : partNumbers) {
+      SegmentRow part =
+          Rows.findRow(
+              store, SegmentRow.parser(), RowKeys.createKey(RowKeys.PART, number, partNumber));
       if (part != null) {
-        fragments.addAll(part.getFragmentsList());
+        fragmentsByPartNumber.put(partNumber, part.getFragmentsList());
       }
     }
-    return fragments;
+    return fragmentsByPartNumber;
   }
 
   /** Returns up to {@code maxCount} uploads in any state, from {@code startNumber} on. */

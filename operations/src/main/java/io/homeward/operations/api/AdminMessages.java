@@ -50,6 +50,12 @@ public final class AdminMessages {
   /** One step of an operation on the node or region {@code name}. See {@link Progress}. */
   public record Step(String name, long checkpoint) {}
 
+  /** The {@link Step} that removes a lost node or region. Bytes at risk need the consent. */
+  public record LostRemoval(String name, boolean acceptDataLoss) {}
+
+  /** Asks for a page of the objects that the removal of a node or region may lose. */
+  public record RiskRequest(String name, String cursor) {}
+
   /** With {@code verifyBlocks}, every stored block is read and its checksum compared. */
   public record FsckRequest(boolean verifyBlocks) {}
 

@@ -12,12 +12,14 @@ import io.homeward.operations.api.AdminMessages.GroupSelection;
 import io.homeward.operations.api.AdminMessages.KeyList;
 import io.homeward.operations.api.AdminMessages.KeyRotation;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
+import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.Name;
 import io.homeward.operations.api.AdminMessages.NewKey;
 import io.homeward.operations.api.AdminMessages.NewRegion;
 import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMessages.Revocation;
+import io.homeward.operations.api.AdminMessages.RiskRequest;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.replication.FsckReport;
@@ -59,12 +61,17 @@ public final class AdminMethods {
       defineStep("nodes/decommission");
   public static final AdminMethod<Step, Progress> CANCEL_DECOMMISSION =
       defineStep("nodes/cancel-decommission");
-  public static final AdminMethod<Step, Progress> REMOVE_LOST_NODE =
-      defineStep("nodes/remove-lost");
+  public static final AdminMethod<LostRemoval, Progress> REMOVE_LOST_NODE =
+      new AdminMethod<>("/api/nodes/remove-lost", CHANGE, LostRemoval.class, Progress.class);
+  public static final AdminMethod<RiskRequest, LostKeyPage> LIST_NODE_KEYS_AT_RISK =
+      new AdminMethod<>("/api/nodes/keys-at-risk", QUERY, RiskRequest.class, LostKeyPage.class);
   public static final AdminMethod<Step, Progress> REMOVE_REGION = defineStep("regions/remove");
   public static final AdminMethod<Step, Progress> CANCEL_REGION_REMOVAL =
       defineStep("regions/cancel-removal");
-  public static final AdminMethod<Step, Progress> FENCE_LOST_REGION = defineStep("regions/fence");
+  public static final AdminMethod<LostRemoval, Progress> FENCE_LOST_REGION =
+      new AdminMethod<>("/api/regions/fence", CHANGE, LostRemoval.class, Progress.class);
+  public static final AdminMethod<RiskRequest, LostKeyPage> LIST_REGION_KEYS_AT_RISK =
+      new AdminMethod<>("/api/regions/keys-at-risk", QUERY, RiskRequest.class, LostKeyPage.class);
   public static final AdminMethod<Step, Progress> REBALANCE = defineStep("rebalance");
   public static final AdminMethod<Step, Progress> ROLLING_RESTART = defineStep("restart");
   public static final AdminMethod<Step, Progress> CANCEL_ROLLING_RESTART =

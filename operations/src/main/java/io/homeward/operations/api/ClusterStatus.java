@@ -15,6 +15,7 @@ public record ClusterStatus(
     long mapVersion,
     Map<String, RegionStatus> regions,
     @Nullable Long underReplicatedExtentCount,
+    @Nullable Long unavailableExtentCount,
     @Nullable Long lostExtentCount,
     List<NodeStatus> nodes,
     List<GroupStatus> groups,

@@ -5,16 +5,20 @@ import java.util.List;
 /**
  * The answer of {@code GET /api/locate}.
  *
- * @param state HOME if every extent is in {@code homeRegion}, and otherwise PENDING
+ * @param state LOST if any extent is lost, HOME if all are in {@code homeRegion}, and otherwise
+ *     PENDING
  */
 public record ObjectLocation(String state, long size, String homeRegion, List<Extent> extents) {
   public static final String HOME = "HOME";
   public static final String PENDING = "PENDING";
+  public static final String LOST = "LOST";
 
   /**
    * One extent that holds {@code bytes} of the object.
    *
    * @param layout "copies", or a Reed-Solomon code such as "6+2"
+   * @param region empty, like {@code layout}, if the index has no record of the extent
    */
-  public record Extent(String id, String region, List<String> nodes, String layout, long bytes) {}
+  public record Extent(
+      String id, String region, List<String> nodes, String layout, long bytes, boolean isLost) {}
 }

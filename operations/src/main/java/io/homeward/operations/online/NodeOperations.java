@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.cluster.Topology;
 import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
@@ -30,6 +31,11 @@ public final class NodeOperations {
     router.addMethod(AdminMethods.DECOMMISSION_NODE, this::decommissionNode);
     router.addMethod(AdminMethods.CANCEL_DECOMMISSION, this::cancelDecommission);
     router.addMethod(AdminMethods.REMOVE_LOST_NODE, this::removeLostNode);
+    router.addMethod(
+        AdminMethods.LIST_NODE_KEYS_AT_RISK,
+        request ->
+            new DataAtRisk(context, List.of(context.getNode(request.name())))
+                .listKeys(request.cursor()));
   }
 
   private Progress addNode(Step step) {
@@ -70,13 +76,14 @@ public final class NodeOperations {
     return Progress.createDone("Node %s is active.".formatted(step.name()));
   }
 
-  private Progress removeLostNode(Step step) {
-    Node node = context.getNode(step.name());
+  private Progress removeLostNode(LostRemoval removal) {
+    Node node = context.getNode(removal.name());
     if (node.getState() != NodeState.NODE_STATE_REMOVED) {
       checkArgument(
           context.cluster().getHealth().getHealth(node.getId()).isDownFor(Duration.ZERO),
           "node=%s is not known to be down; use `node decommission` for a node that runs",
           node.getName());
+      new DataAtRisk(context, List.of(node)).checkConsent(removal);
       topology.removeNode(node.getId()).join();
       return Progress.createRunning("Node %s is removed.".formatted(node.getName()));
     }

@@ -6,6 +6,7 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.Topology;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.NewRegion;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMethods;
@@ -14,6 +15,7 @@ import io.homeward.operations.api.Progress;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.status.NodeSurvey;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.NodeStateResponse;
@@ -36,6 +38,9 @@ public final class RegionOperations {
     router.addMethod(AdminMethods.REMOVE_REGION, this::removeRegion);
     router.addMethod(AdminMethods.CANCEL_REGION_REMOVAL, this::cancelRemoval);
     router.addMethod(AdminMethods.FENCE_LOST_REGION, this::fenceLostRegion);
+    router.addMethod(
+        AdminMethods.LIST_REGION_KEYS_AT_RISK,
+        request -> getDataAtRisk(request.name()).listKeys(request.cursor()));
   }
 
   private Progress addRegion(NewRegion request) {
@@ -98,13 +103,14 @@ public final class RegionOperations {
     return Progress.createDone("Region %s is active.".formatted(step.name()));
   }
 
-  private Progress fenceLostRegion(Step step) {
-    String name = step.name();
+  private Progress fenceLostRegion(LostRemoval removal) {
+    String name = removal.name();
     if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
           NodeSurvey.collect(context).getStates(name).isEmpty(),
           "region=%s is reachable; use `region remove`, which drains it first",
           name);
+      getDataAtRisk(name).checkConsent(removal);
       topology.setRegionState(name, RegionState.REGION_STATE_LOST).join();
     }
     if (!context.getSnapshot().isAccessEnforced()) {
@@ -120,14 +126,21 @@ public final class RegionOperations {
             .formatted(name, status.totals().get().lostExtentCount()));
   }
 
+  private DataAtRisk getDataAtRisk(String name) {
+    return new DataAtRisk(context, context.getSnapshot().getNodes(getRegion(name).getName()));
+  }
+
   private RegionState getState(String name) {
+    return getRegion(name).getState();
+  }
+
+  private Region getRegion(String name) {
     return context
         .getSnapshot()
         .findRegion(name)
         .orElseThrow(
             () ->
                 new AdminException(
-                    AdminException.NOT_FOUND, "region=%s does not exist".formatted(name)))
-        .getState();
+                    AdminException.NOT_FOUND, "region=%s does not exist".formatted(name)));
   }
 }

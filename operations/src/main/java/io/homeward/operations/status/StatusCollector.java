@@ -58,12 +58,14 @@ public final class StatusCollector {
     }
     List<NodeStatus> nodes = snapshot.getNodes().stream().map(this::describeNode).toList();
     List<GroupStatus> groups = survey.describeGroups();
+    Optional<Long> unavailableCount = replication.totals().map(Totals::unavailableExtentCount);
     Optional<Long> lostCount = replication.totals().map(Totals::lostExtentCount);
     return new ClusterStatus(
         snapshot.getMap().getClusterId(),
         snapshot.getVersion(),
         regions,
         replication.totals().map(Totals::underReplicatedExtentCount).orElse(null),
+        unavailableCount.orElse(null),
         lostCount.orElse(null),
         nodes,
         groups,
@@ -74,6 +76,7 @@ public final class StatusCollector {
                     nodes,
                     groups,
                     links,
+                    unavailableCount.orElse(0L),
                     lostCount.orElse(0L),
                     snapshot.isAccessEnforced())
                     .stream(),

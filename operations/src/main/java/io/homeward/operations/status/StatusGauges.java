@@ -21,6 +21,7 @@ public final class StatusGauges {
     var gauges = new StatusGauges(meters);
     gauges.add("map.version", Tags.empty(), status.mapVersion());
     gauges.add("under.replicated.extents", Tags.empty(), status.underReplicatedExtentCount());
+    gauges.add("unavailable.extents", Tags.empty(), status.unavailableExtentCount());
     gauges.add("lost.extents", Tags.empty(), status.lostExtentCount());
     status.regions().forEach((name, region) -> gauges.addRegion(Tags.of("region", name), region));
     status

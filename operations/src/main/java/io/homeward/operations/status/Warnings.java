@@ -20,6 +20,7 @@ final class Warnings {
       List<NodeStatus> nodes,
       List<GroupStatus> groups,
       List<LinkStatus> links,
+      long unavailableExtentCount,
       long lostExtentCount,
       boolean isAccessEnforced) {
     List<String> warnings = new ArrayList<>();
@@ -50,6 +51,11 @@ final class Warnings {
       } else if (group.leader() == null) {
         warnings.add("Group %d has no reachable leader.".formatted(group.id()));
       }
+    }
+    if (unavailableExtentCount > 0) {
+      warnings.add(
+          "%d extents cannot be read until nodes that are down return. `homeward node remove-lost NODE` lists their objects before it asks for consent."
+              .formatted(unavailableExtentCount));
     }
     if (lostExtentCount > 0) {
       warnings.add(

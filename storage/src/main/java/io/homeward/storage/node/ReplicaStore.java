@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -191,6 +192,7 @@ final class ReplicaStore {
   private StoredReplica createReplica(ReplicaId id) {
     var replica = new StoredReplica(id);
     replica.lastAppendNanos = scheduler.getNanoTime();
+    replica.firstAppendNanos = OptionalLong.of(replica.lastAppendNanos);
     replicas.put(id, replica);
     Disk.FileWriter file = filePool.createFile(new FileName.OpenReplica(id).toString());
     attachWriter(replica, new ReplicaWriter(id, file, scheduler, 0, Unpooled.EMPTY_BUFFER));

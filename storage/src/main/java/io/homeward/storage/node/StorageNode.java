@@ -9,6 +9,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.DeleteReplicasResponse;
 import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.InspectReplicasResponse;
+import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.SealResponse;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
@@ -183,8 +184,14 @@ public final class StorageNode implements AutoCloseable {
     return verified.thenApply(
         _ ->
             InspectReplicasResponse.newBuilder()
-                .addAllReplicas(replicas.stream().map(StoredReplica::toInfo).toList())
+                .addAllReplicas(replicas.stream().map(this::describeReplica).toList())
                 .build());
+  }
+
+  private ReplicaInfo describeReplica(StoredReplica replica) {
+    long nowNanos = scheduler.getNanoTime();
+    Duration age = Duration.ofNanos(nowNanos - replica.firstAppendNanos.orElse(nowNanos));
+    return replica.toInfo().toBuilder().setAgeMillis(age.toMillis()).build();
   }
 
   private void registerGauges(MeterRegistry meters) {

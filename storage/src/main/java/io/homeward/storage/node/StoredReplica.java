@@ -3,6 +3,7 @@ package io.homeward.storage.node;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.storage.disk.BlockFile;
 import io.homeward.storage.disk.Disk;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a node keeps in memory for each replica. */
@@ -18,6 +19,10 @@ final class StoredReplica {
   long reservedBytes;
 
   long lastAppendNanos;
+
+  /** Empty for a replica from before the node's start. */
+  OptionalLong firstAppendNanos = OptionalLong.empty();
+
   boolean isCorrupt;
 
   StoredReplica(ReplicaId id) {

@@ -27,6 +27,7 @@ import io.homeward.storage.StorageException.Reason;
 import io.homeward.storage.StorageMethods;
 import io.homeward.storage.StorageTopology;
 import io.homeward.storage.coding.StripeEncoder;
+import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.read.HedgePolicy.CallKind;
 import io.homeward.storage.read.HedgedRead.Result;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Reads from the replicas of one placement, and reconstructs what they cannot deliver. */
 public final class PlacementReader {
@@ -159,6 +161,38 @@ public final class PlacementReader {
 
   /** Returns {@code ranges} of the bytes that a replica with {@code codeIndex} holds or would. */
   public CompletableFuture<ByteBuf> readCodeIndex(
+      ExtentLocation extent, int codeIndex, List<ByteRange> ranges, ReadPriority priority) {
+    CompletableFuture<ByteBuf> read = readFromAnySource(extent, codeIndex, ranges, priority);
+    return priority == ReadPriority.FOREGROUND
+        ? read
+        : read.exceptionallyCompose(failure -> bisectRead(extent, codeIndex, ranges, failure));
+  }
+
+  /**
+   * One bad block fails a whole read, so replicas with different bad blocks complete each other
+   * only in smaller reads. The halves are read in turn, so bytes that no replica has fail it
+   * quickly.
+   */
+  private CompletableFuture<ByteBuf> bisectRead(
+      ExtentLocation extent, int codeIndex, List<ByteRange> ranges, Throwable failure) {
+    long firstBlock = ranges.getFirst().getOffset() / BlockFormat.PAYLOAD_SIZE;
+    long lastBlock = (getEndOffset(ranges.getLast()) - 1) / BlockFormat.PAYLOAD_SIZE;
+    if (firstBlock == lastBlock
+        || !(Futures.unwrap(failure) instanceof StorageException known
+            && known.getReason() == Reason.SOURCE_DAMAGED)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    long middleOffset = (firstBlock + lastBlock + 1) / 2 * BlockFormat.PAYLOAD_SIZE;
+    Function<List<ByteRange>, CompletableFuture<ByteBuf>> readHalf =
+        half -> readCodeIndex(extent, codeIndex, half, ReadPriority.BACKGROUND);
+    CompletableFuture<ByteBuf> first = readHalf.apply(ByteRanges.clip(ranges, 0, middleOffset));
+    CompletableFuture<ByteBuf> second =
+        first.thenCompose(
+            _ -> readHalf.apply(ByteRanges.clip(ranges, middleOffset, Long.MAX_VALUE)));
+    return Buffers.collectAll(List.of(first, second)).thenApply(Buffers::concatenate);
+  }
+
+  private CompletableFuture<ByteBuf> readFromAnySource(
       ExtentLocation extent, int codeIndex, List<ByteRange> ranges, ReadPriority priority) {
     List<Replica> ranked = rankReplicas(extent, ranges);
     List<Replica> holders = filterByCodeIndex(ranked, codeIndex);

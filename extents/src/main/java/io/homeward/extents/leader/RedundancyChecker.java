@@ -1,0 +1,166 @@
+package io.homeward.extents.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.CheckRedundancy;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.ReplicaKeyList;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.storage.Placements;
+import io.homeward.storage.ReplicaInspection;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides whether old bytes may be committed. A replica counts only if its node has confirmed it
+ * during the request: node health is seconds old, is unknown in a partition, and does not show that
+ * a disk was replaced.
+ */
+final class RedundancyChecker {
+  /** Added to the round trip. It covers the handshakes of a new connection. */
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(1);
+
+  private final LeaderEnvironment environment;
+  private final CatalogLog log;
+  private final TaskScheduler tasks;
+  private final NodeStates nodes;
+
+  RedundancyChecker(LeaderEnvironment environment, CatalogLog log, TaskScheduler tasks) {
+    this.environment = environment;
+    this.log = log;
+    this.tasks = tasks;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+  }
+
+  /** Also starts the repair of the extents that fail the check. */
+  CompletableFuture<CatalogResponse> checkRedundancy(CheckRedundancy request) {
+    var check = new Check(request);
+    return log.read(catalog -> catalog.findExtents(check.listExtentIds())).thenCompose(check::run);
+  }
+
+  /** The state of one request. */
+  private final class Check {
+    private final ListMultimap<Long, Fragment> fragmentsByExtentId;
+    private final Map<Long, Long> endOffsetsByExtentId = new TreeMap<>();
+    private final Map<ReplicaKey, ReplicaInfo> suppliedReplicasByKey = new HashMap<>();
+    private final ReplicaInspection inspection = new ReplicaInspection();
+
+    Check(CheckRedundancy request) {
+      fragmentsByExtentId = Multimaps.index(request.getFragmentsList(), Fragment::getExtentId);
+      for (Fragment fragment : request.getFragmentsList()) {
+        endOffsetsByExtentId.merge(
+            fragment.getExtentId(), fragment.getOffset() + fragment.getLength(), Math::max);
+      }
+      request
+          .getInspectedReplicasList()
+          .forEach(found -> suppliedReplicasByKey.put(found.getKey(), found));
+    }
+
+    List<Long> listExtentIds() {
+      return List.copyOf(endOffsetsByExtentId.keySet());
+    }
+
+    CompletableFuture<CatalogResponse> run(List<ExtentRow> rows) {
+      List<Long> lostIds =
+          CatalogQueries.listLostExtentIds(
+              listExtentIds(), rows.stream().filter(this::holdsFragments).toList());
+      if (!lostIds.isEmpty()) {
+        return completedFuture(
+            CatalogResponse.newBuilder()
+                .setStatus(CatalogResponse.Status.STATUS_REJECTED)
+                .addAllLostExtentIds(lostIds)
+                .build());
+      }
+      Duration roundTrip = Duration.ZERO;
+      for (ExtentRow row : rows) {
+        listCandidates(row).stream()
+            .filter(replica -> !isConfirmed(row, replica))
+            .forEach(replica -> inspection.addReplica(ExtentRows.getId(row), replica));
+        roundTrip =
+            Comparators.max(
+                roundTrip,
+                environment
+                    .health()
+                    .findRoundTripTime(ExtentRows.getRegion(row))
+                    .orElse(Duration.ZERO));
+      }
+      return inspection
+          .run(environment.rpc(), INSPECTION_TIMEOUT.plus(roundTrip))
+          .thenApply(_ -> evaluateRows(rows));
+    }
+
+    private boolean holdsFragments(ExtentRow row) {
+      return fragmentsByExtentId.get(ExtentRows.getId(row)).stream()
+          .allMatch(fragment -> Placements.belongsTo(fragment, row.getLocation()));
+    }
+
+    private CatalogResponse evaluateRows(List<ExtentRow> rows) {
+      List<ExtentRow> deficientRows =
+          rows.stream()
+              .filter(row -> countSpareReplicas(row) < ExtentRows.TOLERATED_FAILURE_COUNT)
+              .toList();
+      deficientRows.forEach(this::startRepair);
+      return CatalogLeader.createResponse(deficientRows.isEmpty());
+    }
+
+    private void startRepair(ExtentRow row) {
+      long extentId = ExtentRows.getId(row);
+      var damaged = ReplicaKeyList.newBuilder();
+      Set<Long> silentReplicaIds = new HashSet<>();
+      for (Replica replica : listCandidates(row)) {
+        if (isConfirmed(row, replica)) {
+          continue;
+        }
+        if (inspection.isAnswered(extentId, replica)) {
+          damaged.addKeys(Placements.createKey(extentId, replica.getReplicaId()));
+        } else {
+          silentReplicaIds.add(replica.getReplicaId());
+        }
+      }
+      // Without enough sources the silent replicas cannot be replaced, as in a partition.
+      tasks.expedite(extentId, countSpareReplicas(row) >= 0 ? silentReplicaIds : Set.of());
+      if (damaged.getKeysCount() > 0) {
+        log.propose(CatalogCommand.newBuilder().setMarkDamaged(damaged));
+      }
+    }
+
+    private int countSpareReplicas(ExtentRow row) {
+      List<Replica> candidates = listCandidates(row);
+      return ExtentRows.countSpareReplicas(
+          ExtentRows.getPlacement(row),
+          replica -> candidates.contains(replica) && isConfirmed(row, replica));
+    }
+
+    /** A copy of an open extent's prefix does not count, because the seal may retire it. */
+    private List<Replica> listCandidates(ExtentRow row) {
+      return ExtentRows.getPlacement(row).getReplicasList().stream()
+          .filter(replica -> !replica.hasPrefixLength() && nodes.isIntact(row, replica))
+          .toList();
+    }
+
+    private boolean isConfirmed(ExtentRow row, Replica replica) {
+      long extentId = ExtentRows.getId(row);
+      long endOffset = endOffsetsByExtentId.getOrDefault(extentId, 0L);
+      ReplicaInfo supplied =
+          suppliedReplicasByKey.get(Placements.createKey(extentId, replica.getReplicaId()));
+      return (supplied != null
+              && ReplicaInspection.isComplete(supplied, row.getLocation(), endOffset))
+          || inspection.isComplete(row.getLocation(), replica, endOffset);
+    }
+  }
+}

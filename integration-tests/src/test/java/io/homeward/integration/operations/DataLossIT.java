@@ -1,0 +1,169 @@
+package io.homeward.integration.operations;
+
+import static io.homeward.integration.harness.TestCluster.BUCKET;
+import static io.homeward.integration.harness.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.homeward.integration.harness.CommandResult;
+import io.homeward.integration.harness.TestCluster;
+import io.homeward.operations.api.ClusterStatus;
+import io.homeward.operations.api.ClusterStatus.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.Part;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Losses beyond two nodes are never hidden from clients or operators. */
+@TestMethodOrder(OrderAnnotation.class)
+class DataLossIT {
+  private static final String KEY_LINE = "{\"bucket\":\"clips\",\"key\":\"%s\"}";
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster("--regions", "sin,usw");
+
+  private final Operator operator = new Operator(CLUSTER);
+
+  @Test
+  @Order(1)
+  void reportsAnExtentWhoseFilesAreDeleted() throws IOException {
+
+    CLUSTER.putObject("sin", "erased", createContent(100_000));
+    JsonNode extent = CLUSTER.locate("erased").at("/extents/0");
+    String glob =
+        "replica-%x-*".formatted(Long.parseUnsignedLong(extent.required("id").asText(), 16));
+
+    for (JsonNode node : extent.required("nodes")) {
+      Path directory = CLUSTER.getDataDirectory(node.asText()).resolve("extents");
+      waitUntil(
+          "a sealed replica", () -> assertThat(directory).isDirectoryContaining("glob:**/" + glob));
+    }
+    // One node at a time would let repair keep up.
+    CLUSTER.killAll();
+    for (JsonNode node : extent.required("nodes")) {
+      try (var files =
+          Files.newDirectoryStream(
+              CLUSTER.getDataDirectory(node.asText()).resolve("extents"), glob)) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+    }
+    CLUSTER.startAll();
+
+    waitUntil(
+        "the loss to be listed",
+        () -> assertThat(listLostKeys()).containsExactly(KEY_LINE.formatted("erased")));
+    assertThat(CLUSTER.locate("erased").required("state").asText()).isEqualTo("LOST");
+    ClusterStatus status = operator.getStatus();
+    assertThat(status.lostExtentCount()).isOne();
+    assertThat(status.warnings()).anyMatch(warning -> warning.contains("lost-keys"));
+
+    CLUSTER.putObject("sin", "erased", new byte[1]);
+    waitUntil(
+        "the report to end", () -> assertThat(operator.getStatus().lostExtentCount()).isZero());
+  }
+
+  /** It goes last, because it removes usw. */
+  @Test
+  @Order(2)
+  void losesAPartOnlyWithConsentAndThenAsksForItAgain() {
+    byte[] content = createContent(16 << 20);
+    S3Client home = CLUSTER.getClientWithoutRetries("sin");
+    String uploadId =
+        home.createMultipartUpload(request -> request.bucket(BUCKET).key("video")).uploadId();
+    // The copy home would take minutes.
+    CLUSTER.setBandwidth("sin", "usw", "400Kbps");
+    CLUSTER.putObject("usw", "clip", content);
+    String etag = uploadPart("usw", uploadId, content);
+    Runnable complete =
+        () ->
+            home.completeMultipartUpload(
+                request ->
+                    request
+                        .bucket(BUCKET)
+                        .key("video")
+                        .uploadId(uploadId)
+                        .multipartUpload(
+                            upload ->
+                                upload.parts(
+                                    CompletedPart.builder().partNumber(1).eTag(etag).build())));
+
+    List<String> holderNames =
+        CLUSTER.locate("clip").at("/extents/0/nodes").valueStream().map(JsonNode::asText).toList();
+    CLUSTER.kill(holderNames.toArray(String[]::new));
+    waitUntil(
+        "the unavailable bytes to be reported",
+        () ->
+            assertThat(operator.getStatus().warnings())
+                .anyMatch(warning -> warning.contains("cannot be read")));
+    CommandResult nodeRemoval = CLUSTER.run("node", "remove-lost", holderNames.getFirst());
+    assertThat(nodeRemoval.errors()).contains("--accept-data-loss");
+    assertThat(nodeRemoval.output().lines())
+        .containsExactly("At risk: " + KEY_LINE.formatted("clip"));
+    assertThat(operator.getStatus().nodes()).map(NodeStatus::name).containsAll(holderNames);
+
+    CLUSTER.destroyNodes(CLUSTER.listNodeNames("usw").toArray(String[]::new));
+    waitUntil(
+        "usw to be unreachable",
+        () ->
+            assertThat(operator.getStatus().nodes())
+                .noneMatch(node -> node.health().equals("DOWN")));
+    assertThatThrownBy(complete::run)
+        .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(503));
+    assertThat(listParts(uploadId)).hasSize(1);
+    CommandResult regionRemoval = CLUSTER.run("region", "remove-lost", "usw");
+    assertThat(regionRemoval.errors()).contains("--accept-data-loss");
+    assertThat(regionRemoval.output().lines())
+        .containsExactly("At risk: " + KEY_LINE.formatted("clip"));
+    assertThat(listLostKeys()).isEmpty();
+
+    operator.runOperation("region", "remove-lost", "usw", "--accept-data-loss");
+    assertThat(CLUSTER.locate("clip").required("state").asText()).isEqualTo("LOST");
+    assertThatThrownBy(complete::run)
+        .isInstanceOfSatisfying(
+            S3Exception.class,
+            e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo("InvalidPart"));
+    assertThat(listParts(uploadId)).isEmpty();
+    uploadPart("sin", uploadId, content);
+    complete.run();
+    assertThat(CLUSTER.getObject("sin", "video")).isEqualTo(content);
+  }
+
+  private static String uploadPart(String location, String uploadId, byte[] content) {
+    return CLUSTER
+        .getClient(location)
+        .uploadPart(
+            request -> request.bucket(BUCKET).key("video").uploadId(uploadId).partNumber(1),
+            RequestBody.fromBytes(content))
+        .eTag();
+  }
+
+  private static List<Part> listParts(String uploadId) {
+    return CLUSTER
+        .getClient("sin")
+        .listParts(request -> request.bucket(BUCKET).key("video").uploadId(uploadId))
+        .parts();
+  }
+
+  private static List<String> listLostKeys() {
+    return CLUSTER.run("lost-keys").assertSuccess().output().lines().toList();
+  }
+
+  private static byte[] createContent(int size) {
+    byte[] content = new byte[size];
+    new Random(size).nextBytes(content);
+    return content;
+  }
+}

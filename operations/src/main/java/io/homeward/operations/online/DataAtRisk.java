@@ -1,0 +1,36 @@
+package io.homeward.operations.online;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.homeward.operations.LostKeyFinder;
+import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminMessages.LostKeyPage;
+import io.homeward.operations.api.AdminMessages.LostRemoval;
+import io.homeward.protocol.cluster.Node;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The bytes that only {@code nodes} are known to hold. Its calls block. */
+record DataAtRisk(OperationsContext context, List<Node> nodes) {
+  LostKeyPage listKeys(String cursor) {
+    return new LostKeyFinder(context).listKeys(fetchExtentIds(), cursor);
+  }
+
+  /** Throws if the removal may lose bytes and the operator has not accepted that. */
+  void checkConsent(LostRemoval removal) {
+    if (!removal.acceptDataLoss()) {
+      int extentCount = fetchExtentIds().size();
+      checkArgument(
+          extentCount == 0,
+          "No running node has the bytes of %s extents of %s. Their objects and uploaded parts may be lost even if it returns; start the nodes that are down, or confirm with --accept-data-loss",
+          extentCount,
+          removal.name());
+    }
+  }
+
+  private Set<Long> fetchExtentIds() {
+    Set<Integer> nodeIds = nodes.stream().map(Node::getId).collect(Collectors.toSet());
+    return context.callReplication(admin -> admin.listExtentIdsAtRisk(nodeIds)).join();
+  }
+}

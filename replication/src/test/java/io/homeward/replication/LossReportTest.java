@@ -1,0 +1,166 @@
+package io.homeward.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.storage.testing.InMemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LossReportTest {
+  private static final int EXTENT_BYTES = 300_000;
+  private static final List<Integer> NODE_IDS = List.of(11, 12, 13);
+
+  private final SimulatedCluster cluster = new SimulatedCluster();
+  private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
+
+  @Test
+  void reportsDeletedReplicasAsLostUntilADiskReturns() {
+    long extentId = writeHomeExtent();
+    List<Integer> nodeIds = cluster.getNodeIds(extentId).subList(0, 3);
+    InMemoryDisk returningDisk =
+        cluster.getDisk(nodeIds.getFirst()).takeSnapshot(cluster.scheduler);
+
+    nodeIds.forEach(this::wipeDisk);
+    cluster.runForSeconds(10);
+
+    assertThat(listLostExtentIds()).containsExactly(extentId);
+    assertThat(getTotals().lostExtentCount()).isOne();
+    assertThat(getTotals().underReplicatedExtentCount()).isZero();
+
+    cluster.start(nodeIds.getFirst(), returningDisk, SimulatedCluster.CAPACITY_BYTES);
+    cluster.assertHealthyAfter(40);
+    assertThat(listLostExtentIds()).isEmpty();
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void reportsLossFromOneWipedAndTwoRemovedNodes() {
+    long extentId = writeHomeExtent();
+    List<Integer> nodeIds = cluster.getNodeIds(extentId);
+
+    wipeDisk(nodeIds.get(0));
+    nodeIds.subList(1, 3).forEach(cluster::kill);
+    cluster.runForSeconds(20);
+    assertThat(listLostExtentIds()).isEmpty();
+    assertThat(getTotals().unavailableExtentCount()).isOne();
+
+    cluster.setState(
+        node -> nodeIds.subList(1, 3).contains(node.getId()), NodeState.NODE_STATE_REMOVED);
+    cluster.runForSeconds(40);
+    assertThat(listLostExtentIds()).containsExactly(extentId);
+    assertThat(getTotals().unavailableExtentCount()).isZero();
+  }
+
+  @Test
+  void differentBadBlocksAreNeverReportedAsLoss() {
+    long extentId = writeHomeExtent();
+    List<Integer> nodeIds = cluster.getNodeIds(extentId);
+    for (int index = 0; index < 3; index++) {
+      flipBit(nodeIds.get(index), index * 8192L + 100);
+    }
+
+    cluster.admin.checkConsistency(/* verifiesBlocks= */ true);
+    for (int step = 0; step < 300; step++) {
+      cluster.scheduler.runFor(Duration.ofMillis(50));
+      assertThat(cluster.getRow(extentId).getUnreadable()).isFalse();
+    }
+
+    assertThat(cluster.getRow(extentId).getLocation().getEpoch()).isGreaterThan(2);
+    cluster.assertHealthyAfter(20);
+  }
+
+  @Test
+  void reportsTheSameBadBlockInTooManyReplicas() {
+    long extentId = writeHomeExtent();
+    cluster.getNodeIds(extentId).subList(0, 3).forEach(nodeId -> flipBit(nodeId, 100));
+
+    cluster.runFsck();
+    cluster.runForSeconds(20);
+
+    assertThat(listLostExtentIds()).containsExactly(extentId);
+  }
+
+  @Test
+  void logsNoNewCommandBeforeTheFeatureVersionRises() {
+    cluster.view.update(map -> map.clearFeatureVersion());
+    long extentId = writeHomeExtent();
+
+    cluster.getNodeIds(extentId).forEach(this::wipeDisk);
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.getRow(extentId).getDamagedReplicaIdsList()).isNotEmpty();
+    assertThat(cluster.getRow(extentId).getUnreadable()).isFalse();
+  }
+
+  @Test
+  void removalRisksOnlyCommittedBytesThatNoRunningNodeConfirms() {
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    long sealedId = writer.writeExtent(EXTENT_BYTES, 11, 12, 13);
+    long openId = writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+    cluster.ownedFragments.add(SimulatedWriter.createFragment(openId, 0, 10));
+    writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+    writer.writeExtent(EXTENT_BYTES, 11, 12, 14);
+
+    cluster.kill(11);
+    cluster.kill(12);
+    assertThat(listExtentIdsAtRisk(11)).isEmpty();
+
+    cluster.kill(13);
+    assertThat(listExtentIdsAtRisk(11)).containsExactly(sealedId, openId);
+
+    wipeDisk(13);
+    assertThat(listExtentIdsAtRisk(11)).containsExactly(sealedId, openId);
+  }
+
+  @Test
+  void countsThePendingAgeFromTheFirstWrite() {
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    long extentId = writer.writeOpenExtent(EXTENT_BYTES, NODE_IDS.toArray(Integer[]::new));
+
+    cluster.runForSeconds(20);
+    assertThat(getOldestAge()).isBetween(Duration.ofSeconds(20), Duration.ofSeconds(21));
+
+    writer.sealExtent(extentId, EXTENT_BYTES);
+    cluster.runForSeconds(5);
+    assertThat(getOldestAge()).isBetween(Duration.ofSeconds(25), Duration.ofSeconds(27));
+  }
+
+  private long writeHomeExtent() {
+    long extentId = writer.writeExtent(EXTENT_BYTES, NODE_IDS.toArray(Integer[]::new));
+    cluster.assertHealthyAfter(5);
+    return extentId;
+  }
+
+  private void wipeDisk(int nodeId) {
+    cluster.startEmpty(nodeId, SimulatedCluster.CAPACITY_BYTES);
+  }
+
+  private void flipBit(int nodeId, long position) {
+    InMemoryDisk disk = cluster.getDisk(nodeId);
+    disk.getFileNames().stream()
+        .filter(name -> name.startsWith("replica-"))
+        .forEach(name -> disk.flipBit(name, position));
+  }
+
+  private List<Long> listLostExtentIds() {
+    return cluster.scheduler.await(cluster.admin.listLostExtents()).stream()
+        .map(ExtentLocation::getExtentId)
+        .toList();
+  }
+
+  private Set<Long> listExtentIdsAtRisk(int nodeId) {
+    return cluster.scheduler.await(cluster.admin.listExtentIdsAtRisk(Set.of(nodeId)));
+  }
+
+  private ReplicationStatus.Totals getTotals() {
+    return cluster.getStatus().totals().orElseThrow();
+  }
+
+  private Duration getOldestAge() {
+    return cluster.getStatus().backlogsByRegion().get(SimulatedCluster.NEARBY).oldestAge();
+  }
+}
