@@ -57,3 +57,10 @@ commits per second on JVMs that have hardly committed before: the gateway's time
 - **A renewal replaces two files, one after the other.** A reload between the two would pair a
   certificate with the wrong key, so each new pair must first
   pass a handshake in memory.
+
+## Parser cost
+
+On a loaded machine, 3.5 MB of `xmlns:` attributes took the JDK's parser 10 s. Its limit on
+attributes does not count namespace declarations, so the parser now runs without namespaces. Twelve
+other shapes of that size were tried (`ParserCostTest`). Distinct processing instructions took 1.3 s
+and are refused. Distinct namespaces on 80,000 elements took 1.6 s. The others took at most 0.3 s.
