@@ -1,5 +1,5 @@
 # Example Prometheus alerts. Scrape /metrics on every node and /metrics/cluster on one or two home
-# nodes, both on the admin port and with an admin key as basic_auth.
+# nodes, both on the admin port and with a monitoring key as basic_auth and ca.crt as ca_file.
 groups:
   - name: homeward
     rules:

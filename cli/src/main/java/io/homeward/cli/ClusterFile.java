@@ -55,6 +55,14 @@ public record ClusterFile(
     JsonFiles.write(directory.resolve(NAME), this);
   }
 
+  public ClusterFile withCredentials(String newAccessKey, String newSecretKey) {
+    return new ClusterFile(newAccessKey, newSecretKey, bucket, homeRegion, regions, nodes);
+  }
+
+  public boolean hasPlainAdminEndpoint() {
+    return nodes.stream().anyMatch(node -> node.adminEndpoint().getScheme().equals("http"));
+  }
+
   /** Returns all admin endpoints, those of the home region first, led by its index nodes. */
   public List<URI> listAdminEndpoints() {
     return nodes.stream()

@@ -1,39 +1,113 @@
 package io.homeward.cluster;
 
-import io.homeward.cluster.map.MapUpdater;
-import io.homeward.common.Futures;
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-/** Makes every shard refuse gateways whose map predates the last withdrawal of access. */
+import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Makes shards refuse gateways whose map predates the last withdrawal of access. */
 final class AccessEnforcer {
+  /** Longer than an election, so that only a lasting fault fails a withdrawal. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
   private final ClusterView view;
   private final MapUpdater updater;
   private final ShardControl shardControl;
+  private final MapVersionSurvey survey;
+  private final Scheduler scheduler;
 
-  AccessEnforcer(ClusterView view, MapUpdater updater, ShardControl shardControl) {
+  AccessEnforcer(
+      ClusterView view,
+      MapUpdater updater,
+      ShardControl shardControl,
+      MapVersionSurvey survey,
+      Scheduler scheduler) {
     this.view = view;
     this.updater = updater;
     this.shardControl = shardControl;
+    this.survey = survey;
+    this.scheduler = scheduler;
   }
 
   /**
-   * Returns whether every shard has logged the map's required version. If not, the map's leader
-   * keeps trying.
+   * Makes one attempt to log the map's required version in every shard. The map's leader repeats
+   * it.
    */
-  CompletableFuture<Boolean> enforceRequiredVersion() {
+  CompletableFuture<?> enforceRequiredVersion() {
     ClusterSnapshot snapshot = view.getSnapshot();
     long version = snapshot.getMap().getRequiredVersion();
-    if (snapshot.isAccessEnforced()) {
-      return CompletableFuture.completedFuture(true);
-    }
+    return snapshot.isAccessEnforced()
+        ? completedFuture(null)
+        : raiseShards(snapshot.getShards(), version)
+            .thenCompose(
+                failed -> failed.isEmpty() ? recordEnforcement(version) : completedFuture(null));
+  }
+
+  /**
+   * Waits until {@code shards} have logged the map's required version and {@code nodes} have it in
+   * their copies. Returns the names of those that did not in time.
+   */
+  CompletableFuture<List<String>> confirmWithdrawal(List<Shard> shards, List<Node> nodes) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    long version = snapshot.getMap().getRequiredVersion();
+    long deadlineNanos = scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos();
+    CompletableFuture<List<Shard>> failedShards =
+        retryUntilEmpty(shards, remaining -> raiseShards(remaining, version), deadlineNanos)
+            .thenCompose(
+                failed ->
+                    failed.isEmpty() && shards.equals(snapshot.getShards())
+                        ? recordEnforcement(version).handle((_, _) -> failed)
+                        : completedFuture(failed));
+    return failedShards.thenCombine(
+        retryUntilEmpty(
+            nodes, remaining -> survey.listLaggingNodes(remaining, version), deadlineNanos),
+        (laggingShards, laggingNodes) ->
+            Stream.concat(
+                    laggingShards.stream().map(shard -> "shard " + shard.getId()),
+                    laggingNodes.stream().map(Node::getName))
+                .toList());
+  }
+
+  /** Returns the shards that did not answer. */
+  private CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, long version) {
     return Futures.collectAll(
-            snapshot.getShards().stream()
-                .map(shard -> shardControl.raiseMinimumMapVersion(shard.getId(), version))
+            shards.stream()
+                .map(
+                    shard ->
+                        shardControl
+                            .raiseMinimumMapVersion(shard.getId(), version)
+                            .handle(
+                                (_, failure) ->
+                                    failure == null ? List.<Shard>of() : List.of(shard)))
                 .toList())
+        .thenApply(failed -> failed.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<ClusterMap.Builder> recordEnforcement(long version) {
+    return updater.updateMap(
+        map -> map.setEnforcedVersion(Math.max(version, map.getEnforcedVersion())));
+  }
+
+  private <T> CompletableFuture<List<T>> retryUntilEmpty(
+      List<T> targets, Function<List<T>, CompletableFuture<List<T>>> attempt, long deadlineNanos) {
+    return Futures.completeOn(scheduler, attempt.apply(targets))
         .thenCompose(
-            _ ->
-                updater.updateMap(
-                    map -> map.setEnforcedVersion(Math.max(version, map.getEnforcedVersion()))))
-        .handle((_, failure) -> failure == null);
+            remaining ->
+                remaining.isEmpty() || scheduler.getNanoTime() - deadlineNanos >= 0
+                    ? completedFuture(remaining)
+                    : Futures.sleep(scheduler, RETRY_DELAY)
+                        .thenCompose(_ -> retryUntilEmpty(remaining, attempt, deadlineNanos)));
   }
 }

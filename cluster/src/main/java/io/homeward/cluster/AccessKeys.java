@@ -5,11 +5,13 @@ import static io.homeward.cluster.MapEntries.require;
 import com.google.common.io.BaseEncoding;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,14 +19,21 @@ import java.util.concurrent.CompletableFuture;
  * ClusterException}.
  */
 public final class AccessKeys {
+  /**
+   * {@code unconfirmedNames} are the shards and nodes that may accept the old key past its expiry.
+   */
+  public record Rotation(AccessKey newKey, List<String> unconfirmedNames) {}
+
   private static final int MAX_KEY_COUNT = 10_000;
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
+  private final ClusterView view;
   private final MapUpdater updater;
   private final AccessEnforcer enforcer;
   private final Scheduler scheduler;
 
-  AccessKeys(MapUpdater updater, AccessEnforcer enforcer, Scheduler scheduler) {
+  AccessKeys(ClusterView view, MapUpdater updater, AccessEnforcer enforcer, Scheduler scheduler) {
+    this.view = view;
     this.updater = updater;
     this.enforcer = enforcer;
     this.scheduler = scheduler;
@@ -37,52 +46,104 @@ public final class AccessKeys {
         .setSecret(BaseEncoding.base32().lowerCase().encode(generateBytes(25)));
   }
 
+  public static boolean isExpired(AccessKey key, long epochMillis) {
+    return key.getRevokeAtMillis() != 0 && key.getRevokeAtMillis() <= epochMillis;
+  }
+
   /** Creates a key with the rights and description of {@code template}. */
   public CompletableFuture<AccessKey> createKey(AccessKey template) {
     return updater.updateMap(map -> addKey(map, template));
   }
 
-  /** Creates a key with the rights of {@code keyId}, which is revoked after {@code gracePeriod}. */
-  public CompletableFuture<AccessKey> rotateKey(String keyId, Duration gracePeriod) {
-    return updater.updateMap(
-        map -> {
-          int index = getIndex(map, keyId);
-          AccessKey oldKey = map.getAccessKeys(index);
-          long revokeAtMillis = scheduler.getEpochMillis() + gracePeriod.toMillis();
-          if (oldKey.getRevokeAtMillis() == 0 || revokeAtMillis < oldKey.getRevokeAtMillis()) {
-            map.setAccessKeys(index, oldKey.toBuilder().setRevokeAtMillis(revokeAtMillis));
-          }
-          return addKey(map, oldKey);
-        });
-  }
-
-  /**
-   * Removes a key. Returns true if every shard already refuses gateways that still have it, and
-   * false if an unreachable shard will do so only once it is reachable.
-   */
-  public CompletableFuture<Boolean> revokeKey(String keyId) {
+  /** Creates a key with the rights of {@code keyId}, which expires after {@code gracePeriod}. */
+  public CompletableFuture<Rotation> rotateKey(String keyId, Duration gracePeriod) {
     return updater
         .updateMap(
             map -> {
               int index = getIndex(map, keyId);
-              boolean isAdmin = map.getAccessKeys(index).getIsAdmin();
-              map.removeAccessKeys(index);
-              require(
-                  !isAdmin
-                      || map.getAccessKeysList().stream()
-                          .anyMatch(key -> key.getIsAdmin() && key.getRevokeAtMillis() == 0),
-                  Reason.INVALID_ARGUMENT,
-                  "key=%s is the last permanent admin key; rotate it instead".formatted(keyId));
-              return map.setRequiredVersion(map.getVersion());
+              AccessKey oldKey = map.getAccessKeys(index);
+              long revokeAtMillis = scheduler.getEpochMillis() + gracePeriod.toMillis();
+              if (oldKey.getRevokeAtMillis() == 0 || revokeAtMillis < oldKey.getRevokeAtMillis()) {
+                map.setAccessKeys(index, oldKey.toBuilder().setRevokeAtMillis(revokeAtMillis));
+              }
+              // Gateways check the expiry themselves, so none may keep a map without it.
+              return addKey(map.setRequiredVersion(map.getVersion()), oldKey);
             })
-        .thenCompose(_ -> enforcer.enforceRequiredVersion());
+        .thenCompose(
+            newKey ->
+                confirmWithdrawal(newKey)
+                    .thenApply(unconfirmed -> new Rotation(newKey, unconfirmed)));
+  }
+
+  /**
+   * Removes a key, and completes once no request can use it. Fails with {@code UNAVAILABLE} if that
+   * is not certain. A repetition then fails in the same way until it is, and afterwards with {@code
+   * NOT_FOUND}.
+   */
+  public CompletableFuture<Void> revokeKey(String keyId) {
+    return updater
+        .updateMap(map -> removeKey(map, keyId))
+        .thenCompose(
+            key ->
+                confirmWithdrawal(key)
+                    .thenAccept(unconfirmed -> requireConfirmed(keyId, unconfirmed)))
+        .exceptionallyCompose(
+            failure -> {
+              boolean mayBeRepetition =
+                  Futures.unwrap(failure) instanceof ClusterException e
+                      && e.getReason() == Reason.NOT_FOUND
+                      && !view.getSnapshot().isAccessEnforced();
+              CompletableFuture<Void> original = CompletableFuture.failedFuture(failure);
+              return mayBeRepetition
+                  ? confirmWithdrawal(AccessKey.getDefaultInstance())
+                      .thenAccept(unconfirmed -> requireConfirmed(keyId, unconfirmed))
+                      .thenCompose(_ -> original)
+                  : original;
+            });
+  }
+
+  private static AccessKey removeKey(ClusterMap.Builder map, String keyId) {
+    int index = getIndex(map, keyId);
+    AccessKey removed = map.getAccessKeys(index);
+    map.removeAccessKeys(index).setRequiredVersion(map.getVersion());
+    require(
+        !removed.getIsAdmin()
+            || map.getAccessKeysList().stream()
+                .anyMatch(key -> key.getIsAdmin() && key.getRevokeAtMillis() == 0),
+        Reason.INVALID_ARGUMENT,
+        "key=%s is the last permanent admin key; rotate it instead".formatted(keyId));
+    return removed;
+  }
+
+  /**
+   * Waits for all that decide on a key like {@code key}: shards for S3, and nodes for the admin
+   * port.
+   */
+  private CompletableFuture<List<String>> confirmWithdrawal(AccessKey key) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return key.getIsMonitoring()
+        ? enforcer.confirmWithdrawal(List.of(), snapshot.getNodes())
+        : enforcer.confirmWithdrawal(
+            snapshot.getShards(), key.getIsAdmin() ? snapshot.getIndexNodes() : List.of());
+  }
+
+  private static void requireConfirmed(String keyId, List<String> unconfirmed) {
+    require(
+        unconfirmed.isEmpty(),
+        Reason.UNAVAILABLE,
+        "key=%s is removed from the cluster map, but %s did not confirm that and may accept it until they are reachable"
+            .formatted(keyId, unconfirmed));
   }
 
   private AccessKey addKey(ClusterMap.Builder map, AccessKey template) {
     require(
-        template.getIsAdmin() || template.getGrantsCount() > 0,
+        template.getIsAdmin() || template.getIsMonitoring() || template.getGrantsCount() > 0,
         Reason.INVALID_ARGUMENT,
-        "A key needs admin rights or at least one grant");
+        "A key needs admin rights, monitoring rights or at least one grant");
+    require(
+        !template.getIsMonitoring() || map.getFeatureVersion() >= FeatureVersion.V2,
+        Reason.INVALID_ARGUMENT,
+        "A monitoring key needs feature version 2; upgrade every node first");
     require(
         map.getAccessKeysCount() < MAX_KEY_COUNT,
         Reason.LIMIT_EXCEEDED,
@@ -90,6 +151,7 @@ public final class AccessKeys {
     AccessKey key =
         generateKey()
             .setIsAdmin(template.getIsAdmin())
+            .setIsMonitoring(template.getIsMonitoring())
             .addAllGrants(template.getGrantsList())
             .setDescription(template.getDescription())
             .setCreatedAtMillis(scheduler.getEpochMillis())

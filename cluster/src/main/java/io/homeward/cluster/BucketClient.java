@@ -22,7 +22,8 @@ public interface BucketClient {
 
   /**
    * Replaces the policy document. An empty string removes it. Like a key revocation, it raises the
-   * shards' minimum map version.
+   * shards' minimum map version, and fails with {@code UNAVAILABLE} if a shard of the bucket does
+   * not answer.
    */
   CompletableFuture<Void> setPolicy(String name, String policyJson);
 }

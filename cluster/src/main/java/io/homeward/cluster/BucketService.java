@@ -8,6 +8,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.RegionState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import java.util.random.RandomGenerator;
 final class BucketService implements BucketClient {
   private static final int MAX_BUCKET_COUNT = 10_000;
 
+  private final ClusterView view;
   private final MapUpdater updater;
   private final BucketDeleter deleter;
   private final AccessEnforcer enforcer;
@@ -23,11 +25,13 @@ final class BucketService implements BucketClient {
   private final RandomGenerator random;
 
   BucketService(
+      ClusterView view,
       MapUpdater updater,
       BucketDeleter deleter,
       AccessEnforcer enforcer,
       Scheduler scheduler,
       RandomGenerator random) {
+    this.view = view;
     this.updater = updater;
     this.deleter = deleter;
     this.enforcer = enforcer;
@@ -92,18 +96,30 @@ final class BucketService implements BucketClient {
   public CompletableFuture<Void> setPolicy(String name, String policyJson) {
     return updater
         .updateMap(
-            map ->
-                changeBucket(map, name, bucket -> bucket.setPolicyJson(policyJson))
-                    .setRequiredVersion(map.getVersion()))
-        .thenCompose(_ -> enforcer.enforceRequiredVersion())
-        .thenAccept(_ -> {});
+            map -> {
+              changeBucket(map, name, bucket -> bucket.setPolicyJson(policyJson))
+                  .setRequiredVersion(map.getVersion());
+              return map.getBuckets(getBucketIndex(map, name)).getHomeRegion();
+            })
+        .thenCompose(
+            home -> enforcer.confirmWithdrawal(view.getSnapshot().getShards(home), List.of()))
+        .thenAccept(
+            unconfirmed ->
+                require(
+                    unconfirmed.isEmpty(),
+                    Reason.UNAVAILABLE,
+                    "The previous policy of bucket=%s may still apply, because %s did not answer; repeat the request"
+                        .formatted(name, unconfirmed)));
   }
 
   private static ClusterMap.Builder changeBucket(
       ClusterMap.Builder map, String name, UnaryOperator<Bucket.Builder> change) {
-    int index =
-        MapEntries.getIndex(
-            map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
+    int index = getBucketIndex(map, name);
     return map.setBuckets(index, change.apply(map.getBuckets(index).toBuilder()));
+  }
+
+  private static int getBucketIndex(ClusterMap.Builder map, String name) {
+    return MapEntries.getIndex(
+        map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
   }
 }

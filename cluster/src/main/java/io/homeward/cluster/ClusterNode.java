@@ -12,6 +12,7 @@ import io.homeward.cluster.map.MapGossip;
 import io.homeward.cluster.map.MapGroupClient;
 import io.homeward.cluster.map.MapService;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -53,6 +54,7 @@ public final class ClusterNode implements AutoCloseable {
   private final LocalGroups groups;
   private final Founding founding;
   private final MapSearch mapSearch;
+  private final MapVersionSurvey versionSurvey;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<Cancellable> subscriptions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Supplier<DiskUsage> diskUsage;
@@ -79,6 +81,7 @@ public final class ClusterNode implements AutoCloseable {
     view = new MapGroupClient(copy, client);
     gossip = new MapGossip(copy, client, server);
     updater = new MapUpdater(view, scheduler, random);
+    versionSurvey = new MapVersionSurvey(copy, view, client);
     health = new HealthBoard(self.getRegion());
     topology = new Topology(view, updater, health);
     groups = new LocalGroups(copy, view, topology);
@@ -130,9 +133,9 @@ public final class ClusterNode implements AutoCloseable {
   /** Reports this node as alive from now on, and starts its periodic work. */
   public ClusterServices startServices(ShardControl shardControl, Supplier<DiskUsage> diskUsage) {
     this.diskUsage = diskUsage;
-    var enforcer = new AccessEnforcer(view, updater, shardControl);
+    var enforcer = new AccessEnforcer(view, updater, shardControl, versionSurvey, scheduler);
     var deleter = new BucketDeleter(view, updater, shardControl);
-    var accessKeys = new AccessKeys(updater, enforcer, scheduler);
+    var accessKeys = new AccessKeys(view, updater, enforcer, scheduler);
     var maintenance = new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer);
     var balancer = new LeaderBalancer(self.getId(), view, health, groups, scheduler, random);
     subscriptions.add(
@@ -148,7 +151,7 @@ public final class ClusterNode implements AutoCloseable {
               }
             }));
     return new ClusterServices(
-        new BucketService(updater, deleter, enforcer, scheduler, random), accessKeys);
+        new BucketService(view, updater, deleter, enforcer, scheduler, random), accessKeys);
   }
 
   public int getNodeId() {
@@ -169,6 +172,10 @@ public final class ClusterNode implements AutoCloseable {
 
   public Topology getTopology() {
     return topology;
+  }
+
+  public MapVersionSurvey getVersionSurvey() {
+    return versionSurvey;
   }
 
   public Founding getFounding() {

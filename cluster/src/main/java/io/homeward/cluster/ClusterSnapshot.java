@@ -123,6 +123,11 @@ public final class ClusterSnapshot implements PeerDirectory {
     return nodesByRegion.get(region);
   }
 
+  /** Returns the nodes of all regions that have the index role and are not removed. */
+  public List<Node> getIndexNodes() {
+    return nodes.stream().filter(node -> node.getRolesList().contains(Role.ROLE_INDEX)).toList();
+  }
+
   /** Returns the nodes that may receive new work: neither decommissioning nor removed. */
   public List<Node> getActiveNodes(String region, Role role) {
     return getNodes(region).stream()
@@ -201,5 +206,12 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   public Optional<AccessKey> findAccessKey(String accessKeyId) {
     return Optional.ofNullable(accessKeysById.get(accessKeyId));
+  }
+
+  /**
+   * Finds a key that has not expired. The map may still hold a rotated key after its grace period.
+   */
+  public Optional<AccessKey> findValidAccessKey(String accessKeyId, long epochMillis) {
+    return findAccessKey(accessKeyId).filter(key -> !AccessKeys.isExpired(key, epochMillis));
   }
 }

@@ -47,7 +47,7 @@ final class MapMaintenance {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
     resumeDeletions(snapshot);
     for (AccessKey key : snapshot.getMap().getAccessKeysList()) {
-      if (key.getRevokeAtMillis() != 0 && key.getRevokeAtMillis() <= epochMillis) {
+      if (AccessKeys.isExpired(key, epochMillis)) {
         tasks.startUnlessRunning(
             "revoke key=" + key.getId(), () -> accessKeys.revokeKey(key.getId()));
       }

@@ -27,7 +27,7 @@ class AccessKeysTest {
   void raisesEveryShardAboveTheLastMapWithARevokedKey() {
     long lastVersionWithKey = cluster.getSnapshot(6).getVersion();
 
-    assertThat(cluster.scheduler.await(keys.revokeKey(key.getId()))).isTrue();
+    cluster.scheduler.await(keys.revokeKey(key.getId()));
 
     assertThat(cluster.shards.minimumVersions)
         .isEqualTo(Map.of(1, lastVersionWithKey + 1, 2, lastVersionWithKey + 1));
@@ -36,7 +36,7 @@ class AccessKeysTest {
   @Test
   void raisesAnUnreachableShardLater() {
     cluster.shards.unreachableShardIds.add(2);
-    assertThat(cluster.scheduler.await(keys.revokeKey(key.getId()))).isFalse();
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.UNAVAILABLE);
     cluster.killNode(6);
     cluster.killNode(cluster.consensus.getLeaderNodeId(0));
 
@@ -48,7 +48,7 @@ class AccessKeysTest {
   @Test
   void revokesARotatedKeyAfterItsGracePeriod() {
     AccessKey successor =
-        cluster.scheduler.await(keys.rotateKey(key.getId(), Duration.ofMinutes(1)));
+        cluster.scheduler.await(keys.rotateKey(key.getId(), Duration.ofMinutes(1))).newKey();
 
     assertThat(successor.getGrantsList()).isEqualTo(key.getGrantsList());
     assertThat(successor.getSecret()).isNotEqualTo(key.getSecret());

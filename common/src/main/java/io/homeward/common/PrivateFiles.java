@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Set;
 
-/** Writes small files that only their owner can read. */
+/** Writes small files that only their owner can read, and makes existing files private. */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
@@ -20,6 +23,7 @@ public final class PrivateFiles {
   /** Replaces {@code file} atomically and durably, creating its parent directories. */
   public static void write(Path file, byte[] content) throws IOException {
     if (Files.exists(file) && Arrays.equals(Files.readAllBytes(file), content)) {
+      restrictToOwner(file);
       return;
     }
     Path directory = file.toAbsolutePath().resolveSibling("");
@@ -29,5 +33,13 @@ public final class PrivateFiles {
     Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
     DurableFiles.syncPath(directory);
+  }
+
+  /** Removes the permissions of the group and of others from a file or directory. */
+  public static void restrictToOwner(Path path) throws IOException {
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+    if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+      Files.setPosixFilePermissions(path, permissions);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.homeward.gateway;
 
+import io.homeward.cluster.AccessKeys;
 import io.homeward.cluster.BucketClient;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterSnapshot;
@@ -134,7 +135,11 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<AccessKey>> findAccessKey(String accessKeyId) {
-    return findInMap(snapshot -> snapshot.findAccessKey(accessKeyId));
+    return findInMap(snapshot -> snapshot.findAccessKey(accessKeyId))
+        .thenApply(
+            found ->
+                found.filter(
+                    key -> !AccessKeys.isExpired(key, context.getScheduler().getEpochMillis())));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.homeward.operations;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import io.homeward.cluster.AccessKeys;
 import io.homeward.operations.api.AdminMessages.BucketInfo;
 import io.homeward.operations.api.AdminMessages.BucketList;
 import io.homeward.operations.api.AdminMessages.BucketSettings;
@@ -51,7 +52,7 @@ final class AccessAdmin {
   private KeyList listKeys() {
     return new KeyList(
         context.cluster().getView().refresh().join().getMap().getAccessKeysList().stream()
-            .map(key -> describeKey(key, null))
+            .map(key -> describeKey(key, null, null, null))
             .toList());
   }
 
@@ -59,18 +60,24 @@ final class AccessAdmin {
     checkArgument(
         !request.isAdmin() || request.scopes().isEmpty(),
         "An admin key may do everything, so it cannot have scopes");
+    checkArgument(
+        !request.isMonitoring() || (!request.isAdmin() && request.scopes().isEmpty()),
+        "A monitoring key cannot have admin rights or scopes");
     AccessKey template =
         AccessKey.newBuilder()
             .setIsAdmin(request.isAdmin())
+            .setIsMonitoring(request.isMonitoring())
             .setDescription(request.description())
             .addAllGrants(request.scopes().stream().map(AccessAdmin::createGrant).toList())
             .build();
+    template.getGrantsList().forEach(ScopeChecks::checkGrant);
     checkArgument(
         template.getSerializedSize() <= MAX_KEY_SIZE_BYTES,
         "A key's scopes and description may take at most %s bytes",
         MAX_KEY_SIZE_BYTES);
     AccessKey key = context.services().accessKeys().createKey(template).join();
-    return describeKey(key, key.getSecret());
+    return describeKey(
+        key, key.getSecret(), null, ScopeChecks.listWarnings(key, context.getSnapshot()));
   }
 
   private KeyInfo rotateKey(KeyRotation request) {
@@ -78,17 +85,19 @@ final class AccessAdmin {
         request.graceMillis() >= 0 && request.graceMillis() <= Duration.ofDays(365).toMillis(),
         "graceMillis=%s must be from zero to one year",
         request.graceMillis());
-    AccessKey key =
+    AccessKeys.Rotation rotation =
         context
             .services()
             .accessKeys()
             .rotateKey(request.accessKey(), Duration.ofMillis(request.graceMillis()))
             .join();
-    return describeKey(key, key.getSecret());
+    return describeKey(
+        rotation.newKey(), rotation.newKey().getSecret(), rotation.unconfirmedNames(), null);
   }
 
   private Revocation revokeKey(Name request) {
-    return new Revocation(context.services().accessKeys().revokeKey(request.name()).join());
+    context.services().accessKeys().revokeKey(request.name()).join();
+    return new Revocation(true);
   }
 
   private BucketList listBuckets() {
@@ -139,11 +148,16 @@ final class AccessAdmin {
     return Ascii.toLowerCase(action.name().substring("ACTION_".length()));
   }
 
-  private static KeyInfo describeKey(AccessKey key, @Nullable String secret) {
+  private static KeyInfo describeKey(
+      AccessKey key,
+      @Nullable String secret,
+      @Nullable List<String> unconfirmedBy,
+      @Nullable List<String> warnings) {
     return new KeyInfo(
         key.getId(),
         secret,
         key.getIsAdmin(),
+        key.getIsMonitoring(),
         key.getGrantsList().stream()
             .map(
                 grant ->
@@ -156,6 +170,8 @@ final class AccessAdmin {
         Instant.ofEpochMilli(key.getCreatedAtMillis()).toString(),
         key.getRevokeAtMillis() == 0
             ? null
-            : Instant.ofEpochMilli(key.getRevokeAtMillis()).toString());
+            : Instant.ofEpochMilli(key.getRevokeAtMillis()).toString(),
+        unconfirmedBy,
+        warnings);
   }
 }

@@ -41,13 +41,18 @@ public final class OperationsNode {
       String authorityCertificate,
       RandomGenerator random) {
     this.context = context;
-    router = new AdminRouter(context.cluster().getView());
+    router =
+        new AdminRouter(
+            context.cluster().getView(),
+            context.cluster().getVersionSurvey(),
+            context.rpc().getScheduler()::getEpochMillis);
     var localState = new LocalState(context.cluster(), roles, meters);
     registerRpcMethods(rpcServer, localState);
     new IndexFileCheck(context).registerMethod(rpcServer);
-    router.addPublicPage("/live", () -> HttpReply.createText(HttpReply.OK, "live\n"));
-    router.addPublicPage("/ready/uploads", () -> describeReadiness(localState.isReadyForUploads()));
-    router.addPublicPage("/ready/reads", () -> describeReadiness(localState.isReadyForReads()));
+    router.addHealthCheck("/live", () -> HttpReply.createText(HttpReply.OK, "live\n"));
+    router.addHealthCheck(
+        "/ready/uploads", () -> describeReadiness(localState.isReadyForUploads()));
+    router.addHealthCheck("/ready/reads", () -> describeReadiness(localState.isReadyForReads()));
     router.addPage("/metrics", () -> scrapeMetrics(meters));
     router.addPage("/metrics/cluster", this::scrapeClusterMetrics);
     router.addMethod(AdminMethods.GET_STATUS, _ -> StatusCollector.collectStatus(context));
@@ -55,6 +60,9 @@ public final class OperationsNode {
     router.addMethod(AdminMethods.LIST_LOST_KEYS, new LostKeyFinder(context)::listLostKeys);
     router.addMethod(
         AdminMethods.CHECK_CONSISTENCY, request -> checkConsistency(request.verifyBlocks()));
+    router.requireClientHeader(AdminMethods.CHECK_CONSISTENCY);
+    router.permitMonitoring(
+        AdminMethods.GET_STATUS, AdminMethods.LOCATE_OBJECT, AdminMethods.LIST_BUCKETS);
     new AccessAdmin(context).registerRoutes(router);
     new FoundingAdmin(context, authorityCertificate).registerRoutes(router);
     new NodeOperations(context).registerRoutes(router);

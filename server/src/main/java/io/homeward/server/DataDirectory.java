@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.common.DurableFiles;
+import io.homeward.common.PrivateFiles;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
@@ -12,8 +13,10 @@ import io.homeward.server.config.YamlFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +27,7 @@ import java.util.stream.Stream;
 public final class DataDirectory implements Closeable {
   static final int FORMAT_VERSION = 1;
   static final String IDENTITY_FILE_NAME = "identity.yaml";
+  static final String CONSENSUS_NAME = "consensus";
   private static final String LOCK_FILE_NAME = ".lock";
 
   /** The content of the identity file. */
@@ -51,6 +55,7 @@ public final class DataDirectory implements Closeable {
       } else {
         initialize(path, expected);
       }
+      restrictToOwner(path);
       return new DataDirectory(path, channel);
     } catch (IOException | RuntimeException e) {
       channel.close();
@@ -77,6 +82,26 @@ public final class DataDirectory implements Closeable {
       // Unlike createDirectory, this tolerates a node that creates a shared parent concurrently.
       Files.createDirectories(directory);
       DurableFiles.syncPath(parent);
+    }
+  }
+
+  /**
+   * Release 0.1.0 left the files of the index, which hold every access key, readable by all users.
+   */
+  private static void restrictToOwner(Path path) throws IOException {
+    UserPrincipal owner = Files.getOwner(path.resolve(IDENTITY_FILE_NAME));
+    // A private directory protects the object bytes below it, so those many files are not visited.
+    try (Stream<Path> topLevel = Files.walk(path, 1, FileVisitOption.FOLLOW_LINKS);
+        Stream<Path> index =
+            Files.isDirectory(path.resolve(CONSENSUS_NAME))
+                ? Files.walk(path.resolve(CONSENSUS_NAME), FileVisitOption.FOLLOW_LINKS)
+                : Stream.empty()) {
+      for (Path entry : Stream.concat(topLevel, index).toList()) {
+        // A mount point and its lost+found may belong to root.
+        if (Files.getOwner(entry).equals(owner)) {
+          PrivateFiles.restrictToOwner(entry);
+        }
+      }
     }
   }
 

@@ -67,6 +67,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Returns once the node listens on all its ports. A new node first waits to join. */
   public void start() throws IOException {
+    FileCreationMask.restrictToOwner();
     NodeServices services = joinCluster();
     var roles = new NodeRoles(config, services, shutdown);
     Supplier<DiskUsage> diskUsage =
@@ -125,7 +126,7 @@ public final class NodeRuntime implements AutoCloseable {
             createRandom());
     Optional<ReloadingTlsContext> tls =
         config
-            .https()
+            .findAdminCertificate()
             .map(files -> new ReloadingTlsContext(files.certificateFile(), files.privateKeyFile()));
     // It closes with the event loops, so that it answers "not ready" while S3 requests drain.
     operations.startServer(
@@ -163,7 +164,7 @@ public final class NodeRuntime implements AutoCloseable {
                 "consensus",
                 new RaftHost(
                     nodeId,
-                    directory.createSubdirectory("consensus"),
+                    directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
                     config.consensus(),
                     controlClient,
                     rpc,

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +34,27 @@ class DataDirectoryTest {
         .hasMessageContainingAll("cluster_id=cluster-a", "cluster_id=cluster-b");
     assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-a", 8))
         .hasMessageContainingAll("node_id=7", "node_id=8");
+  }
+
+  @Test
+  void makesTheFilesOfAnEarlierReleasePrivate() throws IOException {
+    DataDirectory.open(directory, "cluster-a", 7).close();
+    Path log =
+        Files.createFile(
+            Files.createDirectories(directory.resolve("consensus/log")).resolve("000004.log"));
+    List<Path> paths =
+        List.of(
+            directory, Files.createDirectory(directory.resolve("extents")), log.getParent(), log);
+    for (Path path : paths) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    DataDirectory.open(directory, "cluster-a", 7).close();
+
+    for (Path path : paths) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .isEqualTo("rwx------");
+    }
   }
 
   @Test

@@ -1,8 +1,11 @@
 package io.homeward.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Booleans;
 import io.homeward.bench.UnitConverters.ToDuration;
+import io.homeward.cli.AdminTarget;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.KeyList;
@@ -13,9 +16,11 @@ import io.homeward.operations.api.AdminMessages.Revocation;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.KeyInfo;
 import io.homeward.operations.api.KeyInfo.Scope;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,6 +50,11 @@ public final class KeyCommands {
     private boolean isAdmin;
 
     @Option(
+        names = "--monitoring",
+        description = "Allow only the metrics, the console, `status`, `locate` and `bucket list`.")
+    private boolean isMonitoring;
+
+    @Option(
         names = "--bucket",
         paramLabel = "NAME",
         description = "A bucket that the key may use, or '*' for all. May be repeated.")
@@ -68,10 +78,12 @@ public final class KeyCommands {
 
     @Override
     KeyInfo fetchAnswer(AdminClient client) {
-      checkArgument(isAdmin == buckets.isEmpty(), "Give either --admin or at least one --bucket");
       checkArgument(
-          !isAdmin || (prefixes.isEmpty() && actions.isEmpty()),
-          "--prefix and --actions cannot limit an --admin key");
+          Booleans.countTrue(isAdmin, isMonitoring, !buckets.isEmpty()) == 1,
+          "Give either --admin, --monitoring or at least one --bucket");
+      checkArgument(
+          !buckets.isEmpty() || (prefixes.isEmpty() && actions.isEmpty()),
+          "--prefix and --actions need a --bucket");
       List<String> grantedPrefixes = prefixes.isEmpty() ? List.of("") : prefixes;
       List<String> grantedActions =
           actions.isEmpty() ? List.of("read", "write", "delete", "list") : actions;
@@ -82,7 +94,13 @@ public final class KeyCommands {
                       grantedPrefixes.stream()
                           .map(prefix -> new Scope(bucket, prefix, grantedActions)))
               .toList();
-      return client.call(AdminMethods.CREATE_KEY, new NewKey(isAdmin, scopes, description));
+      return client.call(
+          AdminMethods.CREATE_KEY, new NewKey(isAdmin, isMonitoring, scopes, description));
+    }
+
+    @Override
+    void checkAnswer(KeyInfo key) {
+      Objects.requireNonNullElse(key.warnings(), List.<String>of()).forEach(this::printNotice);
     }
 
     @Override
@@ -104,15 +122,18 @@ public final class KeyCommands {
       for (KeyInfo key : list.keys()) {
         table.addRow(
             key.accessKey(),
-            key.isAdmin() ? "admin" : formatScopes(key.scopes()),
+            formatRights(key),
             key.revokeAt() == null ? "-" : key.revokeAt(),
             key.description());
       }
       table.print(output);
     }
 
-    private static String formatScopes(List<Scope> scopes) {
-      return scopes.stream()
+    private static String formatRights(KeyInfo key) {
+      if (key.isAdmin() || key.isMonitoring()) {
+        return key.isAdmin() ? "admin" : "monitoring";
+      }
+      return key.scopes().stream()
           .map(
               scope ->
                   "%s/%s*:%s"
@@ -143,6 +164,16 @@ public final class KeyCommands {
     }
 
     @Override
+    void checkAnswer(KeyInfo key) throws IOException {
+      replaceStoredKey(accessKey, key.accessKey(), Objects.requireNonNull(key.secretKey()));
+      checkState(
+          key.unconfirmedBy() == null || key.unconfirmedBy().isEmpty(),
+          "The new key is valid, but %s did not confirm the expiry of key=%s and may accept it until they are reachable",
+          key.unconfirmedBy(),
+          accessKey);
+    }
+
+    @Override
     void printText(KeyInfo key, PrintWriter output) {
       printCredentials(key, output);
     }
@@ -160,11 +191,19 @@ public final class KeyCommands {
 
     @Override
     void printText(Revocation revocation, PrintWriter output) {
-      output.println(
-          revocation.isEnforced()
-              ? "Revoked. No request that starts from now on can use the key."
-              : "Revoked, but a shard is unreachable. Gateways in its partition may accept the key"
-                  + " for that shard's objects until the partition ends.");
+      if (revocation.isEnforced()) {
+        output.println("Revoked. No request that starts from now on can use the key.");
+      }
+    }
+
+    @Override
+    void checkAnswer(Revocation revocation) throws IOException {
+      AdminTarget caller = resolveTarget();
+      replaceStoredKey(accessKey, caller.accessKey(), caller.secretKey());
+      checkState(
+          revocation.isEnforced(),
+          "key=%s is removed from the cluster map, but an unreachable shard may still accept it",
+          accessKey);
     }
   }
 }

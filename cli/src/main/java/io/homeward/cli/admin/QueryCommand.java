@@ -14,8 +14,8 @@ abstract class QueryCommand<R> extends AdminCommand {
 
   abstract void printText(R answer, PrintWriter output);
 
-  /** Throws if the printed {@code answer} should end the command with an error. */
-  void checkAnswer(R answer) {}
+  /** Acts on the printed {@code answer}, and throws if it should end the command with an error. */
+  void checkAnswer(R answer) throws IOException {}
 
   @Override
   final void run(AdminClient client, PrintWriter output) throws IOException {

@@ -44,6 +44,10 @@ final class DevTopology {
         Optional.empty(),
         Optional.of(state.parameters().shardCount()),
         state.parameters().https() ? Optional.of(List.of("localhost")) : Optional.empty(),
+        // Loopback needs no encryption, and a browser would warn about the console's certificate.
+        /* adminHttps= */ Optional.of(false),
+        /* smallRegions= */ Optional.of(
+            nodes.stream().map(Topology.Node::region).distinct().toList()),
         shared,
         nodes);
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Writes the certificates and configurations of a cluster into a directory. A later run keeps the
@@ -53,8 +54,9 @@ public final class ClusterGenerator {
         !isNewCluster || !Files.exists(directory.resolve(ClusterFile.NAME)),
         "%s is missing from the directory of an existing cluster; copy it from any node",
         mapFile);
-    NodeRegistry registry =
-        (isNewCluster ? NodeRegistry.EMPTY : NodeRegistry.read(directory)).register(topology);
+    NodeRegistry previous = isNewCluster ? NodeRegistry.EMPTY : NodeRegistry.read(directory);
+    NodeRegistry registry = previous.register(topology);
+    boolean hasAdminHttps = topology.adminHttps().orElse(!hasPlainAdminEndpoint());
     List<NodeBundle> bundles =
         topology.nodes().stream()
             .map(
@@ -63,9 +65,13 @@ public final class ClusterGenerator {
                         getBundleDirectory(directory, node.name()),
                         topology,
                         node,
-                        registry.getId(node)))
+                        registry.getId(node),
+                        hasAdminHttps))
             .toList();
     checkDistinctAddresses(bundles);
+    PlacementChecks.checkTopology(
+        topology,
+        previous.nodes().stream().map(NodeRegistry.Entry::region).collect(Collectors.toSet()));
     ClusterMap initialMap =
         isNewCluster
             ? createInitialMap(bundles)
@@ -86,6 +92,12 @@ public final class ClusterGenerator {
     ClusterFile clusterFile = createClusterFile(initialMap, bundles);
     clusterFile.write(directory);
     return clusterFile;
+  }
+
+  /** Running nodes keep their scheme until they restart, so only the operator changes it. */
+  private boolean hasPlainAdminEndpoint() throws IOException {
+    return Files.exists(directory.resolve(ClusterFile.NAME))
+        && ClusterFile.read(directory).hasPlainAdminEndpoint();
   }
 
   private static Path getBundleDirectory(Path directory, String nodeName) {

@@ -42,6 +42,13 @@ public final class GenerateCommand implements Callable<Integer> {
             the admin credentials.
             """,
             cluster.nodes().size(), String.join(", ", cluster.regions().keySet()), directory);
+    if (cluster.hasPlainAdminEndpoint()) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "Admin credentials cross the network unencrypted. Set admin_https: true in "
+                  + topologyFile);
+    }
     return 0;
   }
 }

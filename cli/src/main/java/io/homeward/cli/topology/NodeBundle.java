@@ -28,7 +28,8 @@ record NodeBundle(
   private static final String HTTPS_KEY_NAME = "https.key";
 
   /** Builds and validates the configuration of {@code node}, without writing anything. */
-  static NodeBundle create(Path directory, Topology topology, Topology.Node node, int id) {
+  static NodeBundle create(
+      Path directory, Topology topology, Topology.Node node, int id, boolean hasAdminHttps) {
     List<NodeRole> roles = node.getRoles(topology.homeRegion());
     Section identity =
         Section.EMPTY
@@ -48,11 +49,14 @@ record NodeBundle(
             .with("cluster.peers_file", "peers.yaml")
             .with("tls.certificate_file", "node.crt")
             .with("tls.private_key_file", "node.key");
-    if (topology.httpsNames().isPresent()) {
+    Optional<List<String>> httpsNames =
+        topology.httpsNames().or(() -> hasAdminHttps ? Optional.of(List.of()) : Optional.empty());
+    if (httpsNames.isPresent()) {
+      String section = topology.httpsNames().isPresent() ? "https" : "admin_https";
       defaults =
           defaults
-              .with("https.certificate_file", HTTPS_CERTIFICATE_NAME)
-              .with("https.private_key_file", HTTPS_KEY_NAME);
+              .with(section + ".certificate_file", HTTPS_CERTIFICATE_NAME)
+              .with(section + ".private_key_file", HTTPS_KEY_NAME);
     }
     Section settings = topology.settings().merge(node.settings());
     try {
@@ -63,7 +67,7 @@ record NodeBundle(
       }
       Section document = defaults.merge(settings);
       NodeConfig config = new RecordBinder(directory).bind(document, NodeConfig.class);
-      return new NodeBundle(directory, document, config, topology.httpsNames());
+      return new NodeBundle(directory, document, config, httpsNames);
     } catch (ConfigurationException e) {
       throw new ConfigurationException("node " + node.name() + ": " + e.getMessage(), e);
     }

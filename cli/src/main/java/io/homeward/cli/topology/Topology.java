@@ -18,6 +18,9 @@ import java.util.Set;
  * @param shardCount index shards per home region; fixed when the cluster is first generated
  * @param httpsNames if present, nodes serve HTTPS with a certificate of the cluster's authority,
  *     valid for their host and these names
+ * @param adminHttps whether the admin port has HTTPS even if the S3 port has not. By default it
+ *     has, except in a cluster that was generated without.
+ * @param smallRegions the regions that are meant to have fewer than three nodes
  * @param settings applied to every node
  */
 public record Topology(
@@ -25,6 +28,8 @@ public record Topology(
     Optional<String> bucket,
     Optional<Integer> shardCount,
     Optional<List<String>> httpsNames,
+    Optional<Boolean> adminHttps,
+    Optional<List<String>> smallRegions,
     Section settings,
     List<Node> nodes) {
   public static final String DEFAULT_BUCKET = "clips";

@@ -21,6 +21,7 @@ class ClusterGeneratorTest {
   private static final String TOPOLOGY =
       """
       home_region: sin
+      small_regions: [usw]
       settings: {log: {level: warn, format: text}}
       nodes:
         - {name: sin-1, region: sin, host: 127.0.1.1}
@@ -81,6 +82,8 @@ class ClusterGeneratorTest {
           sin-5, region: sin      | sin-5, region: usw      | has 4 nodes with the role index
           home_region: sin        | home_region: fra        | no node is in home_region=fra
           {log: {level: debug}}   | {node: {id: 1}}         | node is generated
+          region: usw             | region: uws             | region=uws has only the nodes [usw-1]
+          region: sin, host       | failure_domain: a, region: sin, host | all index nodes of region=sin
           """)
   void writesNothingForAnInvalidTopology(String original, String changed, String expectedMessage) {
     assertThatThrownBy(() -> generate(TOPOLOGY.replace(original, changed)))
@@ -97,6 +100,30 @@ class ClusterGeneratorTest {
         .hasMessageContaining("was created with shard_count=4");
     assertThatThrownBy(() -> generate(TOPOLOGY.replace("region: usw", "region: fra")))
         .hasMessageContaining("usw-1 cannot move from region=usw");
+  }
+
+  @Test
+  void refusesTwoSpellingsOfAFailureDomain() throws IOException {
+    String topology =
+        TOPOLOGY
+            .replace("sin-1,", "sin-1, failure_domain: %s,")
+            .replace("sin-2,", "sin-2, failure_domain: %s,");
+
+    assertThatThrownBy(() -> generate(topology.formatted("Rack-A", "rack_a")))
+        .hasMessageContaining("spell them alike");
+    assertThat(generate(topology.formatted("rack-1-12", "rack-11-2")).nodes()).hasSize(6);
+  }
+
+  @Test
+  void givesANewClusterAnHttpsAdminPortAndKeepsAPlainOne() throws IOException {
+    ClusterFile.Node node = generate(TOPOLOGY).nodes().getFirst();
+    assertThat(node.adminEndpoint()).hasScheme("https");
+    assertThat(node.endpoint()).hasScheme("http");
+    assertThat(readConfig("sin-1").cluster().readInitialMap().getAccessKeysList()).isEmpty();
+
+    generate(TOPOLOGY + "admin_https: false\n");
+
+    assertThat(generate(TOPOLOGY).hasPlainAdminEndpoint()).isTrue();
   }
 
   private ClusterFile generate(String topology) throws IOException {

@@ -74,7 +74,7 @@ public final class IndexAccess {
    * The map is no older than the one that authorized the request, so a bucket that it lacks was
    * deleted while the request ran, or was found deleted by a linearizable read.
    */
-  private static BucketRef authorizeAccess(BucketAccess access, ClusterSnapshot snapshot) {
+  private BucketRef authorizeAccess(BucketAccess access, ClusterSnapshot snapshot) {
     String name = access.bucket().getName();
     Bucket bucket = snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name));
     if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())) {
@@ -85,7 +85,10 @@ public final class IndexAccess {
     boolean isGranted =
         key == null
             ? bucket.getPolicyJson().equals(access.bucket().getPolicyJson())
-            : snapshot.findAccessKey(key.getId()).filter(now -> grantsSame(now, key)).isPresent();
+            : snapshot
+                .findValidAccessKey(key.getId(), context.getScheduler().getEpochMillis())
+                .filter(now -> grantsSame(now, key))
+                .isPresent();
     if (!isGranted) {
       throw new ObjectStoreException(
           Reason.ACCESS_WITHDRAWN, "Access was withdrawn while the request ran.");

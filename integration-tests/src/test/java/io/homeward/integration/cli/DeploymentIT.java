@@ -10,6 +10,9 @@ import io.homeward.integration.harness.S3Clients;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestFiles;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -74,6 +77,8 @@ class DeploymentIT {
       runAsOperator(scripts.get(4));
       runAsOperator(scripts.get(5));
       uploadAndReadBack("usw-1", "first");
+      assertThat(getPlainStatusCode(ports.basePort() + 1, "/live")).isEqualTo(200);
+      assertThat(getPlainStatusCode(ports.basePort() + 1, "/api/status")).isEqualTo(403);
       waitUntil(
           "the copy home",
           () ->
@@ -92,6 +97,17 @@ class DeploymentIT {
               .findFirst()
               .orElseThrow();
       assertThat(new ObjectMapper().readTree(logLine).get("node").asText()).isEqualTo("usw-4");
+    }
+  }
+
+  private static int getPlainStatusCode(int port, String path) throws IOException {
+    var connection =
+        (HttpURLConnection)
+            URI.create("http://127.0.1.1:" + port + path).toURL().openConnection(Proxy.NO_PROXY);
+    try {
+      return connection.getResponseCode();
+    } finally {
+      connection.disconnect();
     }
   }
 

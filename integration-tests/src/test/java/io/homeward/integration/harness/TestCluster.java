@@ -315,7 +315,7 @@ public class TestCluster extends ClusterLifecycle {
   }
 
   @Override
-  void closeClients() {
+  public void closeClients() {
     clients.values().forEach(S3Client::close);
     clients.clear();
   }

@@ -11,12 +11,20 @@ import io.homeward.cli.ClusterFile;
 import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -81,12 +89,7 @@ class AdminIT {
     try (S3Client client = createClient("usw-5", key)) {
       putObject(client, "before-revocation");
       CLUSTER.partition("sin", "usw");
-      CommandResult revocation = CLUSTER.run("key", "revoke", getId(key), "--json").assertSuccess();
-      if (!revocation.parseJson().required("is_enforced").asBoolean()) {
-        waitUntil(
-            "every shard to know of the revocation",
-            () -> assertThat(CLUSTER.getStatus().toString()).doesNotContain("A revocation"));
-      }
+      CLUSTER.run("key", "revoke", getId(key)).assertSuccess();
 
       CLUSTER.heal();
 
@@ -151,6 +154,133 @@ class AdminIT {
     assertFailure(CLUSTER.run("node", "decommission", "sin-1"), "add a node first");
     assertFailure(CLUSTER.run("region", "remove", "sin"), "home region");
     assertFailure(CLUSTER.run("region", "remove-lost", "usw"), "--accept-data-loss");
+  }
+
+  @Test
+  void refusesRequestsThatAnotherSiteCauses() throws Exception {
+    String fsck = "/api/fsck?verify_blocks=true";
+    assertThat(send(createAdminRequest(fsck)).statusCode()).isEqualTo(403);
+    assertThat(send(createAdminRequest(fsck).header("X-Requested-With", "test")).statusCode())
+        .isEqualTo(200);
+    assertThat(
+            send(createAdminRequest("/api/status").header("Origin", "http://example.com"))
+                .statusCode())
+        .isEqualTo(403);
+    Map.of("cross-site", 403, "same-site", 403, "same-origin", 200)
+        .forEach(
+            (site, expectedStatus) ->
+                assertThat(
+                        getStatusCode(
+                            createAdminRequest("/api/status").header("Sec-Fetch-Site", site)))
+                    .as(site)
+                    .isEqualTo(expectedStatus));
+    assertThat(send(createAdminRequest("/").header("Sec-Fetch-Site", "cross-site")).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void answersHealthChecksBesideIdleConnections() throws Exception {
+    URI endpoint = CLUSTER.getNode("sin").adminEndpoint();
+    List<Socket> idleSockets = new ArrayList<>();
+    try {
+      for (int count = 0; count < 1000; count++) {
+        idleSockets.add(new Socket(endpoint.getHost(), endpoint.getPort()));
+      }
+
+      assertThat(send(createRequest("sin", "/live")).statusCode()).isEqualTo(200);
+      assertThat(send(createAdminRequest("/api/status")).statusCode()).isEqualTo(200);
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void limitsAMonitoringKeyToReadingTheState() {
+    JsonNode key = createKey("--monitoring");
+    CLUSTER.putObject("usw", "monitored", CONTENT);
+    for (String path :
+        List.of(
+            "/",
+            "/metrics",
+            "/metrics/cluster",
+            "/api/status",
+            "/api/uploads",
+            "/api/locate?bucket=clips&key=monitored")) {
+      assertThat(getStatusCode(createRequest(path, getId(key), getSecret(key))))
+          .as(path)
+          .isEqualTo(200);
+    }
+    for (String path :
+        List.of("/api/keys", "/api/keys/create", "/api/demo", "/api/groups/force-resume")) {
+      assertThat(getStatusCode(createRequest(path, getId(key), getSecret(key))))
+          .as(path)
+          .isEqualTo(403);
+    }
+    try (S3Client client = createClient("usw", key)) {
+      assertForbidden(() -> client.getObject(request -> request.bucket(BUCKET).key("monitored")));
+    }
+  }
+
+  @Test
+  void namesScopesThatMatchNothing() {
+    assertFailure(CLUSTER.run("key", "create", "--bucket", "s3://clips"), "bucket=s3://clips");
+    assertFailure(
+        CLUSTER.run("key", "create", "--bucket", BUCKET, "--prefix", "alice/*"), "prefix=alice/*");
+    assertFailure(
+        CLUSTER.run("key", "create", "--bucket", BUCKET, "--prefix", "a".repeat(1025)),
+        "1024 bytes");
+    assertFailure(
+        CLUSTER.run("key", "create", "--bucket", BUCKET, "--prefix", "a/", "--actions", "manage"),
+        "whole buckets");
+    assertThat(
+            CLUSTER
+                .run("key", "create", "--bucket", "clisp", "--prefix", "/alice")
+                .assertSuccess()
+                .errors())
+        .contains("bucket=clisp does not exist", "prefix=/alice");
+    assertThat(
+            CLUSTER
+                .run("key", "create", "--bucket", BUCKET, "--prefix", "alice/")
+                .assertSuccess()
+                .errors())
+        .isEmpty();
+  }
+
+  @Test
+  void keepsClusterJsonUsableAfterARotationOfItsKey() throws Exception {
+    ClusterFile original = CLUSTER.readClusterFile();
+
+    CLUSTER.run("key", "rotate", original.accessKey(), "--grace-period", "0s").assertSuccess();
+
+    CLUSTER.closeClients();
+    assertThat(
+            send(createRequest("/api/status", original.accessKey(), original.secretKey()))
+                .statusCode())
+        .isEqualTo(401);
+    CLUSTER.run("status").assertSuccess();
+  }
+
+  @Test
+  void keepsEveryFilePrivate() throws IOException {
+    try (Stream<Path> paths = Files.walk(CLUSTER.getDataDirectory("sin-1").resolve("consensus"))) {
+      assertThat(paths.toList())
+          .hasSizeGreaterThan(10)
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .as("%s", path)
+                      .endsWith("------"));
+    }
+  }
+
+  private static int getStatusCode(HttpRequest.Builder request) {
+    try {
+      return send(request).statusCode();
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static JsonNode createKey(String... options) {

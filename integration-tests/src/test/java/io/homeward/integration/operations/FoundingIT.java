@@ -68,9 +68,11 @@ class FoundingIT {
     assertRefusalOfAnotherAuthority();
     CLUSTER.run("init").assertSuccess();
     // The second history issues the ids of the first again, so it takes the replicas for retired.
-    for (int number = 0; number < OBJECT_COUNT; number++) {
-      String key = "second-" + number;
-      waitUntil("an upload", () -> CLUSTER.putObject("sin", key, new byte[1000]));
+    // Each start of a gateway registers extents.
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      waitUntil("an upload", () -> CLUSTER.putObject("sin", "second", new byte[1000]));
+      CLUSTER.kill("sin");
+      CLUSTER.start("sin");
     }
     CLUSTER.setBandwidth("sin", "usw", "1Gbps");
     CLUSTER.heal();

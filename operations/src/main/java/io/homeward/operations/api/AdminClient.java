@@ -99,6 +99,7 @@ public final class AdminClient {
     HttpURLConnection connection =
         openConnection(endpoint, method.path() + (isQuery ? encodeQuery(request) : ""), timeout);
     connection.setRequestProperty("Authorization", authorization);
+    connection.setRequestProperty(AdminMethod.CLIENT_HEADER, "homeward");
     if (!isQuery) {
       byte[] body = AdminJson.MAPPER.writeValueAsBytes(request);
       connection.setDoOutput(true);
@@ -120,7 +121,7 @@ public final class AdminClient {
 
   private static String readError(HttpURLConnection connection, int statusCode) throws IOException {
     if (statusCode == AdminException.UNAUTHORIZED) {
-      return "The credentials are not those of an admin key";
+      return "The credentials are not those of an admin or monitoring key";
     }
     try (InputStream body = connection.getErrorStream()) {
       return body == null

@@ -4,6 +4,7 @@ package io.homeward.operations.api;
 public final class AdminException extends RuntimeException {
   public static final int BAD_REQUEST = 400;
   public static final int UNAUTHORIZED = 401;
+  public static final int FORBIDDEN = 403;
   public static final int NOT_FOUND = 404;
   public static final int UNAVAILABLE = 503;
 

@@ -20,7 +20,8 @@ public final class AdminMessages {
   public record Name(String name) {}
 
   /** Describes a key to create. */
-  public record NewKey(boolean isAdmin, List<KeyInfo.Scope> scopes, String description) {}
+  public record NewKey(
+      boolean isAdmin, boolean isMonitoring, List<KeyInfo.Scope> scopes, String description) {}
 
   /** Replaces a key, which stays valid for {@code graceMillis}. */
   public record KeyRotation(String accessKey, long graceMillis) {}
@@ -28,7 +29,7 @@ public final class AdminMessages {
   /** All access keys, without their secrets. */
   public record KeyList(List<KeyInfo> keys) {}
 
-  /** {@code isEnforced} is false if a shard was unreachable. It learns of it when it is back. */
+  /** Only release 0.1.0 answers with a false {@code isEnforced}; later ones answer 503 instead. */
   public record Revocation(boolean isEnforced) {}
 
   /** A bucket and its settings. */

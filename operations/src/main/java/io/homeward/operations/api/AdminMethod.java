@@ -6,6 +6,9 @@ package io.homeward.operations.api;
  */
 public record AdminMethod<Q, R>(
     String path, Kind kind, Class<Q> requestType, Class<R> responseType) {
+  /** A header that a browser sends to another origin only with that origin's consent. */
+  public static final String CLIENT_HEADER = "X-Requested-With";
+
   /** How a method is called and authorized. */
   public enum Kind {
     QUERY,

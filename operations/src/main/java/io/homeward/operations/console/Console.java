@@ -25,11 +25,15 @@ public final class Console {
 
   private Console() {}
 
-  /** Adds the console to the admin port. Every route needs an admin key. */
+  /**
+   * Adds the console to the admin port. Only its demo needs an admin key; the rest also takes a
+   * monitoring key.
+   */
   public static void registerRoutes(AdminRouter router, OperationsContext context) {
     router.addPage("/", () -> loadAsset("index.html"));
     ASSET_NAMES.forEach(name -> router.addPage("/console/" + name, () -> loadAsset(name)));
     router.addMethod(UploadSurvey.METHOD, _ -> UploadSurvey.collectReport(context));
+    router.permitMonitoring(UploadSurvey.METHOD);
     router.addMethodWithCaller(Demo.METHOD, new Demo(context)::prepareUrls);
   }
 

@@ -4,36 +4,51 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.AccessKey;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.function.LongSupplier;
 
-/** Checks HTTP Basic credentials against the admin keys in the map. */
+/** Checks HTTP Basic credentials against the admin and monitoring keys in the map. */
 final class AdminAuthenticator {
   private static final String SCHEME = "Basic ";
 
   private final ClusterView view;
+  private final MapVersionSurvey survey;
+  private final LongSupplier epochMillis;
 
-  AdminAuthenticator(ClusterView view) {
+  AdminAuthenticator(ClusterView view, MapVersionSurvey survey, LongSupplier epochMillis) {
     this.view = view;
+    this.survey = survey;
+    this.epochMillis = epochMillis;
   }
 
-  /** Returns the caller's key. The map is refreshed on request, or if it lacks the key. */
+  /**
+   * Returns the caller's key. An admin key is confirmed by an index node, or with {@code
+   * needsLatestMap} by the map's leader. A monitoring key is taken from this node's copy, so that a
+   * region stays observable in a partition.
+   */
   AccessKey authenticate(AdminRequest request, boolean needsLatestMap) {
     String[] credentials = decodeCredentials(request);
     ClusterSnapshot snapshot = view.getSnapshot();
     if (needsLatestMap || snapshot.findAccessKey(credentials[0]).isEmpty()) {
-      snapshot = view.refresh().join();
+      return findKey(view.refresh().join(), credentials);
     }
+    AccessKey key = findKey(snapshot, credentials);
+    return key.getIsAdmin() ? findKey(survey.confirmSnapshot().join(), credentials) : key;
+  }
+
+  private AccessKey findKey(ClusterSnapshot snapshot, String[] credentials) {
     return snapshot
-        .findAccessKey(credentials[0])
+        .findValidAccessKey(credentials[0], epochMillis.getAsLong())
         .filter(
             key ->
                 MessageDigest.isEqual(
                     credentials[1].getBytes(UTF_8), key.getSecret().getBytes(UTF_8)))
-        .filter(AccessKey::getIsAdmin)
+        .filter(key -> key.getIsAdmin() || key.getIsMonitoring())
         .orElseThrow(AdminAuthenticator::createRefusal);
   }
 
@@ -59,6 +74,6 @@ final class AdminAuthenticator {
   private static AdminException createRefusal() {
     return new AdminException(
         AdminException.UNAUTHORIZED,
-        "Send an admin access key and its secret as HTTP Basic credentials");
+        "Send an admin or monitoring key and its secret as HTTP Basic credentials");
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.index.IndexException;
@@ -19,11 +20,15 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,18 +41,42 @@ public final class AdminRouter {
 
   private final AdminAuthenticator authenticator;
   private final Map<String, Function<AdminRequest, HttpReply>> routes = new ConcurrentHashMap<>();
+  private final Map<String, Supplier<HttpReply>> healthChecks = new ConcurrentHashMap<>();
+  private final Set<String> monitoringPaths = ConcurrentHashMap.newKeySet();
   private final AtomicReference<String> lastChange = new AtomicReference<>("");
 
-  public AdminRouter(ClusterView view) {
-    authenticator = new AdminAuthenticator(view);
+  public AdminRouter(ClusterView view, MapVersionSurvey survey, LongSupplier epochMillis) {
+    authenticator = new AdminAuthenticator(view, survey, epochMillis);
   }
 
-  /** Serves {@code path} to anyone. */
-  public void addPublicPage(String path, Supplier<HttpReply> page) {
-    routes.put(path, _ -> page.get());
+  /**
+   * Serves {@code path} to anyone, also without TLS. {@code check} runs on an event loop, so it
+   * must not block.
+   */
+  public void addHealthCheck(String path, Supplier<HttpReply> check) {
+    healthChecks.put(path, check);
   }
 
-  /** Serves {@code path} to holders of an admin key. */
+  /** Lets monitoring keys call {@code methods} too. They must change nothing, and be cheap. */
+  public void permitMonitoring(AdminMethod<?, ?>... methods) {
+    Arrays.stream(methods).map(AdminMethod::path).forEach(monitoringPaths::add);
+  }
+
+  /**
+   * Refuses calls of the costly query {@code method}, once added, that a page of another site could
+   * cause.
+   */
+  public void requireClientHeader(AdminMethod<?, ?> method) {
+    routes.computeIfPresent(
+        method.path(),
+        (_, route) ->
+            request -> {
+              CrossSiteGuard.requireClientHeader(request);
+              return route.apply(request);
+            });
+  }
+
+  /** Serves {@code path} to holders of an admin or monitoring key. */
   public void addPage(String path, Supplier<HttpReply> page) {
     routes.put(
         path,
@@ -68,6 +97,12 @@ public final class AdminRouter {
         method.path(),
         request -> {
           AccessKey caller = authenticator.authenticate(request, method.kind() == Kind.CHANGE);
+          if (!caller.getIsAdmin() && !monitoringPaths.contains(method.path())) {
+            throw new AdminException(
+                AdminException.FORBIDDEN,
+                "path=%s needs an admin key, and key=%s is a monitoring key"
+                    .formatted(method.path(), caller.getId()));
+          }
           Q parameters = parseParameters(method, request);
           if (method.kind() != Kind.QUERY) {
             logChange(
@@ -85,8 +120,18 @@ public final class AdminRouter {
             HttpReply.createJson(HttpReply.OK, handler.apply(parseParameters(method, request))));
   }
 
+  Optional<HttpReply> answerHealthCheck(AdminRequest request) {
+    return Optional.ofNullable(healthChecks.get(request.getRawPath())).map(Supplier::get);
+  }
+
   HttpReply handleRequest(AdminRequest request) {
     try {
+      if (request.lacksTls()) {
+        throw new AdminException(
+            AdminException.FORBIDDEN,
+            "Use https:// on this port; only the health checks are served without TLS");
+      }
+      CrossSiteGuard.checkOrigin(request);
       String path = new QueryStringDecoder(request.uri()).path();
       Function<AdminRequest, HttpReply> route = routes.get(path);
       if (route == null) {

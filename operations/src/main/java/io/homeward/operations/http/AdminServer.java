@@ -4,6 +4,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -22,20 +24,30 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP server of the admin port. It answers one request per connection. */
+/**
+ * The HTTP server of the admin port. It answers one request per connection.
+ *
+ * <p>Health checks are never refused for load: they need no request permit, and a new connection
+ * displaces the one that has waited longest for its client.
+ */
 public final class AdminServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
-  private static final int MAX_CONNECTION_COUNT = 512;
+  private static final int MAX_WAITING_CONNECTION_COUNT = 512;
   private static final int MAX_RUNNING_REQUEST_COUNT = 64;
+  private static final byte TLS_HANDSHAKE_RECORD_TYPE = 22;
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
@@ -48,7 +60,12 @@ public final class AdminServer implements AutoCloseable {
   private final Semaphore requestPermits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
   private final ChannelGroup channels;
 
-  /** Listens on {@code address}, with HTTPS if {@code tls} is present. */
+  /** The connections that wait for a request or for the client to read the reply, oldest first. */
+  private final SequencedSet<Channel> waitingChannels = new LinkedHashSet<>();
+
+  /**
+   * Listens on {@code address}, with HTTPS if {@code tls} is present. Health checks may omit it.
+   */
   public AdminServer(
       AdminRouter router,
       EventLoops loops,
@@ -80,21 +97,31 @@ public final class AdminServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel, Optional<ReloadingTlsContext> tls) {
-    if (channels.size() > MAX_CONNECTION_COUNT) {
-      channel.close();
-      return;
-    }
     channels.add(channel);
-    tls.ifPresent(context -> channel.pipeline().addLast(context.createHandler(channel.alloc())));
+    channel.closeFuture().addListener(_ -> stopWaiting(channel));
+    tls.ifPresent(context -> channel.pipeline().addLast(new OptionalTlsHandler(context)));
     channel
         .pipeline()
         .addLast(
             new HttpServerCodec(),
             new HttpObjectAggregator(MAX_BODY_BYTES),
-            new RequestHandler(scheduleClose(channel)));
+            new RequestHandler(waitForClient(channel), tls.isPresent()));
   }
 
-  private static Future<?> scheduleClose(Channel channel) {
+  private synchronized void stopWaiting(Channel channel) {
+    waitingChannels.remove(channel);
+  }
+
+  private synchronized Optional<Channel> startWaiting(Channel channel) {
+    waitingChannels.addLast(channel);
+    return waitingChannels.size() > MAX_WAITING_CONNECTION_COUNT
+        ? Optional.of(waitingChannels.removeFirst())
+        : Optional.empty();
+  }
+
+  /** Closes {@code channel} if it is displaced, or unless the result is cancelled in time. */
+  private Future<?> waitForClient(Channel channel) {
+    startWaiting(channel).ifPresent(Channel::close);
     Future<?> timeout =
         channel
             .eventLoop()
@@ -103,7 +130,7 @@ public final class AdminServer implements AutoCloseable {
     return timeout;
   }
 
-  private static void sendReply(Channel channel, HttpReply reply) {
+  private void sendReply(Channel channel, HttpReply reply) {
     var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -120,14 +147,37 @@ public final class AdminServer implements AutoCloseable {
     if (reply.statusCode() == AdminException.UNAUTHORIZED) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Homeward\"");
     }
-    scheduleClose(channel);
+    waitForClient(channel);
     channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /**
+   * Starts TLS if the client does. The certificate is looked up then, because it may be renewed.
+   */
+  private static final class OptionalTlsHandler extends ByteToMessageDecoder {
+    private final ReloadingTlsContext tls;
+
+    OptionalTlsHandler(ReloadingTlsContext tls) {
+      this.tls = tls;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (input.getByte(input.readerIndex()) == TLS_HANDSHAKE_RECORD_TYPE) {
+        context.pipeline().replace(this, null, tls.createHandler(context.alloc()));
+      } else {
+        context.pipeline().remove(this);
+      }
+    }
   }
 
   private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final Future<?> requestTimeout;
 
-    RequestHandler(Future<?> requestTimeout) {
+    private final boolean offersTls;
+
+    RequestHandler(Future<?> requestTimeout, boolean offersTls) {
+      this.offersTls = offersTls;
       this.requestTimeout = requestTimeout;
     }
 
@@ -137,17 +187,22 @@ public final class AdminServer implements AutoCloseable {
         return;
       }
       Channel channel = context.channel();
+      stopWaiting(channel);
+      var request =
+          new AdminRequest(
+              message.method(),
+              message.uri(),
+              message.headers(),
+              ByteBufUtil.getBytes(message.content()),
+              offersTls && context.pipeline().get(SslHandler.class) == null);
+      Optional<HttpReply> health = router.answerHealthCheck(request);
       if (message.decoderResult().isFailure()) {
         sendReply(channel, HttpReply.createText(AdminException.BAD_REQUEST, "Malformed request\n"));
+      } else if (health.isPresent()) {
+        sendReply(channel, health.get());
       } else if (!requestPermits.tryAcquire()) {
         sendReply(channel, HttpReply.createText(AdminException.UNAVAILABLE, "Too many requests\n"));
       } else {
-        var request =
-            new AdminRequest(
-                message.method(),
-                message.uri(),
-                message.headers(),
-                ByteBufUtil.getBytes(message.content()));
         Thread.ofVirtual().name("admin-request").start(() -> answerRequest(channel, request));
       }
     }

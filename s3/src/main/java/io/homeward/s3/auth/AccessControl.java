@@ -1,16 +1,24 @@
 package io.homeward.s3.auth;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Authorizes requests by the caller's grants and the bucket's policy, on one event loop. */
 public final class AccessControl {
@@ -59,6 +67,27 @@ public final class AccessControl {
     return store
         .findBucket(bucketName)
         .thenApply(bucket -> new BucketAccess(bucket, caller.accessKey()));
+  }
+
+  /**
+   * Like {@link #findVisibleBucket}, for a request that would otherwise reach no index shard. It
+   * looks up a random key, because a shard is what refuses a gateway that has missed a revocation.
+   */
+  public CompletableFuture<BucketAccess> confirmVisibleBucket(Caller caller, String bucketName) {
+    String key = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    return findVisibleBucket(caller, bucketName)
+        .thenCompose(
+            access ->
+                store
+                    .openObject(access, key, new ByteSelection.All(), ReadIntent.INFO_ONLY)
+                    .thenAccept(ObjectReader::close)
+                    .exceptionallyCompose(
+                        failure ->
+                            Futures.unwrap(failure) instanceof ObjectStoreException e
+                                    && e.getReason() == ObjectStoreException.Reason.NO_SUCH_KEY
+                                ? completedFuture(null)
+                                : CompletableFuture.failedFuture(failure))
+                    .thenApply(_ -> access));
   }
 
   public Optional<CorsRules> findCorsRules(Bucket bucket) {

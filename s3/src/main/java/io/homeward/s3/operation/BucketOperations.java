@@ -5,6 +5,7 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Caller;
 import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.BucketNames;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Limits;
@@ -14,25 +15,21 @@ import io.homeward.s3.wire.XmlElement;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.NetUtil;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 
 /** Creates, deletes, lists and locates buckets. A bucket's region is its home region. */
 final class BucketOperations {
-  private static final Pattern BUCKET_NAME = Pattern.compile("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
+
   private static final int MAX_BUCKET_PAGE_SIZE = 10_000;
 
   private BucketOperations() {}
 
   static CompletableFuture<S3Response> createBucket(RequestContext context) {
     String name = context.request().bucketName();
-    if (!BUCKET_NAME.matcher(name).matches()
-        || name.contains("..")
-        || NetUtil.isValidIpV4Address(name)) {
+    if (!BucketNames.isValid(name)) {
       throw S3Error.INVALID_BUCKET_NAME.createException(
           "The bucket name %s must be 3 to 63 lower-case letters, digits, hyphens and single dots,"
               + " start and end with a letter or digit, and not be an IP address",

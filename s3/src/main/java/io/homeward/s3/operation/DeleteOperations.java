@@ -41,7 +41,8 @@ final class DeleteOperations {
 
   static CompletableFuture<S3Response> deleteObjects(RequestContext context) {
     return context
-        .findVisibleBucket()
+        .accessControl()
+        .findVisibleBucket(context.caller(), context.request().bucketName())
         .thenCompose(
             access ->
                 context

@@ -78,7 +78,7 @@ record RequestContext(
   }
 
   CompletableFuture<BucketAccess> findVisibleBucket() {
-    return accessControl.findVisibleBucket(caller, request.bucketName());
+    return accessControl.confirmVisibleBucket(caller, request.bucketName());
   }
 
   PayloadReader createPayloadReader() {

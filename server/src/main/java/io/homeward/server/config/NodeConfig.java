@@ -19,6 +19,7 @@ import java.util.Optional;
  *
  * @param tls authenticates the node to other nodes
  * @param https if present, the S3 and admin ports speak HTTPS
+ * @param adminHttps the admin port's certificate, if {@code https} is absent
  */
 public record NodeConfig(
     NodeIdentity node,
@@ -26,6 +27,7 @@ public record NodeConfig(
     Path dataDirectory,
     CertificateFiles tls,
     Optional<CertificateFiles> https,
+    Optional<CertificateFiles> adminHttps,
     NetworkSettings network,
     LogSettings log,
     S3Settings s3,
@@ -45,6 +47,10 @@ public record NodeConfig(
     return node.roles().contains(role);
   }
 
+  public Optional<CertificateFiles> findAdminCertificate() {
+    return https.or(() -> adminHttps);
+  }
+
   public InetSocketAddress getListenAddress(int port) {
     return new InetSocketAddress(network.listenHost().orElse(node.host()), port);
   }
@@ -59,12 +65,13 @@ public record NodeConfig(
         .addAllRoles(node.roles().stream().map(NodeRole::toMessage).toList())
         .setHost(node.host())
         .setPort(network.rpcPort())
-        .setS3Endpoint(hasRole(NodeRole.GATEWAY) ? formatUrl(network.s3Port()) : "")
-        .setAdminEndpoint(formatUrl(network.adminPort()))
+        .setS3Endpoint(hasRole(NodeRole.GATEWAY) ? formatUrl(https, network.s3Port()) : "")
+        .setAdminEndpoint(formatUrl(findAdminCertificate(), network.adminPort()))
         .build();
   }
 
-  private String formatUrl(int port) {
-    return (https.isPresent() ? "https://" : "http://") + HostAndPort.fromParts(node.host(), port);
+  private String formatUrl(Optional<CertificateFiles> certificate, int port) {
+    return (certificate.isPresent() ? "https://" : "http://")
+        + HostAndPort.fromParts(node.host(), port);
   }
 }

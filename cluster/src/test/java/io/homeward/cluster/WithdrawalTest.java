@@ -1,0 +1,105 @@
+package io.homeward.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.protocol.cluster.AccessKey;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A withdrawal of access holds when it returns, or is reported as failed. */
+class WithdrawalTest {
+  private static final int EDGE_NODE_ID = 10;
+  private static final AccessKey ADMIN_TEMPLATE = AccessKey.newBuilder().setIsAdmin(true).build();
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(TestMaps.createMap(5, 2, "sin", "usw"), 1);
+  private final AccessKeys keys = cluster.getAccessKeys(1);
+
+  @Test
+  void failsAPolicyChangeUntilTheShardsOfTheBucketHaveIt() {
+    cluster.shards.unreachableShardIds.add(2);
+    assertThat(cluster.awaitFailure(cluster.getBuckets(1).setPolicy(TestMaps.BUCKET_NAME, "")))
+        .isEqualTo(Reason.UNAVAILABLE);
+
+    cluster.shards.unreachableShardIds.clear();
+    assertThat(cluster.awaitFailure(cluster.getBuckets(1).setPolicy(TestMaps.BUCKET_NAME, "")))
+        .isNull();
+    assertThat(cluster.shards.minimumVersions)
+        .containsEntry(2, cluster.getSnapshot(1).getMap().getRequiredVersion());
+  }
+
+  @Test
+  void waitsForAShardThatElectsALeader() {
+    AccessKey key = createKey(ADMIN_TEMPLATE);
+    cluster.shards.unreachableShardIds.add(2);
+    cluster.scheduler.schedule(Duration.ofSeconds(5), cluster.shards.unreachableShardIds::clear);
+
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isNull();
+    assertThat(cluster.shards.minimumVersions).containsOnlyKeys(1, 2);
+  }
+
+  @Test
+  void failsARepeatedRevocationInTheSameWay() {
+    AccessKey key = createKey(ADMIN_TEMPLATE);
+    cluster.shards.unreachableShardIds.add(2);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.UNAVAILABLE);
+    }
+
+    cluster.shards.unreachableShardIds.clear();
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.NOT_FOUND);
+  }
+
+  @Test
+  void fencesMapsThatLackAnExpiry() {
+    AccessKey key = createKey(ADMIN_TEMPLATE);
+    long versionWithoutExpiry = cluster.getSnapshot(1).getVersion();
+    cluster.shards.unreachableShardIds.add(2);
+
+    var rotation = cluster.scheduler.await(keys.rotateKey(key.getId(), Duration.ofHours(1)));
+
+    assertThat(rotation.unconfirmedNames()).containsExactly("shard 2");
+    assertThat(cluster.shards.minimumVersions.get(1)).isGreaterThan(versionWithoutExpiry);
+  }
+
+  @Test
+  void confirmsAnAdminKeyWithAnyIndexNodeButNotWithoutOne() {
+    AccessKey key = createKey(ADMIN_TEMPLATE);
+    cluster.isolateRegion("usw");
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isNull();
+    assertThat(cluster.getSnapshot(EDGE_NODE_ID).findAccessKey(key.getId())).isPresent();
+    MapVersionSurvey survey = cluster.getNode(EDGE_NODE_ID).getVersionSurvey();
+    assertThat(cluster.awaitFailure(survey.confirmSnapshot())).isEqualTo(Reason.UNAVAILABLE);
+
+    cluster.consensus.setAvailable(0, false);
+    List.of(1, 2, 3, 4).forEach(cluster::killNode);
+    cluster.network.heal();
+
+    assertThat(cluster.scheduler.await(survey.confirmSnapshot()).findAccessKey(key.getId()))
+        .isEmpty();
+  }
+
+  @Test
+  void failsWhileANodeThatCouldAcceptTheKeyIsUnreachable() {
+    AccessKey adminKey = createKey(ADMIN_TEMPLATE);
+    AccessKey monitoringKey = createKey(AccessKey.newBuilder().setIsMonitoring(true).build());
+
+    cluster.killNode(EDGE_NODE_ID);
+    assertThat(cluster.awaitFailure(keys.revokeKey(monitoringKey.getId())))
+        .isEqualTo(Reason.UNAVAILABLE);
+    cluster.killNode(5);
+    assertThat(cluster.awaitFailure(keys.revokeKey(adminKey.getId())))
+        .isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  private AccessKey createKey(AccessKey template) {
+    AccessKey key = cluster.scheduler.await(keys.createKey(template));
+    cluster.waitUntil(
+        () -> cluster.getSnapshot(EDGE_NODE_ID).findAccessKey(key.getId()).isPresent(), 10);
+    return key;
+  }
+}
