@@ -1,0 +1,212 @@
+#!/usr/bin/env bash
+# Runs a cluster with the production JVM options, and its load, on separate machines.
+#
+#   benchmarks/machines.sh prepare HOST_LIST BUNDLE_DIRECTORY [CHECKOUT]
+#   BUNDLE_DIRECTORY/machines.sh run INDEX WORK_DIRECTORY OUTPUT_DIRECTORY PHASE...
+#   benchmarks/machines.sh report OUTPUT_DIRECTORY...
+#
+# "prepare" packs the build of CHECKOUT (default: this one) and a generated cluster. HOST_LIST has
+# one line per machine, "HOST REGION ROLE,ROLE...", and the first line's region is the home. The
+# roles are index, storage, gateway and load; a load machine uploads to the gateways of its region.
+# Variables: SHARD_COUNT (4), and SETTINGS, such as '{log: {level: debug}}'.
+#
+# Copy the bundle to every machine, and start "run" on all of them with the same phases. INDEX is
+# the machine's line, from 0. A PHASE is "UPLOADS_PER_SECOND SECONDS [BENCH_OPTION...]", with the
+# rate of all load machines together; at rate 0 the backlog drains. The first 5 s of a phase are not
+# measured. The node stops after the last phase, and its data is deleted. Clocks must agree.
+# Variables: ROUND_TRIP (180ms), HOMEWARD_JAVA_OPTIONS, and PHASE_COMMAND, which runs on this
+# machine beside each phase with the measured seconds in $1. The report includes its output.
+#
+# "report" takes the output directories of all machines, and prints each phase's results.
+set -euo pipefail
+export AWS_EC2_METADATA_DISABLED=true
+
+script_directory=$(cd "$(dirname "$0")" && pwd)
+readonly WARM_UP_SECONDS=5 JVM_START_SECONDS=6 START_TIMEOUT_SECONDS=120
+
+prepare_bundle() {
+  local host_list=$1 bundle=$2 checkout=${3:-$script_directory/..} archive
+  mkdir -p "$(dirname "$bundle")"
+  mkdir "$bundle" "$bundle/homeward"
+  archive=$("$checkout/bin/package" "$bundle")
+  tar -xzf "$archive" -C "$bundle/homeward" --strip-components 1
+  rm "$archive"
+  cp "$0" "$bundle/machines.sh"
+  awk 'NF { sub(/\r$/, ""); print $1, $2, $3 }' "$host_list" >"$bundle/hosts"
+  {
+    echo "home_region: $(awk '{ print $2; exit }' "$bundle/hosts")"
+    echo "shard_count: ${SHARD_COUNT:-4}"
+    echo "settings: ${SETTINGS:-"{}"}"
+    echo "nodes:"
+    awk '{ roles = $3; gsub(/,load|load,?/, "", roles) }
+      roles { printf "  - {name: n%d, region: %s, host: %s, roles: [%s], settings: %s}\n",
+                NR - 1, $2, $1, roles, "{data_directory: ../../../data}" }' "$bundle/hosts"
+  } >"$bundle/topology.yaml"
+  "$bundle/homeward/bin/homeward" generate "$bundle/topology.yaml" --dir "$bundle/cluster"
+}
+
+query_cluster() {
+  jq -r "$@" "$work_directory/cluster/cluster.json"
+}
+
+call_endpoint() {
+  curl --silent --fail --max-time 5 --cacert "$work_directory/cluster/ca.crt" \
+    --config <(echo "user = $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY") "$@"
+}
+
+# The machines agree on the start time through an object in the store.
+call_start_object() {
+  call_endpoint --aws-sigv4 aws:amz:home:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@" \
+    "$(query_cluster '[.nodes[].endpoint | values][0] + "/" + .bucket')/start-time"
+}
+
+publish_start_time() {
+  call_start_object --request PUT --data "$((EPOCHSECONDS + JVM_START_SECONDS + 4))"
+}
+
+retry_until_success() {
+  until "$@"; do
+    ((SECONDS < START_TIMEOUT_SECONDS)) || {
+      echo "The cluster did not start within $START_TIMEOUT_SECONDS s; failing step: $*" >&2
+      exit 1
+    }
+    sleep 1
+  done
+}
+
+start_cluster() {
+  local endpoint
+  # Release 0.1.0 has no init command.
+  if "$homeward" --help | grep -E '^ +init ' >/dev/null; then
+    retry_until_success "$homeward" init --dir "$work_directory/cluster"
+  fi
+  for endpoint in $(query_cluster '.nodes[] | select(.endpoint) | .admin_endpoint'); do
+    retry_until_success call_endpoint --output /dev/null "$endpoint/ready/uploads"
+  done
+  retry_until_success publish_start_time
+}
+
+sleep_until() {
+  sleep "$(awk -v due="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (due > now ? due - now : 0) }')"
+}
+
+# Prints the node's CPU seconds, and the paced bytes that it has counted, as JSON.
+sample_node() {
+  local metrics_file=$1 time=$EPOCHREALTIME
+  call_endpoint "$admin_endpoint/metrics" >"$metrics_file" || return 0
+  sed 's/.*) //' "/proc/$server_pid/stat" | cat - "$metrics_file" |
+    awk -v time="$time" -v ticks="$(getconf CLK_TCK)" '
+      NR == 1 { cpu = ($12 + $13) / ticks }
+      /^homeward_link_paced_bytes/ { bytes += $NF }
+      END { printf "{\"time\": %s, \"cpu\": %.2f, \"link_bytes\": %.0f}\n", time, cpu, bytes }'
+}
+
+# Usage: run_phase OUTPUT_PREFIX START_EPOCH_SECONDS RATE SECONDS [BENCH_OPTION...]
+run_phase() {
+  local prefix=$1 start=$2 rate=$3 seconds=$(($4 - WARM_UP_SECONDS)) load_count first last
+  echo "${*:3}" >"$prefix.name"
+  shift 4
+  sleep_until $((start - JVM_START_SECONDS))
+  if [[ $roles == *load* && $rate != 0 ]]; then
+    load_count=$(awk '$3 ~ /load/' "$script_directory/hosts" | wc -l)
+    # shellcheck disable=SC2016 # These are variables of jq.
+    HOMEWARD_JAVA_OPTIONS='' "$homeward" bench --region "$region" --rtt "${ROUND_TRIP:-180ms}" \
+      --endpoint "$(query_cluster '[.nodes[] | select(.endpoint) | .region + "=" + .endpoint] | join(",")')" \
+      --rate "$(jq -n "$rate / $load_count")" --start-at "$start" --warm-up "${WARM_UP_SECONDS}s" \
+      --duration "${seconds}s" --output "$prefix.bench.json" "$@" >"$prefix.bench.log" 2>&1 &
+  fi
+  sleep_until $((start + WARM_UP_SECONDS))
+  if [[ -n ${PHASE_COMMAND:-} ]]; then
+    bash -c "$PHASE_COMMAND" phase-command "$seconds" >"$prefix.command.log" 2>&1 &
+  fi
+  if [[ -n $server_pid ]]; then
+    first=$(sample_node "$prefix.first.metrics")
+    sleep_until $((start + WARM_UP_SECONDS + seconds))
+    last=$(sample_node "$prefix.last.metrics")
+    jq -cs --arg region "$region" '(.[1].time - .[0].time) as $seconds
+      | {region: $region, cores: ((.[1].cpu - .[0].cpu) / $seconds),
+         link_mbps: ((.[1].link_bytes - .[0].link_bytes) / 125000 / $seconds)}' \
+      <<<"$first $last" >"$prefix.node.json"
+  fi
+  wait
+}
+
+stop_machine() {
+  trap - EXIT
+  local pid
+  for pid in $(jobs -p); do
+    kill -KILL -- "-$pid" 2>/dev/null || true
+  done
+  wait 2>/dev/null
+  rm -rf "$work_directory"
+}
+
+run_machine() {
+  local index=$1 output_directory=$3 start phase fields phase_index=0 phase_pids=()
+  homeward=$script_directory/homeward/bin/homeward
+  read -r _ region roles < <(sed -n "$((index + 1))p" "$script_directory/hosts")
+  mkdir -p "$2" "$output_directory"
+  work_directory=$(mktemp -d "$2/homeward-benchmark.XXXXXX")
+  shift 3
+  # Each background job gets a process group, so that its children end with it.
+  set -m
+  trap stop_machine EXIT
+  trap 'exit 143' TERM
+  cp -R "$script_directory/cluster" "$work_directory/"
+  AWS_ACCESS_KEY_ID=$(query_cluster .access_key)
+  AWS_SECRET_ACCESS_KEY=$(query_cluster .secret_key)
+  export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY
+  server_pid=
+  if [[ $roles != load ]]; then
+    admin_endpoint=$(query_cluster ".nodes[] | select(.name == \"n$index\") | .admin_endpoint")
+    "$homeward" server --config "$work_directory/cluster/nodes/n$index/node.yaml" \
+      >"$output_directory/server.log" 2>&1 &
+    server_pid=$!
+    echo "$server_pid" >"$output_directory/server.pid"
+  fi
+  if ((index == 0)); then
+    start_cluster >"$output_directory/start.log"
+  fi
+  start=$(retry_until_success call_start_object)
+  for phase; do
+    read -r -a fields <<<"$phase"
+    phase_index=$((phase_index + 1))
+    run_phase "$output_directory/phase-$phase_index" "$start" "${fields[@]}" &
+    phase_pids+=($!)
+    start=$((start + fields[1]))
+  done
+  wait "${phase_pids[@]}" || true
+  # The other machines' last requests still need this node.
+  sleep_until $((start + 5))
+  if ((index == 0)); then
+    call_endpoint "$admin_endpoint/api/status" >"$output_directory/status.json" || true
+  fi
+  sleep_until $((start + 7))
+}
+
+print_report() {
+  local name_file phase results
+  for name_file in $(find "$1" -name 'phase-*.name' | sort -V); do
+    phase=$(basename "$name_file" .name)
+    echo "== $phase: $(<"$name_file")"
+    mapfile -t results < <(find "$@" -name "$phase.bench.json")
+    if ((${#results[@]} > 0)); then
+      "$script_directory/../bin/homeward" bench merge "${results[@]}" | sed '$d' || true
+    fi
+    find "$@" -name "$phase.node.json" -exec cat {} + | jq -rs 'group_by(.region)[]
+      | "\(.[0].region): \(length) nodes, \(map(.cores) | add * 10 | round / 10) cores, "
+      + "\(map(.link_mbps) | add | round) Mbps of copies and reads to other regions"'
+    find "$@" -name "$phase.command.log" -exec cat {} +
+  done
+}
+
+case ${1:-}:$# in
+  prepare:[34]) prepare_bundle "${@:2}" ;;
+  run:[1-4] | report:1) echo "Missing arguments; see --help" >&2 && exit 2 ;;
+  run:*) run_machine "${@:2}" ;;
+  report:*) print_report "${@:2}" ;;
+  *)
+    sed -n '2,/^[^#]/s/^# \?//p' "$0"
+    [[ ${1:-} == --help || ${1:-} == -h ]]
+    ;;
+esac
