@@ -87,10 +87,10 @@ class LinkQueueTest {
   }
 
   @Test
-  void givesEachBusyMachineItsOwnQueueAndAnEqualShare() {
+  void givesEachBusyMachineItsOwnQueueAndAFairShare() {
     configure(new LinkConditions(0, 0, true, false));
     for (int millis = 0; millis < 2000; millis++) {
-      queue.sendDatagram(1, createBytes(BYTES_PER_MILLISECOND * 7 / 10), ByteBuf::release);
+      queue.sendDatagram(1, createBytes(BYTES_PER_MILLISECOND * 9 / 10), ByteBuf::release);
       queue.sendDatagram(2, createBytes(BYTES_PER_MILLISECOND * 2 / 10), ByteBuf::release);
       scheduler.runFor(Duration.ofMillis(1));
     }

@@ -53,6 +53,9 @@ final class ModelCluster implements PeerDirectory {
   /** The mean of a random delay of each message, outside the link's queue. */
   double jitterMillis = 0.1;
 
+  /** The most by which a sender's path is longer than its shortest, for about a second each. */
+  double wanderMillis;
+
   /** Of each thread separately, as on saturated CPUs. */
   Stalls threadStalls = new Stalls(0.3, 0.02);
 
@@ -146,7 +149,9 @@ final class ModelCluster implements PeerDirectory {
       return toDuration(seconds);
     }
     ModelLink.Outcome outcome = link.send(message.sourceNodeId(), SMALL_PACKET_BYTES);
-    seconds += outcome.queueSeconds();
+    long second = (clock.getNanoTime() + message.sourceNodeId() * 137_000_000L) / 1_000_000_000;
+    double wander = new SplittableRandom(second * 1000 + message.sourceNodeId()).nextDouble();
+    seconds += outcome.queueSeconds() + wander * wander * wanderMillis / 1000;
     if (outcome.droppedBytes() > 0 || random.nextDouble() < link.lossFraction) {
       seconds += link.roundTripSeconds;
     }

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
  * Conditions under which a pacer is scored in a {@link ModelCluster}. Unless changed, the link has
  * 1 Gbps, 180 ms and one queue of 100 ms, and each sender an endless backlog.
  */
+@SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
 enum PacerScenario {
   STEADY(5, _ -> {}),
   ONE_SENDER(1, _ -> {}),
@@ -29,6 +30,15 @@ enum PacerScenario {
   CHANGING_SENDERS(5, 5, _ -> {}, _ -> {}),
   CHANGING_SENDERS_10_GBPS(48, 44, cluster -> setLink(cluster, 1.25e9, 0.18), _ -> {}),
   CHANGING_SHARES_10_GBPS(48, 44, PacerScenario::useCloudLink, _ -> {}),
+  CHANGING_SHARES(
+      5,
+      10,
+      cluster -> {
+        useCloudLink(cluster);
+        cluster.link.bytesPerSecond = 75e6;
+      },
+      _ -> {}),
+  WANDERING_DELAY(5, cluster -> cluster.wanderMillis = 3),
   JITTER(5, cluster -> cluster.jitterMillis = 3),
   PAUSES(5, cluster -> cluster.processStalls = new Stalls(100, 0.02)),
   SATURATED_CPUS(5, PacerScenario::saturateCpus),
@@ -127,7 +137,9 @@ enum PacerScenario {
   private static void useCloudLink(ModelCluster cluster) {
     setLink(cluster, 1.25e9, 0.18);
     cluster.link.queueing = Queueing.MACHINE_SHARES;
-    cluster.link.burstSeconds = 0.02;
+    cluster.link.burstSeconds = 0.003;
+    cluster.jitterMillis = 1;
+    cluster.wanderMillis = 3;
     cluster.link.bufferSeconds = 0.05;
   }
 

@@ -42,7 +42,7 @@ final class LinkConditionOptions {
   @Option(
       names = "--machine-shares",
       negatable = true,
-      description = "Gives each node its own queue and an equal share of a link.")
+      description = "Gives each node its own queue and a fair share of a link.")
   private @Nullable Boolean hasMachineShares;
 
   @Option(names = "--block-udp", negatable = true, description = "Drops all UDP on a link.")
