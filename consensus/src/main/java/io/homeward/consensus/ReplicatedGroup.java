@@ -3,11 +3,13 @@ package io.homeward.consensus;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.consensus.LogPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * This node's replica of a state machine with commands {@code C} and results {@code R}.
@@ -72,6 +74,12 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
 
   /** Replaces the options' hints, for a replica that has to find a group whose voters changed. */
   void updateOptions(GroupOptions options);
+
+  /**
+   * Sets how the replica learns of the last commit that anyone outside the group has seen. The
+   * group does not resume by itself from logs that end before it. The future must not fail.
+   */
+  void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit);
 
   /** Asks the voter on {@code nodeId} to take over. Completes once the leader has asked. */
   CompletableFuture<Void> transferLeadership(int nodeId);

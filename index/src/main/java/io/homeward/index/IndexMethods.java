@@ -2,8 +2,10 @@ package io.homeward.index;
 
 import io.homeward.protocol.index.GetLeadersRequest;
 import io.homeward.protocol.index.GetLeadersResponse;
+import io.homeward.protocol.index.GetWitnessedCommitsRequest;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.WitnessedCommits;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.auth.Callers;
 
@@ -24,6 +26,16 @@ public final class IndexMethods {
           Callers.MEMBERS,
           GetLeadersRequest.parser(),
           GetLeadersResponse.parser());
+
+  /** Every node serves this one. */
+  public static final RpcMethod<GetWitnessedCommitsRequest, WitnessedCommits>
+      GET_WITNESSED_COMMITS =
+          new RpcMethod<>(
+              510,
+              "index.getWitnessedCommits",
+              Callers.INDEX_NODES,
+              GetWitnessedCommitsRequest.parser(),
+              WitnessedCommits.parser());
 
   private IndexMethods() {}
 }

@@ -12,6 +12,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.raft.RaftHost;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.Gateway;
+import io.homeward.index.client.CommitWitness;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.operations.LocalRoles;
@@ -69,6 +70,10 @@ public final class NodeRuntime implements AutoCloseable {
   public void start() throws IOException {
     FileCreationMask.restrictToOwner();
     NodeServices services = joinCluster();
+    shutdown.add(
+        "commit witness",
+        new CommitWitness(
+            services.getControlLoop().router(), services.rpcServer(), config.dataDirectory()));
     var roles = new NodeRoles(config, services, shutdown);
     Supplier<DiskUsage> diskUsage =
         config.hasRole(NodeRole.STORAGE) ? roles.startStorage() : () -> DiskUsage.NONE;

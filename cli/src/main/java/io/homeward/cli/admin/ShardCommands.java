@@ -3,7 +3,8 @@ package io.homeward.cli.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.operations.api.AdminClient;
-import io.homeward.operations.api.AdminMessages.GroupSelection;
+import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.AdminMessages.GroupId;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
@@ -58,7 +59,9 @@ public final class ShardCommands {
           isLossAccepted,
           "An absent voter or a replaced disk may hold the only good copy of an acknowledged write,"
               + " which would be lost. Bring them back if you can, or confirm with --accept-data-loss");
-      return client.call(AdminMethods.FORCE_RESUME, new GroupSelection(groupId));
+      return groupId == null
+          ? client.call(AdminMethods.FORCE_RESUME_ALL, new Empty())
+          : client.call(AdminMethods.FORCE_RESUME, new GroupId(groupId));
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.homeward.cluster.map;
 
-import com.google.common.hash.Hashing;
+import io.homeward.common.ChecksummedFile;
 import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.HistoryGuard;
@@ -10,15 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Stores the map in one file that only its owner can read: a big-endian CRC32C, then the {@code
- * ClusterMap} message, which carries the format version. The history id is in a second file, as
- * hexadecimal text.
+ * Stores the {@code ClusterMap} message, which carries the format version, in a {@link
+ * ChecksummedFile}. The history id is in a second file, as hexadecimal text.
  */
 public final class FileMapStore implements MapStore {
   /** The file's name in a node's data directory. */
@@ -27,28 +22,21 @@ public final class FileMapStore implements MapStore {
   /** The name of the file with the history id. Release 0.1.0 wrote none. */
   public static final String HISTORY_FILE_NAME = "history";
 
-  private static final Logger LOG = LoggerFactory.getLogger(FileMapStore.class);
-
   private final Path file;
-  private final AtomicReference<@Nullable ClusterMap> unsavedMap = new AtomicReference<>();
+  private final ChecksummedFile mapFile;
 
   public FileMapStore(Path file) {
     this.file = file;
+    mapFile = new ChecksummedFile(file);
   }
 
   @Override
   public Optional<ClusterMap> loadMap() {
-    if (!Files.exists(file)) {
-      return Optional.empty();
-    }
     try {
-      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-      if (content.remaining() < Integer.BYTES
-          || content.getInt() != computeChecksum(content.slice())) {
-        LOG.warn("Ignoring the cluster map in file={}: its checksum is wrong", file);
-        return Optional.empty();
-      }
-      return Optional.of(ClusterMap.parseFrom(content));
+      Optional<ByteBuffer> content = mapFile.readContent();
+      return content.isEmpty()
+          ? Optional.empty()
+          : Optional.of(ClusterMap.parseFrom(content.get()));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the cluster map from file=" + file, e);
     }
@@ -56,9 +44,7 @@ public final class FileMapStore implements MapStore {
 
   @Override
   public void saveMap(ClusterMap map) {
-    if (unsavedMap.getAndSet(map) == null) {
-      Thread.ofPlatform().name("map-store").start(this::writeUnsavedMap);
-    }
+    mapFile.saveInBackground(map::toByteArray);
   }
 
   @Override
@@ -81,24 +67,5 @@ public final class FileMapStore implements MapStore {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot save the history id to file=" + historyFile, e);
     }
-  }
-
-  private synchronized void writeUnsavedMap() {
-    ClusterMap map = unsavedMap.getAndSet(null);
-    if (map == null) {
-      return;
-    }
-    byte[] message = map.toByteArray();
-    ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + message.length);
-    content.putInt(computeChecksum(ByteBuffer.wrap(message))).put(message);
-    try {
-      PrivateFiles.write(file, content.array());
-    } catch (IOException e) {
-      LOG.warn("Cannot save cluster map version={} to file={}", map.getVersion(), file, e);
-    }
-  }
-
-  private static int computeChecksum(ByteBuffer bytes) {
-    return Hashing.crc32c().hashBytes(bytes).asInt();
   }
 }

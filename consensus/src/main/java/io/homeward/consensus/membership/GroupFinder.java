@@ -8,6 +8,7 @@ import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
 import io.homeward.protocol.consensus.JoinRequest;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,8 @@ public final class GroupFinder {
   /** A resume is always safe, so it also ends a series of elections that should succeed. */
   private static final Duration MAX_ELECTION_DURATION = Duration.ofSeconds(30);
 
+  private static final LogPosition NO_COMMIT = LogPosition.getDefaultInstance();
+
   private final int nodeId;
   private final LocalReplica replica;
   private final GroupPeers peers;
@@ -46,6 +50,9 @@ public final class GroupFinder {
 
   private @Nullable ReplicaReport leaderReport;
   private @Nullable List<Integer> awaitedNodeIds;
+  private Supplier<CompletableFuture<LogPosition>> findWitnessedCommit =
+      () -> completedFuture(NO_COMMIT);
+  private LogPosition witnessedCommit = NO_COMMIT;
   private long lastLeaderNanos;
   private boolean isConsentNeeded;
   private boolean isClosed;
@@ -88,9 +95,22 @@ public final class GroupFinder {
   }
 
   public CompletableFuture<Void> forceResume() {
-    return surveyGroup()
-        .thenCompose(_ -> surveyGroup())
-        .thenCompose(survey -> coordinator.resumeGroup(survey, true));
+    return surveyGroup().thenCompose(survey -> resumeGroup(survey, true));
+  }
+
+  public void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit) {
+    this.findWitnessedCommit = findWitnessedCommit;
+  }
+
+  /** Asks the witnesses before the voters, whose logs must then hold what the witnesses saw. */
+  private CompletableFuture<Void> resumeGroup(Survey earlier, boolean isForced) {
+    return (earlier.isEveryLogEmpty() ? completedFuture(NO_COMMIT) : findWitnessedCommit.get())
+        .thenCompose(
+            position -> {
+              witnessedCommit = position;
+              return surveyGroup();
+            })
+        .thenCompose(survey -> coordinator.resumeGroup(survey, isForced));
   }
 
   /** Returns the delay before the next step. */
@@ -113,6 +133,7 @@ public final class GroupFinder {
   private void noteLeader(@Nullable ReplicaReport report) {
     leaderReport = report;
     awaitedNodeIds = null;
+    witnessedCommit = NO_COMMIT;
     lastLeaderNanos = scheduler.getNanoTime();
   }
 
@@ -145,7 +166,7 @@ public final class GroupFinder {
         && survey.getVoterNodeIds().getFirst() == nodeId
         && (!isElectionExpected || (isOverdue && !survey.isResuming()))) {
       lastLeaderNanos = scheduler.getNanoTime();
-      return coordinator.resumeGroup(survey, false).thenApply(_ -> SURVEY_INTERVAL);
+      return resumeGroup(survey, false).thenApply(_ -> SURVEY_INTERVAL);
     }
     return completedFuture(isOverdue ? IDLE_INTERVAL : SURVEY_INTERVAL);
   }
@@ -165,7 +186,7 @@ public final class GroupFinder {
                 throw new ConsensusException(
                     ConsensusException.Reason.REFUSED, "None of nodeIds=" + nodeIds + " answers");
               }
-              var survey = new Survey(reports, initialNodeIds);
+              var survey = new Survey(reports, initialNodeIds, witnessedCommit);
               reportedNodeIds.clear();
               reportedNodeIds.addAll(survey.getVoterNodeIds());
               reports.values().forEach(report -> reportedNodeIds.add(report.getLeaderNodeId()));

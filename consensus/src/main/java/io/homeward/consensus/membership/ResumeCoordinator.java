@@ -48,7 +48,7 @@ final class ResumeCoordinator {
               if (reports.size() < nodeIds.size()) {
                 throw createRefusal("not all of nodeIds=" + nodeIds + " stopped");
               }
-              var frozen = new Survey(reports, survey.initialNodeIds());
+              var frozen = new Survey(reports, survey.initialNodeIds(), survey.witnessedCommit());
               requireResumable(frozen, isForced);
               return startReplicas(frozen);
             });

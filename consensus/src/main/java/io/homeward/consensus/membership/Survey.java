@@ -1,6 +1,8 @@
 package io.homeward.consensus.membership;
 
+import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.util.Comparator;
@@ -16,8 +18,12 @@ import java.util.stream.Stream;
  *
  * @param reports by node id; not empty
  * @param initialNodeIds the voters of the group if it has never existed
+ * @param witnessedCommit the last commit that a node outside the group has seen, or the default
  */
-record Survey(Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds) {
+record Survey(
+    Map<Integer, ReplicaReport> reports,
+    List<Integer> initialNodeIds,
+    LogPosition witnessedCommit) {
   /** A group has at least four voters, so every commit is on this many disks. */
   private static final int MIN_COMMIT_DISK_COUNT = 3;
 
@@ -90,9 +96,15 @@ record Survey(Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds)
         && !reports.values().stream().allMatch(ReplicaReport::getMayCreate);
   }
 
+  private boolean lacksWitnessedCommit() {
+    ReplicaReport best = getBestReport();
+    LogPosition end = LogPositions.create(best.getLastLogTerm(), best.getLastLogIndex());
+    return LogPositions.ORDER.compare(end, witnessedCommit) < 0;
+  }
+
   /** Returns whether the group may resume without an operator's consent. */
   boolean isLossless() {
-    return isComplete() && !hasLostQuorum();
+    return isComplete() && !hasLostQuorum() && !lacksWitnessedCommit();
   }
 
   /** Returns the term in which the group starts from these reports. */

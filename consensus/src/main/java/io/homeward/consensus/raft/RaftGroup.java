@@ -25,6 +25,7 @@ import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.consensus.AppliedState;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -290,6 +292,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public void updateOptions(GroupOptions changed) {
     options = changed;
+  }
+
+  @Override
+  public void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit) {
+    finder.setCommitWitness(findWitnessedCommit);
   }
 
   @Override

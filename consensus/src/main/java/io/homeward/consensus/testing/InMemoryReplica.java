@@ -21,6 +21,7 @@ import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
+import io.homeward.protocol.consensus.LogPosition;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One replica of {@link InMemoryConsensus}. */
 final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup<C, R> {
@@ -175,6 +177,11 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   @Override
   public void updateOptions(GroupOptions options) {
     // A replica is connected to its log, so it needs no hints.
+  }
+
+  @Override
+  public void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit) {
+    // The log loses commits only when a test says so, which stands for the consent.
   }
 
   @Override

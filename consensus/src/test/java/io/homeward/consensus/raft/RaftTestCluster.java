@@ -10,7 +10,9 @@ import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.consensus.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +52,7 @@ final class RaftTestCluster implements AutoCloseable {
   private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
   private final List<String> acknowledgedValues = new ArrayList<>();
   private final Set<String> concurrentValues = ConcurrentHashMap.newKeySet();
+  private volatile LogPosition witnessedCommit = LogPosition.getDefaultInstance();
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -79,7 +82,16 @@ final class RaftTestCluster implements AutoCloseable {
                 new GroupOptions(GROUP_ID, FIVE_NODES, mayCreate),
                 process.loops().getScheduler(nodeId),
                 new ListStateMachine());
+    process
+        .loops()
+        .getScheduler(nodeId)
+        .execute(
+            () -> group.setCommitWitness(() -> CompletableFuture.completedFuture(witnessedCommit)));
     nodes.put(nodeId, new Node(process, group));
+  }
+
+  void witnessCommit(EntryContext entry) {
+    witnessedCommit = LogPositions.create(entry.term(), entry.index());
   }
 
   void stopNode(int nodeId) {

@@ -50,15 +50,34 @@ class ResumeConsentTest {
   }
 
   @Test
+  void oldDisksNeedConsentIfAWitnessHasSeenALaterCommit() throws IOException {
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (int nodeId : FIVE_NODES) {
+      cluster.backUpDisk(nodeId);
+    }
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    cluster.witnessCommit(proposeValue());
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (int nodeId : FIVE_NODES) {
+      cluster.restoreDisk(nodeId);
+    }
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    awaitConsentAndForceResume();
+  }
+
+  @Test
   void losslessResumeNeedsNoConsentButChangesTheResumeNumber() {
-    long termBefore = proposeValue().term();
+    EntryContext before = proposeValue();
+    cluster.witnessCommit(before);
     FIVE_NODES.forEach(cluster::stopNode);
 
     FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
 
     EntryContext context = proposeValue();
     assertThat(Terms.getResumeNumber(context.term()))
-        .isGreaterThan(Terms.getResumeNumber(termBefore));
+        .isGreaterThan(Terms.getResumeNumber(before.term()));
     assertThat(context.getForcedResumeCount()).isZero();
   }
 

@@ -7,6 +7,7 @@ import io.homeward.cluster.ShardControl;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
 import io.homeward.index.IndexException;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.index.Command;
@@ -158,6 +159,10 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
 
   long createDeadlineNanos() {
     return getScheduler().getNanoTime() + REQUEST_TIMEOUT.toNanos();
+  }
+
+  Optional<LogPosition> findLastCommit(int shardId) {
+    return Optional.ofNullable(routes.findRoute(shardId)).flatMap(ShardRoute::findLastCommit);
   }
 
   Optional<ShardClock> findClock(int shardId) {

@@ -3,9 +3,12 @@ package io.homeward.index.client;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.ShardLeader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a router knows about one shard: its replicas, its leader, its clock and its latency. */
 final class ShardRoute {
@@ -19,6 +22,7 @@ final class ShardRoute {
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
+  private @Nullable LogPosition lastCommit;
   private long minLatencyNanos;
   private long meanLatencyNanos;
   private long latencyDeviationNanos;
@@ -37,6 +41,11 @@ final class ShardRoute {
 
   ShardClock getClock() {
     return clock;
+  }
+
+  /** Returns the commit that a leader has named most recently. */
+  Optional<LogPosition> findLastCommit() {
+    return Optional.ofNullable(lastCommit);
   }
 
   List<Integer> getHostNodeIds() {
@@ -67,6 +76,9 @@ final class ShardRoute {
   void observeLeader(ShardLeader leader, long sentNanos, long receivedNanos) {
     if (leader.getNodeId() != 0) {
       leaderNodeId = leader.getNodeId();
+    }
+    if (leader.hasLastCommit()) {
+      lastCommit = leader.getLastCommit();
     }
     if (leader.hasTime()) {
       clock.addSample(leader.getTime(), sentNanos, receivedNanos);

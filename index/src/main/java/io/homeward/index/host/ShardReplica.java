@@ -7,6 +7,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.extents.catalog.ExtentCatalog;
+import io.homeward.index.client.CommitWitness;
 import io.homeward.index.shard.ShardStateMachine;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.Command;
@@ -25,6 +26,7 @@ final class ShardReplica {
   private final ShardLoop loop;
   private final IndexSettings settings;
   private final ReplicatedGroup<Command, CommandResult> group;
+  private final ShardStateMachine stateMachine;
   private final LeaderRelay relay;
   private final Cancellable registration;
   private final Cancellable leadershipSubscription;
@@ -44,12 +46,13 @@ final class ShardReplica {
     this.settings = settings;
     var scheduler = loop.router().getScheduler();
     var catalog = new ExtentCatalog(shard.getId(), shard.getHomeRegion());
-    var stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
+    stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
     group =
         groupHost.openGroup(
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
             scheduler,
             stateMachine);
+    group.setCommitWitness(() -> CommitWitness.findLastCommit(loop.router(), shard.getId()));
     relay =
         new LeaderRelay(
             nodeId, loop.router().getRpcClient(), group::getLeadership, this::serveLocally);
@@ -71,6 +74,7 @@ final class ShardReplica {
     // Gateways admit no upload while they lack a recent reading of any shard's clock.
     if (leaderService != null && !leaderService.isRecovering()) {
       WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
+      stateMachine.findLastCommit().ifPresent(leader::setLastCommit);
     }
     return leader.build();
   }

@@ -2,18 +2,22 @@ package io.homeward.index.shard;
 
 import com.google.protobuf.Parser;
 import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.SessionIds;
 import io.homeward.extents.catalog.ExtentCatalog;
 import io.homeward.index.IndexException;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ResultRow;
 import io.homeward.protocol.index.Write;
+import java.util.Optional;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One index shard's rows as a function of its log. */
 public final class ShardStateMachine implements StateMachine<Command, CommandResult> {
@@ -22,6 +26,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final ExtentCatalog catalog;
   private final ObjectTable objects;
   private final UploadTable uploads;
+  private @Nullable EntryContext lastEntry;
 
   /** {@code onReleaseQueued} receives the id of the catalog shard for which a release waits. */
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
@@ -40,12 +45,20 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   public void reloadState(KeyValueReader store) {
     fences.reloadState(store);
     numbers.reloadState(store);
+    lastEntry = null;
+  }
+
+  /** Returns the entry of the last command since the state was loaded. */
+  public Optional<LogPosition> findLastCommit() {
+    return Optional.ofNullable(lastEntry)
+        .map(entry -> LogPositions.create(entry.term(), entry.index()));
   }
 
   @Override
   public CommandResult applyCommand(KeyValueBatch batch, EntryContext context, Command command) {
     fences.createHeaderIfAbsent(batch);
     numbers.observeEntry(context);
+    lastEntry = context;
     switch (command.getKindCase()) {
       case WRITE -> {
         return applyWriteOnce(batch, context, command.getWrite());

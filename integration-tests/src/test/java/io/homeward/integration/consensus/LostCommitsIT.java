@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.homeward.integration.harness.TestCluster;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
-/** Three voters lose their disks while the other two are stopped, and the gateways keep running. */
+/** The home region loses more than two disks, while the nearby gateways keep running. */
 class LostCommitsIT {
   private static final List<String> LOST_NODE_NAMES = List.of("sin-3", "sin-4", "sin-5");
   private static final int KEYS_PER_PHASE = 30;
@@ -32,6 +35,23 @@ class LostCommitsIT {
     CLUSTER.start("sin");
 
     assertLaterUploadsAreIntactAfterConsent("empty/later", lostKeys);
+  }
+
+  @Test
+  void fiveOldDisksNeedConsentAndHarmNoLaterUpload() {
+    CLUSTER.waitForHealthyGroups();
+    CLUSTER.kill("sin");
+    Map<String, Path> copies = Maps.toMap(CLUSTER.listNodeNames("sin"), CLUSTER::copyDataDirectory);
+    // This resume is lost too, so the next one starts from the same state.
+    CLUSTER.start("sin");
+    List<String> lostKeys = uploadObjects("old/lost");
+    CLUSTER.waitForDrain();
+    CLUSTER.kill("sin");
+    copies.forEach(CLUSTER::restoreDataDirectory);
+
+    CLUSTER.start("sin");
+
+    assertLaterUploadsAreIntactAfterConsent("old/later", lostKeys);
   }
 
   private static void assertLaterUploadsAreIntactAfterConsent(

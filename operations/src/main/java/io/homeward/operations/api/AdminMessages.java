@@ -42,8 +42,8 @@ public final class AdminMessages {
   /** The settings of a bucket that the S3 API does not cover. */
   public record BucketSettings(String bucket, boolean shipHomeFirst) {}
 
-  /** Names a consensus group: 0 for the map, a shard, or null for all. */
-  public record GroupSelection(@Nullable Integer groupId) {}
+  /** Names a consensus group: 0 for the map, or a shard. */
+  public record GroupId(int groupId) {}
 
   /** Moves one voter of a group between two nodes. */
   public record VoterMove(int groupId, String from, String to) {}

@@ -8,7 +8,7 @@ import io.homeward.operations.api.AdminMessages.BucketList;
 import io.homeward.operations.api.AdminMessages.BucketSettings;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.FsckRequest;
-import io.homeward.operations.api.AdminMessages.GroupSelection;
+import io.homeward.operations.api.AdminMessages.GroupId;
 import io.homeward.operations.api.AdminMessages.KeyList;
 import io.homeward.operations.api.AdminMessages.KeyRotation;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
@@ -49,8 +49,10 @@ public final class AdminMethods {
   public static final AdminMethod<BucketSettings, Empty> CONFIGURE_BUCKET =
       new AdminMethod<>("/api/buckets/configure", CHANGE, BucketSettings.class, Empty.class);
 
-  public static final AdminMethod<GroupSelection, Progress> FORCE_RESUME =
-      new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupSelection.class, Progress.class);
+  public static final AdminMethod<GroupId, Progress> FORCE_RESUME =
+      new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupId.class, Progress.class);
+  public static final AdminMethod<Empty, Progress> FORCE_RESUME_ALL =
+      new AdminMethod<>("/api/groups/force-resume-all", RECOVERY, Empty.class, Progress.class);
   public static final AdminMethod<VoterMove, Progress> MOVE_VOTER =
       new AdminMethod<>("/api/groups/move", CHANGE, VoterMove.class, Progress.class);
   public static final AdminMethod<NewRegion, Progress> ADD_REGION =

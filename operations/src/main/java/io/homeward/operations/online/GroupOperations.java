@@ -9,7 +9,6 @@ import io.homeward.common.Units;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;
 import io.homeward.operations.api.AdminException;
-import io.homeward.operations.api.AdminMessages.GroupSelection;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
@@ -39,7 +38,9 @@ public final class GroupOperations {
 
   public void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.MOVE_VOTER, this::moveVoter);
-    router.addMethod(AdminMethods.FORCE_RESUME, this::forceResume);
+    router.addMethod(AdminMethods.FORCE_RESUME, request -> forceResume(List.of(request.groupId())));
+    router.addMethod(
+        AdminMethods.FORCE_RESUME_ALL, _ -> forceResume(context.getSnapshot().getGroupIds()));
     router.addMethod(
         AdminMethods.REBALANCE, _ -> rebalanceRegions(context.getSnapshot().getHomeRegionNames()));
   }
@@ -89,13 +90,9 @@ public final class GroupOperations {
             "Shard %d is on %s instead of %s.".formatted(move.groupId(), move.to(), move.from()));
   }
 
-  /** Resumes every selected group that can be resumed before it refuses for one that cannot. */
-  private Progress forceResume(GroupSelection selection) {
-    List<Integer> groupIds = context.getSnapshot().getGroupIds();
-    if (selection.groupId() != null) {
-      getPlacement(selection.groupId());
-      groupIds = List.of(selection.groupId());
-    }
+  /** Resumes every group that can be resumed before it refuses for one that cannot. */
+  private Progress forceResume(List<Integer> groupIds) {
+    groupIds.forEach(this::getPlacement);
     NodeSurvey survey = NodeSurvey.collect(context);
     List<GroupStatus> groups = groupIds.stream().map(survey::describeGroup).toList();
     List<GroupStatus> leaderless = groups.stream().filter(each -> each.leader() == null).toList();

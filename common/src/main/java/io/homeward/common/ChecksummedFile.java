@@ -1,0 +1,68 @@
+package io.homeward.common;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A small file that only its owner can read: a big-endian CRC32C, and then the content. */
+public final class ChecksummedFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ChecksummedFile.class);
+
+  private final Path file;
+  private final AtomicReference<@Nullable Supplier<byte[]>> unsavedContent =
+      new AtomicReference<>();
+
+  public ChecksummedFile(Path file) {
+    this.file = file;
+  }
+
+  /** Returns nothing if the file is absent or its checksum is wrong. */
+  public Optional<ByteBuffer> readContent() throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (content.remaining() < Integer.BYTES
+        || content.getInt() != computeChecksum(content.slice())) {
+      LOG.warn("Ignoring file={}: its checksum is wrong", file);
+      return Optional.empty();
+    }
+    return Optional.of(content);
+  }
+
+  /** Replaces the file on another thread, unless a later call supersedes this one. */
+  public void saveInBackground(Supplier<byte[]> getContent) {
+    if (unsavedContent.getAndSet(getContent) == null) {
+      Thread.ofPlatform().name("save-" + file.getFileName()).start(this::writeUnsavedContent);
+    }
+  }
+
+  private synchronized void writeUnsavedContent() {
+    Supplier<byte[]> getContent = unsavedContent.getAndSet(null);
+    if (getContent == null) {
+      return;
+    }
+    byte[] content = getContent.get();
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
+    bytes.putInt(computeChecksum(ByteBuffer.wrap(content))).put(content);
+    try {
+      PrivateFiles.write(file, bytes.array());
+    } catch (IOException e) {
+      LOG.warn("Cannot save file={}", file, e);
+    }
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
