@@ -70,8 +70,8 @@ public final class Gateway implements ObjectStore {
   private final ReadService reads;
   private final CopyService copies;
   private Cancellable maintenanceTimer = () -> {};
-  private volatile boolean isReadyForUploads;
-  private volatile boolean isReadyForReads;
+  private volatile Readiness uploadReadiness = Readiness.NONE;
+  private volatile Readiness readReadiness = Readiness.NONE;
 
   /** {@code index}, {@code catalog} and {@code reader} belong to the context's scheduler. */
   public Gateway(
@@ -115,22 +115,27 @@ public final class Gateway implements ObjectStore {
         context.getScheduler(),
         () -> {
           maintenanceTimer.cancel();
-          isReadyForUploads = false;
-          isReadyForReads = false;
+          uploadReadiness = Readiness.NONE;
+          readReadiness = Readiness.NONE;
           return uploads
               .closeSessions()
               .acceptEither(Futures.sleep(context.getScheduler(), SHUTDOWN_TIMEOUT), _ -> {});
         });
   }
 
-  /** Returns whether home is reachable and the nearby disks have room. Any thread may call it. */
-  public boolean isReadyForUploads() {
-    return isReadyForUploads;
+  /**
+   * Returns whether the selected home is reachable and the nearby disks have room. Any thread may
+   * call it.
+   *
+   * @param homeSelector see {@link Readiness}
+   */
+  public boolean isReadyForUploads(String homeSelector) {
+    return uploadReadiness.isReadyFor(homeSelector);
   }
 
-  /** Returns whether every bucket's home region is reachable. Any thread may call it. */
-  public boolean isReadyForReads() {
-    return isReadyForReads;
+  /** Returns whether the selected home is reachable. Any thread may call it. */
+  public boolean isReadyForReads(String homeSelector) {
+    return readReadiness.isReadyFor(homeSelector);
   }
 
   @Override
@@ -337,8 +342,11 @@ public final class Gateway implements ObjectStore {
             .distinct()
             .filter(region -> !snapshot.getShards(region).isEmpty())
             .toList();
-    boolean areHomesReachable = homeRegions.stream().allMatch(index::isReachable);
-    isReadyForReads = areHomesReachable;
-    isReadyForUploads = uploads.maintainSessions(snapshot, homeRegions) && areHomesReachable;
+    List<String> reachableHomes = homeRegions.stream().filter(index::isReachable).toList();
+    List<String> writableHomes = uploads.maintainSessions(snapshot, homeRegions);
+    readReadiness = new Readiness(homeRegions, reachableHomes);
+    uploadReadiness =
+        new Readiness(
+            homeRegions, reachableHomes.stream().filter(writableHomes::contains).toList());
   }
 }

@@ -41,7 +41,7 @@ class BackpressureTest {
   void prefersLaterPartsAndSmallUploadsAtHardWatermarkAndRecovers() {
     fixture.setFillRatio(0.92);
 
-    assertThat(fixture.gateway.isReadyForUploads()).isFalse();
+    assertThat(fixture.gateway.isReadyForUploads(Readiness.ANY_HOME)).isFalse();
     assertThat(fixture.awaitFailure(fixture.beginUpload("new", LARGE_SIZE)))
         .isEqualTo(Reason.SLOW_DOWN);
     assertThat(fixture.gateway.beginPart(fixture.getAccess(), "key", "upload", 2, LARGE_SIZE))
@@ -49,7 +49,7 @@ class BackpressureTest {
     fixture.putObject("small", fixture.createContent(20_000));
 
     fixture.setFillRatio(0.5);
-    assertThat(fixture.gateway.isReadyForUploads()).isTrue();
+    assertThat(fixture.gateway.isReadyForUploads(Readiness.ANY_HOME)).isTrue();
     assertThat(fixture.beginUpload("new", LARGE_SIZE)).isCompleted();
   }
 

@@ -99,7 +99,7 @@ final class GatewayFixture {
     }
     gateway = created;
     gateway.start();
-    scheduler.runUntil(gateway::isReadyForUploads, Duration.ofSeconds(5));
+    scheduler.runUntil(() -> gateway.isReadyForUploads(Readiness.ANY_HOME), Duration.ofSeconds(5));
     // Coded extents are registered one round trip after the first replicated ones.
     scheduler.runFor(FakeCatalog.ROUND_TRIP_TIME);
   }

@@ -160,8 +160,8 @@ class UploadTest {
 
     assertThat(Duration.ofNanos(fixture.scheduler.getNanoTime() - startNanos))
         .isLessThan(Duration.ofSeconds(5));
-    assertThat(fixture.gateway.isReadyForUploads()).isFalse();
-    assertThat(fixture.gateway.isReadyForReads()).isFalse();
+    assertThat(fixture.gateway.isReadyForUploads(Readiness.ANY_HOME)).isFalse();
+    assertThat(fixture.gateway.isReadyForReads(Readiness.ANY_HOME)).isFalse();
   }
 
   @Test

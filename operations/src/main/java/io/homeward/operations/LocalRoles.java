@@ -1,11 +1,14 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.DiskUsage;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** What this node's roles report. Any thread may call the suppliers. */
+/**
+ * What this node's roles report. Any thread may call them. Readiness is for the named home region,
+ * for every one with "*", or for any with "".
+ */
 public record LocalRoles(
     Supplier<DiskUsage> diskUsage,
-    BooleanSupplier isReadyForUploads,
-    BooleanSupplier isReadyForReads) {}
+    Predicate<String> isReadyForUploads,
+    Predicate<String> isReadyForReads) {}

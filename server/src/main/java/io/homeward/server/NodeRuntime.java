@@ -93,8 +93,8 @@ public final class NodeRuntime implements AutoCloseable {
         clusterServices,
         new LocalRoles(
             diskUsage,
-            () -> areAllReady(gateways, Gateway::isReadyForUploads),
-            () -> areAllReady(gateways, Gateway::isReadyForReads)));
+            home -> areAllReady(gateways, gateway -> gateway.isReadyForUploads(home)),
+            home -> areAllReady(gateways, gateway -> gateway.isReadyForReads(home))));
     LOG.info(
         "Started node {} in region {} with roles {}",
         config.node().name(),

@@ -20,13 +20,26 @@ public final class NodeProbe {
     READY
   }
 
+  private static final int NO_ANSWER = 0;
   private static final int TIMEOUT_MILLIS = 2000;
 
   private NodeProbe() {}
 
   /** A gateway is ready when it would accept an upload, and any other node when it listens. */
   public static Stage getStage(Path directory, ClusterFile.Node node) throws IOException {
-    URI uri = node.adminEndpoint().resolve("/ready/uploads");
+    int statusCode = fetchStatusCode(directory, node, "/ready/uploads?home=*");
+    if (statusCode == NO_ANSWER) {
+      return Stage.UNREACHABLE;
+    }
+    return statusCode == HttpURLConnection.HTTP_OK || node.endpoint() == null
+        ? Stage.READY
+        : Stage.LISTENING;
+  }
+
+  /** Returns the status code of a health check, or 0 if the node does not answer. */
+  public static int fetchStatusCode(Path directory, ClusterFile.Node node, String path)
+      throws IOException {
+    URI uri = node.adminEndpoint().resolve(path);
     var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
@@ -40,10 +53,9 @@ public final class NodeProbe {
       secureConnection.setSSLSocketFactory(context.context().getSocketFactory());
     }
     try {
-      boolean isReady = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-      return isReady || node.endpoint() == null ? Stage.READY : Stage.LISTENING;
+      return connection.getResponseCode();
     } catch (IOException e) {
-      return Stage.UNREACHABLE;
+      return NO_ANSWER;
     } finally {
       connection.disconnect();
     }

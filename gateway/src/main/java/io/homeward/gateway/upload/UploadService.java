@@ -19,6 +19,7 @@ import io.homeward.index.IndexClient;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.NodeState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -99,8 +100,8 @@ public final class UploadService {
                     session -> session.watchForExpiry(write.apply(session.getId(), bucket))));
   }
 
-  /** Does the periodic work, and returns whether a new upload would start without a wait. */
-  public boolean maintainSessions(ClusterSnapshot snapshot, List<String> homeRegions) {
+  /** Does the periodic work, and returns the homes for which an upload would start at once. */
+  public List<String> maintainSessions(ClusterSnapshot snapshot, List<String> homeRegions) {
     isInService =
         regions.getRegion(context.region()).isActive()
             && snapshot
@@ -109,15 +110,19 @@ public final class UploadService {
                 .isPresent();
     sessions.listWriters().forEach(ChunkWriter::maintainExtents);
     RegionStatus nearest = regions.selectNearestRegion();
-    boolean isReady = isInService && nearest.getFillRatio() < GatewaySettings.NEW_UPLOAD_WATERMARK;
+    List<String> preparedHomes = new ArrayList<>();
     if (isInService) {
       for (String homeRegion : homeRegions) {
         ChunkWriter writer = sessions.findWriter(homeRegion);
-        isReady &= writer != null && writer.getExtents(nearest).hasStandby();
+        if (writer != null && writer.getExtents(nearest).hasStandby()) {
+          preparedHomes.add(homeRegion);
+        }
       }
       snapshot.getBuckets().stream().filter(Bucket::getShipHomeFirst).forEach(this::prepareExtents);
     }
-    return isReady;
+    return nearest.getFillRatio() < GatewaySettings.NEW_UPLOAD_WATERMARK
+        ? preparedHomes
+        : List.of();
   }
 
   public CompletableFuture<Void> closeSessions() {

@@ -36,12 +36,12 @@ public final class LocalState {
     this.meters = meters;
   }
 
-  public boolean isReadyForUploads() {
-    return isStaying() && roles.isReadyForUploads().getAsBoolean();
+  public boolean isReadyForUploads(String homeSelector) {
+    return isStaying() && roles.isReadyForUploads().test(homeSelector);
   }
 
-  public boolean isReadyForReads() {
-    return isStaying() && roles.isReadyForReads().getAsBoolean();
+  public boolean isReadyForReads(String homeSelector) {
+    return isStaying() && roles.isReadyForReads().test(homeSelector);
   }
 
   public CompletableFuture<NodeStateResponse> describeNode() {
@@ -54,8 +54,8 @@ public final class LocalState {
             .setCapacityBytes(disk.capacityBytes())
             .setFreeBytes(disk.freeBytes())
             .setStoredBytes(disk.storedBytes())
-            .setIsReadyForUploads(isReadyForUploads())
-            .setIsReadyForReads(isReadyForReads());
+            .setIsReadyForUploads(isReadyForUploads(/* homeSelector= */ ""))
+            .setIsReadyForReads(isReadyForReads(/* homeSelector= */ ""));
     for (String region : snapshot.getRegionNames()) {
       cluster
           .getHealth()
