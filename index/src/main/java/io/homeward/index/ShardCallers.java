@@ -37,9 +37,9 @@ final class ShardCallers {
   private static Callers getCallers(Query query) {
     return switch (query.getKindCase()) {
       case CATALOG -> getCallers(query.getCatalog());
-      case LOOKUP, FIND_KEYS, DANGLING_KEYS_CURSOR -> Callers.MEMBERS;
+      case LOOKUP, OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
-      case SCAN, OWNED_RANGES, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
+      case SCAN, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
     };
   }
 
