@@ -49,10 +49,13 @@ public final class OperationsNode {
     var localState = new LocalState(context.cluster(), roles, meters);
     registerRpcMethods(rpcServer, localState);
     new IndexFileCheck(context).registerMethod(rpcServer);
-    router.addHealthCheck("/live", () -> HttpReply.createText(HttpReply.OK, "live\n"));
+    router.addHealthCheck("/live", _ -> HttpReply.createText(HttpReply.OK, "live\n"));
     router.addHealthCheck(
-        "/ready/uploads", () -> describeReadiness(localState.isReadyForUploads()));
-    router.addHealthCheck("/ready/reads", () -> describeReadiness(localState.isReadyForReads()));
+        "/ready/uploads",
+        query -> describeReadiness(localState.isReadyForUploads(query.path("home").asText())));
+    router.addHealthCheck(
+        "/ready/reads",
+        query -> describeReadiness(localState.isReadyForReads(query.path("home").asText())));
     router.addPage("/metrics", () -> scrapeMetrics(meters));
     router.addPage("/metrics/cluster", this::scrapeClusterMetrics);
     router.addMethod(AdminMethods.GET_STATUS, _ -> StatusCollector.collectStatus(context));

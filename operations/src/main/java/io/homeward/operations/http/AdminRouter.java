@@ -41,7 +41,7 @@ public final class AdminRouter {
 
   private final AdminAuthenticator authenticator;
   private final Map<String, Function<AdminRequest, HttpReply>> routes = new ConcurrentHashMap<>();
-  private final Map<String, Supplier<HttpReply>> healthChecks = new ConcurrentHashMap<>();
+  private final Map<String, Function<JsonNode, HttpReply>> healthChecks = new ConcurrentHashMap<>();
   private final Set<String> monitoringPaths = ConcurrentHashMap.newKeySet();
   private final AtomicReference<String> lastChange = new AtomicReference<>("");
 
@@ -50,10 +50,10 @@ public final class AdminRouter {
   }
 
   /**
-   * Serves {@code path} to anyone, also without TLS. {@code check} runs on an event loop, so it
-   * must not block.
+   * Serves {@code path} to anyone, also without TLS. {@code check} receives the query parameters.
+   * It runs on an event loop, so it must not block.
    */
-  public void addHealthCheck(String path, Supplier<HttpReply> check) {
+  public void addHealthCheck(String path, Function<JsonNode, HttpReply> check) {
     healthChecks.put(path, check);
   }
 
@@ -121,7 +121,12 @@ public final class AdminRouter {
   }
 
   Optional<HttpReply> answerHealthCheck(AdminRequest request) {
-    return Optional.ofNullable(healthChecks.get(request.getRawPath())).map(Supplier::get);
+    try {
+      return Optional.ofNullable(healthChecks.get(request.getRawPath()))
+          .map(check -> check.apply(parseQuery(request)));
+    } catch (IllegalArgumentException e) {
+      return Optional.of(HttpReply.createText(AdminException.BAD_REQUEST, "malformed query\n"));
+    }
   }
 
   HttpReply handleRequest(AdminRequest request) {
