@@ -39,7 +39,8 @@ class DataLossIT {
   @Order(1)
   void reportsAnExtentWhoseFilesAreDeleted() throws IOException {
 
-    CLUSTER.putObject("sin", "erased", createContent(100_000));
+    // The journal would restore a smaller object at the next start.
+    CLUSTER.putObject("sin", "erased", createContent(300_000));
     JsonNode extent = CLUSTER.locate("erased").at("/extents/0");
     String glob =
         "replica-%x-*".formatted(Long.parseUnsignedLong(extent.required("id").asText(), 16));
