@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.extents.ExtentRows;
-import io.homeward.extents.leader.Task.Lane;
+import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.extents.AbandonTask;
 import io.homeward.protocol.extents.AcquireTask;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -32,8 +32,8 @@ public final class CatalogLeader implements AutoCloseable {
   private final CatalogLog log;
   private final CatalogQueries queries;
   private final RebalancePlanner rebalancePlanner;
-  private final SessionKeeper sessions;
-  private final LeaseKeeper leases;
+  private final SessionManager sessions;
+  private final LeaseManager leases;
   private final TaskScheduler tasks;
   private final RedundancyChecker redundancy;
   private final ReplicaDeleter deleter;
@@ -48,8 +48,8 @@ public final class CatalogLeader implements AutoCloseable {
     policy = new PlacementPolicy(environment, homeRegion);
     log = new CatalogLog(shard, environment.settings(), policy);
     sessions =
-        new SessionKeeper(environment, log, new SessionRecovery(environment, log, homeRegion));
-    leases = new LeaseKeeper(environment, log);
+        new SessionManager(environment, log, new SessionRecovery(environment, log, homeRegion));
+    leases = new LeaseManager(environment, log);
     nodes = new NodeStates(environment.view(), environment.health());
     var leasePlanner = new LeasePlanner(policy, nodes, log);
     queries = new CatalogQueries(environment);
@@ -153,7 +153,7 @@ public final class CatalogLeader implements AutoCloseable {
         .map(
             worker ->
                 tasks.acquire(
-                    new Lane(acquire.getSourceRegion(), worker.getRegion()),
+                    new Route(acquire.getSourceRegion(), worker.getRegion()),
                     worker.getId(),
                     acquire.getOnlyUrgent()))
         .orElseGet(() -> completedFuture(createResponse(false)));

@@ -37,7 +37,7 @@ final class LeasePlanner {
     TaskLease.Builder lease =
         TaskLease.newBuilder()
             .setWorkerNodeId(workerNodeId)
-            .setTargetRegion(task.lane().workerRegion())
+            .setTargetRegion(task.route().workerRegion())
             .setPurpose(
                 isMaintenance
                     ? WritePurpose.WRITE_PURPOSE_MAINTENANCE

@@ -11,7 +11,12 @@ import java.util.List;
  * @param replaced for a rebuild or a prefix copy, the replicas that need a substitute
  */
 record Task(
-    long extentId, Action action, Lane lane, long rank, long delayMillis, List<Replica> replaced) {
+    long extentId,
+    Action action,
+    Route route,
+    long rank,
+    long delayMillis,
+    List<Replica> replaced) {
 
   enum Action {
     /** Done by the leader: deletes the row. */
@@ -32,7 +37,7 @@ record Task(
   }
 
   /** Tasks that read in one region and run in another, or in the same, share a queue. */
-  record Lane(String sourceRegion, String workerRegion) {
+  record Route(String sourceRegion, String workerRegion) {
     boolean isLocal() {
       return sourceRegion.equals(workerRegion);
     }

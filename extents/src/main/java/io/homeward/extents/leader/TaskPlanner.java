@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.TaskPriority;
 import io.homeward.extents.leader.Task.Action;
-import io.homeward.extents.leader.Task.Lane;
+import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
@@ -75,7 +75,7 @@ final class TaskPlanner {
     if (!isHome) {
       return createTask(row, Action.RELOCATE, TaskPriority.NORMAL, List.of());
     }
-    return planUpkeep(row);
+    return planMaintenance(row);
   }
 
   /** A copy home may take minutes on a slow link, which is too long to wait with fewer replicas. */
@@ -122,7 +122,7 @@ final class TaskPlanner {
     return createTask(row, isHome ? Action.COMPACT : Action.RELOCATE, priority, List.of());
   }
 
-  private Optional<Task> planUpkeep(ExtentRow row) {
+  private Optional<Task> planMaintenance(ExtentRow row) {
     long compactAtMillis = row.getCompactAtMillis();
     if (compactAtMillis > 0 && compactAtMillis <= environment.getScheduler().getEpochMillis()) {
       return createTimedTask(row, Action.COMPACT, compactAtMillis);
@@ -163,9 +163,9 @@ final class TaskPlanner {
   private Optional<Task> createTask(
       ExtentRow row, Action action, TaskPriority priority, List<Replica> replaced) {
     String region = ExtentRows.getRegion(row);
-    var lane = new Lane(region, action == Action.RELOCATE ? homeRegion : region);
+    var route = new Route(region, action == Action.RELOCATE ? homeRegion : region);
     long rank = priority.createRank(row.getSealedAtMillis());
-    return Optional.of(new Task(ExtentRows.getId(row), action, lane, rank, 0, replaced));
+    return Optional.of(new Task(ExtentRows.getId(row), action, route, rank, 0, replaced));
   }
 
   private Optional<Task> createTimedTask(ExtentRow row, Action action, long dueMillis) {
@@ -174,7 +174,7 @@ final class TaskPlanner {
         new Task(
             ExtentRows.getId(row),
             action,
-            new Lane(homeRegion, homeRegion),
+            new Route(homeRegion, homeRegion),
             TaskPriority.NORMAL.createRank(dueMillis),
             delayMillis,
             List.of()));

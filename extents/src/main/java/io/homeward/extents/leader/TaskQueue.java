@@ -1,6 +1,6 @@
 package io.homeward.extents.leader;
 
-import io.homeward.extents.leader.Task.Lane;
+import io.homeward.extents.leader.Task.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import java.util.TreeSet;
  * derived again from the row when its turn comes, and a dropped entry is found again by a scan.
  */
 final class TaskQueue {
-  /** {@code order} is a rank in a lane, or the due time of a deferred extent. */
+  /** {@code order} is a rank in a route, or the due time of a deferred extent. */
   record Entry(long order, long extentId) {}
 
   private record Position(NavigableSet<Entry> set, Entry entry) {}
@@ -25,13 +25,13 @@ final class TaskQueue {
   private static final Comparator<Entry> ORDER =
       Comparator.comparingLong(Entry::order).thenComparingLong(Entry::extentId);
 
-  private final Map<Lane, NavigableSet<Entry>> lanes = new LinkedHashMap<>();
+  private final Map<Route, NavigableSet<Entry>> routes = new LinkedHashMap<>();
   private final NavigableSet<Entry> deferred = new TreeSet<>(ORDER);
   private final Map<Long, Position> positions = new HashMap<>();
   private final List<NavigableSet<Entry>> overflowedSets = new ArrayList<>();
 
   void add(Task task) {
-    insert(getEntries(task.lane()), new Entry(task.rank(), task.extentId()));
+    insert(getEntries(task.route()), new Entry(task.rank(), task.extentId()));
   }
 
   void defer(long extentId, long dueNanos) {
@@ -49,17 +49,17 @@ final class TaskQueue {
     return positions.containsKey(extentId);
   }
 
-  Optional<Entry> findFirst(Lane lane) {
-    NavigableSet<Entry> entries = getEntries(lane);
+  Optional<Entry> findFirst(Route route) {
+    NavigableSet<Entry> entries = getEntries(route);
     return entries.isEmpty() ? Optional.empty() : Optional.of(entries.first());
   }
 
-  int getSize(Lane lane) {
-    return getEntries(lane).size();
+  int getSize(Route route) {
+    return getEntries(route).size();
   }
 
-  List<Lane> listLanes() {
-    return List.copyOf(lanes.keySet());
+  List<Route> listRoutes() {
+    return List.copyOf(routes.keySet());
   }
 
   /** Removes and returns up to {@code limit} deferred extents that are due. */
@@ -79,8 +79,8 @@ final class TaskQueue {
     return overflowedSets.removeIf(set -> set.size() < CAPACITY / 2);
   }
 
-  private NavigableSet<Entry> getEntries(Lane lane) {
-    return lanes.computeIfAbsent(lane, _ -> new TreeSet<>(ORDER));
+  private NavigableSet<Entry> getEntries(Route route) {
+    return routes.computeIfAbsent(route, _ -> new TreeSet<>(ORDER));
   }
 
   @SuppressWarnings("ReferenceEquality") // Two queues with equal entries are still two queues.

@@ -3,7 +3,7 @@ package io.homeward.extents.leader;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.TaskPriority;
 import io.homeward.extents.leader.Task.Action;
-import io.homeward.extents.leader.Task.Lane;
+import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
@@ -46,7 +46,7 @@ final class TaskScheduler {
   private final TaskQueue queue = new TaskQueue();
   private final ExtentBackoff backoff;
   private final Map<Long, AwaitedRepair> awaitedRepairsByExtentId = new HashMap<>();
-  private final Map<Lane, Long> blockedUntilNanosByLane = new HashMap<>();
+  private final Map<Route, Long> blockedUntilNanosByRoute = new HashMap<>();
 
   /** Extents for which a command of this scheduler is in flight. */
   private final Set<Long> proposedExtentIds = new HashSet<>();
@@ -97,19 +97,19 @@ final class TaskScheduler {
     long nowNanos = environment.getNanoTime();
     awaitedRepairsByExtentId.values().removeIf(awaited -> awaited.untilNanos() - nowNanos < 0);
     queue.takeDue(nowNanos, 4 * MAX_ENTRIES_PER_STEP).forEach(this::reschedule);
-    for (Lane lane : queue.listLanes()) {
-      if (isOpen(lane)) {
+    for (Route route : queue.listRoutes()) {
+      if (isOpen(route)) {
         queue
-            .findFirst(lane)
-            .ifPresent(first -> hints.remind(lane, first.order(), queue.getSize(lane)));
+            .findFirst(route)
+            .ifPresent(first -> hints.remind(route, first.order(), queue.getSize(route)));
       }
     }
   }
 
-  /** Leases the first task of {@code lane} that can run now. The response may hold none. */
-  CompletableFuture<CatalogResponse> acquire(Lane lane, int workerNodeId, boolean onlyUrgent) {
-    for (int step = 0; step < MAX_ENTRIES_PER_STEP && isOpen(lane); step++) {
-      TaskQueue.Entry first = queue.findFirst(lane).orElse(null);
+  /** Leases the first task of {@code route} that can run now. The response may hold none. */
+  CompletableFuture<CatalogResponse> acquire(Route route, int workerNodeId, boolean onlyUrgent) {
+    for (int step = 0; step < MAX_ENTRIES_PER_STEP && isOpen(route); step++) {
+      TaskQueue.Entry first = queue.findFirst(route).orElse(null);
       if (first == null || (onlyUrgent && !TaskPriority.isUrgent(first.order()))) {
         break;
       }
@@ -119,7 +119,7 @@ final class TaskScheduler {
       if (row == null || task == null) {
         continue;
       }
-      if (!task.needsWorker() || !task.lane().equals(lane) || task.rank() > first.order()) {
+      if (!task.needsWorker() || !task.route().equals(route) || task.rank() > first.order()) {
         schedule(row);
         continue;
       }
@@ -128,7 +128,7 @@ final class TaskScheduler {
         return grant(row, task, lease.get());
       }
     }
-    return CompletableFuture.completedFuture(createResponse(lane).build());
+    return CompletableFuture.completedFuture(createResponse(route).build());
   }
 
   /** Returns no lease, and puts the task back, if its sources or its targets are unavailable. */
@@ -141,8 +141,8 @@ final class TaskScheduler {
     Optional<TaskLease> lease =
         isReadable ? leasePlanner.planLease(row, task, workerNodeId) : Optional.empty();
     if (lease.isEmpty()) {
-      if (isReadable && !task.lane().isLocal()) {
-        blockedUntilNanosByLane.put(task.lane(), retryNanos);
+      if (isReadable && !task.route().isLocal()) {
+        blockedUntilNanosByRoute.put(task.route(), retryNanos);
         queue.add(task);
       } else {
         queue.defer(task.extentId(), retryNanos);
@@ -160,7 +160,7 @@ final class TaskScheduler {
     return propose(task.extentId(), CatalogCommand.newBuilder().setGrantLease(grant))
         .thenApply(
             result -> {
-              CatalogResponse.Builder response = createResponse(task.lane());
+              CatalogResponse.Builder response = createResponse(task.route());
               result.getRowsList().forEach(leased -> response.setTask(describeTask(leased, task)));
               return response.build();
             });
@@ -197,10 +197,10 @@ final class TaskScheduler {
     return source.build();
   }
 
-  private CatalogResponse.Builder createResponse(Lane lane) {
+  private CatalogResponse.Builder createResponse(Route route) {
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
-    if (isOpen(lane)) {
-      queue.findFirst(lane).ifPresent(first -> response.setNextRank(first.order()));
+    if (isOpen(route)) {
+      queue.findFirst(route).ifPresent(first -> response.setNextRank(first.order()));
     }
     return response;
   }
@@ -222,8 +222,8 @@ final class TaskScheduler {
       queue.defer(extentId, nowNanos + delayNanos);
     } else if (task.needsWorker()) {
       queue.add(task);
-      if (!wasQueued && isOpen(task.lane())) {
-        hints.announce(task.lane(), task.rank(), queue.getSize(task.lane()));
+      if (!wasQueued && isOpen(task.route())) {
+        hints.announce(task.route(), task.rank(), queue.getSize(task.route()));
       }
     } else if (task.action() == Action.DROP) {
       propose(extentId, CatalogCommand.newBuilder().setDropExtentId(extentId));
@@ -264,9 +264,9 @@ final class TaskScheduler {
             });
   }
 
-  private boolean isOpen(Lane lane) {
+  private boolean isOpen(Route route) {
     long nowNanos = environment.getNanoTime();
-    return environment.health().isRegionReachable(lane.sourceRegion())
-        && blockedUntilNanosByLane.getOrDefault(lane, nowNanos) - nowNanos <= 0;
+    return environment.health().isRegionReachable(route.sourceRegion())
+        && blockedUntilNanosByRoute.getOrDefault(route, nowNanos) - nowNanos <= 0;
   }
 }

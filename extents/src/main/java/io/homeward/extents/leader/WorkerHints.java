@@ -2,7 +2,7 @@ package io.homeward.extents.leader;
 
 import io.homeward.extents.ExtentMethods;
 import io.homeward.extents.TaskPriority;
-import io.homeward.extents.leader.Task.Lane;
+import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.extents.TaskHint;
 import io.homeward.rpc.CallOptions;
@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells workers, in rotation, that a lane has tasks. A worker remembers a hint until it has room
- * and finds the lane empty, so idle workers never poll.
+ * Tells workers, in rotation, that a route has tasks. A worker remembers a hint until it has room
+ * and finds the route empty, so idle workers never poll.
  */
 final class WorkerHints {
   private static final CallOptions OPTIONS =
@@ -24,7 +24,7 @@ final class WorkerHints {
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
   private final int shardId;
-  private final Map<Lane, Integer> nextWorkerIndexByLane = new HashMap<>();
+  private final Map<Route, Integer> nextWorkerIndexByRoute = new HashMap<>();
 
   WorkerHints(LeaderEnvironment environment, int shardId) {
     this.environment = environment;
@@ -33,28 +33,28 @@ final class WorkerHints {
   }
 
   /** Announces a new task at once, unless workers already know of a backlog. */
-  void announce(Lane lane, long rank, int queuedCount) {
+  void announce(Route route, long rank, int queuedCount) {
     if (queuedCount <= MAX_HINTS_PER_TICK || TaskPriority.isUrgent(rank)) {
-      remind(lane, rank, 1);
+      remind(route, rank, 1);
     }
   }
 
   /** Sends hints to as many workers as there are queued tasks, up to a limit. */
-  void remind(Lane lane, long rank, int queuedCount) {
-    List<Node> workers = nodes.listWorkingNodes(lane.workerRegion());
+  void remind(Route route, long rank, int queuedCount) {
+    List<Node> workers = nodes.listWorkingNodes(route.workerRegion());
     TaskHint hint =
         TaskHint.newBuilder()
             .setShardId(shardId)
-            .setSourceRegion(lane.sourceRegion())
+            .setSourceRegion(route.sourceRegion())
             .setRank(rank)
             .build();
     int hintCount = Math.min(Math.min(queuedCount, MAX_HINTS_PER_TICK), workers.size());
     for (int i = 0; i < hintCount; i++) {
       int index =
-          nextWorkerIndexByLane.computeIfAbsent(
-                  lane, _ -> environment.random().nextInt(workers.size()))
+          nextWorkerIndexByRoute.computeIfAbsent(
+                  route, _ -> environment.random().nextInt(workers.size()))
               % workers.size();
-      nextWorkerIndexByLane.put(lane, index + 1);
+      nextWorkerIndexByRoute.put(route, index + 1);
       environment.rpc().call(workers.get(index).getId(), ExtentMethods.HINT_TASK, hint, OPTIONS);
     }
   }

@@ -14,7 +14,7 @@ public final class RelocationWorker {
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final TaskRunner runner;
-  private final Map<String, SourceLane> lanesBySourceRegion = new TreeMap<>();
+  private final Map<String, TaskPuller> pullersBySourceRegion = new TreeMap<>();
   private boolean isClosed;
 
   public RelocationWorker(
@@ -31,10 +31,10 @@ public final class RelocationWorker {
 
   public void handleHint(TaskHint hint) {
     if (!isClosed) {
-      lanesBySourceRegion
+      pullersBySourceRegion
           .computeIfAbsent(
               hint.getSourceRegion(),
-              region -> new SourceLane(nodeId, region, scheduler, router, runner))
+              region -> new TaskPuller(nodeId, region, scheduler, router, runner))
           .addHint(hint.getShardId(), hint.getRank());
     }
   }
@@ -46,7 +46,7 @@ public final class RelocationWorker {
   /** Stops the running copies and gives their leases back. */
   public void close() {
     isClosed = true;
-    lanesBySourceRegion.values().forEach(SourceLane::close);
+    pullersBySourceRegion.values().forEach(TaskPuller::close);
     runner.cancelAll();
   }
 }

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * One worker's tasks that read from one region. It pulls from the shard with the lowest rank
  * whenever it has room, so the oldest extents of all shards go first.
  */
-final class SourceLane {
+final class TaskPuller {
   /** With two tasks, one reads while the other syncs and swaps, so the link never idles. */
   private static final int MIN_TASK_COUNT = 2;
 
@@ -41,7 +41,7 @@ final class SourceLane {
   private boolean isProbing;
   private boolean isClosed;
 
-  SourceLane(
+  TaskPuller(
       int nodeId, String sourceRegion, Scheduler scheduler, ShardRouter router, TaskRunner runner) {
     this.request =
         AcquireTask.newBuilder().setWorkerNodeId(nodeId).setSourceRegion(sourceRegion).build();

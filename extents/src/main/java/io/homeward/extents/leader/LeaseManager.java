@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * Revokes the task leases that their workers no longer renew. Renewals are not logged, so a new
  * leader starts every lease anew. A late worker is stopped by the lease id, never by a clock.
  */
-final class LeaseKeeper {
+final class LeaseManager {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
   private record Lease(long leaseId, int workerNodeId, long renewedNanos, boolean isNeeded) {}
@@ -25,7 +25,7 @@ final class LeaseKeeper {
   private final NodeStates nodes;
   private final Map<Long, Lease> leasesByExtentId = new TreeMap<>();
 
-  LeaseKeeper(LeaderEnvironment environment, CatalogLog log) {
+  LeaseManager(LeaderEnvironment environment, CatalogLog log) {
     this.environment = environment;
     this.log = log;
     this.nodes = new NodeStates(environment.view(), environment.health());

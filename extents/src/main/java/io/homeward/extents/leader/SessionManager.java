@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Expires the sessions that their gateways no longer renew, and has them recovered. Renewals are
  * not logged, so a new leader starts every lease anew.
  */
-final class SessionKeeper {
-  private static final Logger LOG = LoggerFactory.getLogger(SessionKeeper.class);
+final class SessionManager {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionManager.class);
 
   /** The timeout of a gateway whose own region reports it as down. */
   private static final Duration DOWN_GATEWAY_TIMEOUT = Duration.ofSeconds(8);
@@ -44,7 +44,7 @@ final class SessionKeeper {
   private final NavigableSet<Long> endedSessionIds = new TreeSet<>();
   private int runningRecoveryCount;
 
-  SessionKeeper(LeaderEnvironment environment, CatalogLog log, SessionRecovery recovery) {
+  SessionManager(LeaderEnvironment environment, CatalogLog log, SessionRecovery recovery) {
     this.environment = environment;
     this.log = log;
     this.recovery = recovery;
