@@ -26,7 +26,7 @@ each name once (`BucketTest`).
 
 ## Consequences
 
-- **Bootstrap and forced resume are the same step.** A leader whose own persisted copy is newer than
+- **Bootstrap and forced resume are the same step** (bootstrap has since moved to [founding](founding.md)). A leader whose own persisted copy is newer than
   its group's state logs that copy. At the first start that is the initial map; after a forced resume
   it restores the changes that any reachable node had seen, revocations included.
 - **Bucket ids are random 63-bit numbers.** A counter could repeat after a forced resume.

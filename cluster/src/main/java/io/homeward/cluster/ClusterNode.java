@@ -20,6 +20,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import java.time.Duration;
@@ -176,6 +177,12 @@ public final class ClusterNode implements AutoCloseable {
 
   public MapVersionSurvey getVersionSurvey() {
     return versionSurvey;
+  }
+
+  /** Call it once, on an index node. */
+  public void publishSettings(SharedSettings configured) {
+    subscriptions.add(
+        new SettingsPublisher(self.getId(), view, updater, scheduler).start(configured));
   }
 
   public Founding getFounding() {

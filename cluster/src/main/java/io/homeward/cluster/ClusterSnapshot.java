@@ -16,6 +16,7 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
 import java.util.List;
@@ -213,5 +214,10 @@ public final class ClusterSnapshot implements PeerDirectory {
    */
   public Optional<AccessKey> findValidAccessKey(String accessKeyId, long epochMillis) {
     return findAccessKey(accessKeyId).filter(key -> !AccessKeys.isExpired(key, epochMillis));
+  }
+
+  /** Finds the settings that replace those in an index node's configuration. */
+  public Optional<SharedSettings> findSharedSettings() {
+    return map.hasSharedSettings() ? Optional.of(map.getSharedSettings()) : Optional.empty();
   }
 }

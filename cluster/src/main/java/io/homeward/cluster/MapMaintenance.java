@@ -4,6 +4,7 @@ import io.homeward.cluster.VoterPlanner.VoterMove;
 import io.homeward.cluster.health.HealthBoard;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -53,9 +54,14 @@ final class MapMaintenance {
       }
     }
     var planner = new VoterPlanner(snapshot, health);
+    Duration replacementDelay =
+        snapshot
+            .findSharedSettings()
+            .map(shared -> Duration.ofMillis(shared.getVoterReplacementDelayMillis()))
+            .orElse(settings.voterReplacementDelay());
     // One at a time, so that each choice of a spare sees the load of the previous ones.
     snapshot.getGroupIds().stream()
-        .flatMap(id -> planner.findReplacement(id, settings.voterReplacementDelay()).stream())
+        .flatMap(id -> planner.findReplacement(id, replacementDelay).stream())
         .findFirst()
         .ifPresent(this::replaceVoter);
   }

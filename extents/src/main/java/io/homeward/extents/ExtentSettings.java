@@ -2,6 +2,7 @@ package io.homeward.extents;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.protocol.cluster.SharedSettings;
 import java.time.Duration;
 
 /**
@@ -41,5 +42,14 @@ public record ExtentSettings(
         "sessionTimeout=%s must exceed the renewal interval of %sms",
         sessionTimeout,
         ExtentCatalogClient.RENEWAL_INTERVAL.toMillis());
+  }
+
+  public static ExtentSettings from(SharedSettings shared) {
+    return new ExtentSettings(
+        Duration.ofMillis(shared.getGracePeriodMillis()),
+        Duration.ofMillis(shared.getEraseDeadlineMillis()),
+        Duration.ofMillis(shared.getRepairDelayMillis()),
+        Duration.ofMillis(shared.getSessionTimeoutMillis()),
+        shared.getMinCodedBytes());
   }
 }

@@ -79,6 +79,7 @@ final class NodeRoles {
             services.loops().stream().map(this::createShardLoop).toList(),
             config.index());
     index.start(services.rpcServer());
+    services.cluster().publishSettings(config.toSharedSettings());
     shutdown.addAsync("index", index::shutDown);
   }
 

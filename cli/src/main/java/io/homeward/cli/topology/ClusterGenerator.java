@@ -13,6 +13,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.server.config.NetworkSettings;
 import io.homeward.server.config.NodeConfig;
+import io.homeward.server.config.NodeRole;
 import io.homeward.server.config.Section;
 import java.io.IOException;
 import java.net.URI;
@@ -69,6 +70,7 @@ public final class ClusterGenerator {
                         hasAdminHttps))
             .toList();
     checkDistinctAddresses(bundles);
+    checkSharedSettings(bundles);
     PlacementChecks.checkTopology(
         topology,
         previous.nodes().stream().map(NodeRegistry.Entry::region).collect(Collectors.toSet()));
@@ -119,6 +121,21 @@ public final class ClusterGenerator {
             config.node().name(),
             address);
       }
+    }
+  }
+
+  private static void checkSharedSettings(List<NodeBundle> bundles) {
+    List<NodeConfig> configs =
+        bundles.stream()
+            .map(NodeBundle::config)
+            .filter(config -> config.hasRole(NodeRole.INDEX))
+            .toList();
+    for (NodeConfig config : configs) {
+      checkArgument(
+          config.toSharedSettings().equals(configs.getFirst().toSharedSettings()),
+          "nodes %s and %s differ in the sections extents, index or membership, which apply to the whole cluster",
+          configs.getFirst().node().name(),
+          config.node().name());
     }
   }
 

@@ -82,6 +82,7 @@ class ClusterGeneratorTest {
           sin-5, region: sin      | sin-5, region: usw      | has 4 nodes with the role index
           home_region: sin        | home_region: fra        | no node is in home_region=fra
           {log: {level: debug}}   | {node: {id: 1}}         | node is generated
+          127.0.1.2               | 127.0.1.2, settings: {extents: {repair_delay: 1h}} | sin-1 and sin-2 differ
           region: usw             | region: uws             | region=uws has only the nodes [usw-1]
           region: sin, host       | failure_domain: a, region: sin, host | all index nodes of region=sin
           """)

@@ -46,7 +46,7 @@ public final class CatalogLeader implements AutoCloseable {
     String homeRegion =
         environment.view().getSnapshot().findShard(shardId).orElseThrow().getHomeRegion();
     policy = new PlacementPolicy(environment, homeRegion);
-    log = new CatalogLog(shard, environment.settings(), policy);
+    log = new CatalogLog(shard, environment::settings, policy);
     sessions =
         new SessionManager(environment, log, new SessionRecovery(environment, log, homeRegion));
     leases = new LeaseManager(environment, log);

@@ -10,18 +10,19 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The leader's access to the catalog. Listeners see what each of its commands changed. */
 final class CatalogLog {
   private final ShardHandle shard;
-  private final ExtentSettings settings;
+  private final Supplier<ExtentSettings> currentSettings;
   private final PlacementPolicy policy;
   private final List<Consumer<CatalogResponse>> listeners = new ArrayList<>();
   private boolean isClosed;
 
-  CatalogLog(ShardHandle shard, ExtentSettings settings, PlacementPolicy policy) {
+  CatalogLog(ShardHandle shard, Supplier<ExtentSettings> currentSettings, PlacementPolicy policy) {
     this.shard = shard;
-    this.settings = settings;
+    this.currentSettings = currentSettings;
     this.policy = policy;
   }
 
@@ -33,6 +34,7 @@ final class CatalogLog {
     if (isClosed) {
       return CompletableFuture.failedFuture(new CancellationException("The leader stepped down"));
     }
+    ExtentSettings settings = currentSettings.get();
     command
         .setGracePeriodMillis(settings.gracePeriod().toMillis())
         .setEraseDelayMillis(settings.eraseDeadline().toMillis() / 2)

@@ -19,6 +19,14 @@ public record LeaderEnvironment(
     ExtentSettings settings,
     MeterRegistry registry) {
 
+  /**
+   * Returns the settings in the cluster map, or else this node's. They may change between calls.
+   */
+  @Override
+  public ExtentSettings settings() {
+    return view.getSnapshot().findSharedSettings().map(ExtentSettings::from).orElse(settings);
+  }
+
   Scheduler getScheduler() {
     return rpc.getScheduler();
   }

@@ -28,23 +28,37 @@ final class UploadExpiry implements Cancellable {
   private final IndexRouter router;
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final Duration expiry;
-  private final Duration rotationInterval;
+  private final Duration configuredExpiry;
   private long nextNumber;
   private boolean isCancelled;
 
-  UploadExpiry(IndexRouter router, ReplicatedGroup<Command, CommandResult> group, Duration expiry) {
+  UploadExpiry(
+      IndexRouter router,
+      ReplicatedGroup<Command, CommandResult> group,
+      Duration configuredExpiry) {
     this.router = router;
     this.group = group;
-    this.expiry = expiry;
+    this.configuredExpiry = configuredExpiry;
     scheduler = router.getScheduler();
-    rotationInterval = Comparators.min(expiry.dividedBy(4), MAX_ROTATION_INTERVAL);
-    scheduler.schedule(rotationInterval, this::expirePage);
+    scheduler.schedule(getRotationInterval(), this::expirePage);
   }
 
   @Override
   public void cancel() {
     isCancelled = true;
+  }
+
+  private Duration getExpiry() {
+    return router
+        .getClusterView()
+        .getSnapshot()
+        .findSharedSettings()
+        .map(shared -> Duration.ofMillis(shared.getMultipartExpiryMillis()))
+        .orElse(configuredExpiry);
+  }
+
+  private Duration getRotationInterval() {
+    return Comparators.min(getExpiry().dividedBy(4), MAX_ROTATION_INTERVAL);
   }
 
   private void expirePage() {
@@ -59,7 +73,7 @@ final class UploadExpiry implements Cancellable {
         .whenComplete(
             (_, _) ->
                 scheduler.schedule(
-                    isLastPage ? rotationInterval : PAGE_INTERVAL, this::expirePage));
+                    isLastPage ? getRotationInterval() : PAGE_INTERVAL, this::expirePage));
   }
 
   /** A map copy that lacks a bucket may only be older than the bucket, unless it is refreshed. */
@@ -72,7 +86,7 @@ final class UploadExpiry implements Cancellable {
 
   private CompletableFuture<List<CommandResult>> expireUploads(
       List<UploadRow> page, ClusterSnapshot snapshot) {
-    long oldestMillis = scheduler.getEpochMillis() - expiry.toMillis();
+    long oldestMillis = scheduler.getEpochMillis() - getExpiry().toMillis();
     List<CompletableFuture<CommandResult>> removals = new ArrayList<>();
     for (UploadRow upload : page) {
       long changedMillis =

@@ -3,6 +3,7 @@ package io.homeward.operations.status;
 import com.google.common.base.Ascii;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.SettingsPublisher;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.ClusterStatus;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
@@ -80,7 +81,10 @@ public final class StatusCollector {
                     lostCount.orElse(0L),
                     snapshot.isAccessEnforced())
                     .stream(),
-                DiskWarnings.listWarnings(survey).stream())
+                Stream.concat(
+                    DiskWarnings.listWarnings(survey).stream(),
+                    SettingsPublisher.listDifferingNodes(snapshot).stream()
+                        .map(Warnings::describeDifferingSettings)))
             .toList());
   }
 

@@ -6,6 +6,7 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import io.homeward.protocol.cluster.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,5 +85,10 @@ final class Warnings {
         that only those voters hold would be lost. Without the number, it resumes every group.\
         """
         .formatted(group.id(), group.unavailableVoters(), group.id());
+  }
+
+  static String describeDifferingSettings(Node node) {
+    return "The configuration of %s differs from the cluster map in the sections extents, index or membership. The map's values apply."
+        .formatted(node.getName());
   }
 }

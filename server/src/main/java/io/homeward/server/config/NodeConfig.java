@@ -7,6 +7,7 @@ import io.homeward.extents.ExtentSettings;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.index.host.IndexSettings;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.s3.S3Settings;
 import io.homeward.storage.StorageSettings;
 import java.io.IOException;
@@ -53,6 +54,18 @@ public record NodeConfig(
 
   public InetSocketAddress getListenAddress(int port) {
     return new InetSocketAddress(network.listenHost().orElse(node.host()), port);
+  }
+
+  public SharedSettings toSharedSettings() {
+    return SharedSettings.newBuilder()
+        .setGracePeriodMillis(extents.gracePeriod().toMillis())
+        .setEraseDeadlineMillis(extents.eraseDeadline().toMillis())
+        .setRepairDelayMillis(extents.repairDelay().toMillis())
+        .setSessionTimeoutMillis(extents.sessionTimeout().toMillis())
+        .setMinCodedBytes(extents.minCodedBytes())
+        .setMultipartExpiryMillis(index.multipartExpiry().toMillis())
+        .setVoterReplacementDelayMillis(membership.voterReplacementDelay().toMillis())
+        .build();
   }
 
   /** Returns this node's entry in the cluster map. */
