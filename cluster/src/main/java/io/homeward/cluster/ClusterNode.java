@@ -208,6 +208,7 @@ public final class ClusterNode implements AutoCloseable {
     return NodeReport.newBuilder()
         .setBootId(bootId)
         .setCapacityBytes(disk.capacityBytes())
+        .setIsIndexFull(disk.isIndexFull())
         .setFreeBytes(disk.freeBytes())
         .setStoredBytes(disk.storedBytes())
         .addAllLedGroupIds(groups.getLedGroupIds());

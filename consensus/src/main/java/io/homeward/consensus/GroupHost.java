@@ -14,4 +14,9 @@ public interface GroupHost {
    */
   <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
       GroupOptions options, Scheduler scheduler, StateMachine<C, R> stateMachine);
+
+  /** Returns the latest measurement. */
+  default DiskSpace getDiskSpace() {
+    return DiskSpace.NONE;
+  }
 }

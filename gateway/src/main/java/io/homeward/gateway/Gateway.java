@@ -282,8 +282,12 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload) {
-    return uploads.callInSession(
-        access, (sessionId, bucket) -> index.createUpload(sessionId, bucket, upload));
+    return uploads
+        .checkIndexSpace(access)
+        .thenCompose(
+            _ ->
+                uploads.callInSession(
+                    access, (sessionId, bucket) -> index.createUpload(sessionId, bucket, upload)));
   }
 
   @Override

@@ -2,6 +2,9 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.NodeHealth;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.UploadSink;
@@ -51,6 +54,33 @@ class BackpressureTest {
     fixture.setFillRatio(0.5);
     assertThat(fixture.gateway.isReadyForUploads(Readiness.ANY_HOME)).isTrue();
     assertThat(fixture.beginUpload("new", LARGE_SIZE)).isCompleted();
+  }
+
+  @Test
+  void refusesEmptyUploadsOnFullDisks() {
+    fixture.setFillRatio(1);
+
+    assertThat(fixture.awaitFailure(fixture.beginUpload("empty", 0))).isEqualTo(Reason.SLOW_DOWN);
+  }
+
+  @Test
+  void refusesUploadsOnceASecondVoterIsFullOrDown() {
+    List<Integer> voters =
+        fixture.view.getSnapshot().getShards().getFirst().getPlacement().getVoterNodeIdsList();
+    var full =
+        new NodeHealth(
+            Liveness.ALIVE,
+            1,
+            Duration.ZERO,
+            InMemoryClusterHealth.HEALTHY.disk().withIndexFull(true));
+    fixture.health.setHealth(voters.get(0), full);
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(fixture.beginUpload("one", 0)).isCompleted();
+
+    fixture.health.setDown(voters.get(1), Duration.ofSeconds(5));
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(fixture.awaitFailure(fixture.beginUpload("two", 0))).isEqualTo(Reason.SLOW_DOWN);
   }
 
   @Test

@@ -45,6 +45,7 @@ final class NodeRoles {
     NodeLoop loop = services.getStorageLoop();
     var disk =
         new FileSystemDisk(services.directory().createSubdirectory("extents"), loop.scheduler());
+    disk.setProtectedBytes(() -> services.groupHost().getDiskSpace().getProtectedBytes());
     StorageNode storage =
         StorageNode.start(
                 disk,

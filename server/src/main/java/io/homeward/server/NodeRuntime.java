@@ -75,8 +75,10 @@ public final class NodeRuntime implements AutoCloseable {
         new CommitWitness(
             services.getControlLoop().router(), services.rpcServer(), config.dataDirectory()));
     var roles = new NodeRoles(config, services, shutdown);
-    Supplier<DiskUsage> diskUsage =
+    Supplier<DiskUsage> extentUsage =
         config.hasRole(NodeRole.STORAGE) ? roles.startStorage() : () -> DiskUsage.NONE;
+    Supplier<DiskUsage> diskUsage =
+        () -> extentUsage.get().withIndexFull(services.groupHost().getDiskSpace().isFull());
     if (config.hasRole(NodeRole.INDEX)) {
       roles.startIndex();
     }

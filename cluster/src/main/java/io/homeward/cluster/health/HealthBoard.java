@@ -112,7 +112,11 @@ public final class HealthBoard implements ClusterHealth {
             liveness == Liveness.DOWN
                 ? ROUND_PERIOD.multipliedBy(node.getSilentRoundCount())
                 : Duration.ZERO,
-            new DiskUsage(node.getCapacityBytes(), node.getFreeBytes(), node.getStoredBytes()));
+            new DiskUsage(
+                node.getCapacityBytes(),
+                node.getFreeBytes(),
+                node.getStoredBytes(),
+                node.getIsIndexFull()));
     entries.put(node.getNodeId(), new Entry(health, node.getLedGroupIdsList()));
     if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {
       if (previous.isAlive() && liveness == Liveness.DOWN) {

@@ -163,7 +163,7 @@ public final class GroupDisk {
     for (Path table : listSnapshotTables()) {
       snapshotBytes += Files.size(table);
     }
-    return Files.getFileStore(directory).getUsableSpace() > 2 * snapshotBytes;
+    return directory.toFile().getUsableSpace() > 2 * snapshotBytes;
   }
 
   /**
@@ -249,6 +249,11 @@ public final class GroupDisk {
         throw e;
       }
     }
+  }
+
+  /** Returns the rows that were opened last. They may be closed. */
+  @Nullable RocksKeyValueStore findRows() {
+    return currentRows;
   }
 
   private List<Path> listRowTables() {

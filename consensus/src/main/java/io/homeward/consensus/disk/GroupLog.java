@@ -147,6 +147,18 @@ public final class GroupLog {
         });
   }
 
+  /** Frees the space of the deleted entries now, instead of at some later compaction. */
+  public void compactDeletedEntries() {
+    LogEntry first = findFirstEntry();
+    byte[] endKey =
+        createKey(Section.ENTRIES, first == null ? Long.MAX_VALUE : first.getId().getIndex());
+    sharedLog.call(
+        database -> {
+          database.compactRange(createKey(Section.ENTRIES, 0), endKey);
+          return endKey;
+        });
+  }
+
   /** Returns the term of the last entry, or zero if there is none or it cannot be decoded. */
   long readLastTerm() {
     try {

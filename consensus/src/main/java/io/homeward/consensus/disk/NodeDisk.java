@@ -2,21 +2,35 @@ package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Ints;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.DiskSpace;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's consensus directory: the shared log, and the files of each group. */
 public final class NodeDisk implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeDisk.class);
   private static final String GROUP_PREFIX = "group-";
 
+  private static final long MAX_BASE_RESERVE_BYTES = 1 << 30;
+  private static final int DEVICE_BYTES_PER_BASE_RESERVE_BYTE = 16;
+
+  /** A compaction of the log rewrites only part of a long one. */
+  private static final long MAX_LOG_COMPACTION_BYTES = 1 << 30;
+
+  private final Map<Integer, GroupDisk> groupsById = new ConcurrentHashMap<>();
+  private final SpareFile spareFile;
   private final Path directory;
   private final RocksResources resources;
   private final LogSalvage salvage;
-  private @Nullable SharedLog log;
+  private volatile @Nullable SharedLog log;
 
   /** The damage that has closed the log, until it is repaired. */
   private @Nullable DiskException logDamage;
@@ -25,6 +39,7 @@ public final class NodeDisk implements AutoCloseable {
   public NodeDisk(Path directory, ConsensusSettings settings) {
     this.directory = directory;
     resources = new RocksResources(settings);
+    spareFile = new SpareFile(directory.resolve("spare"));
     salvage = new LogSalvage(resources.getLogOptions(), directory.resolve("log"));
   }
 
@@ -37,12 +52,53 @@ public final class NodeDisk implements AutoCloseable {
   public GroupDisk openGroup(int groupId, Consumer<DiskException> onFailure) throws IOException {
     SharedLog sharedLog = openLog();
     sharedLog.setListener(groupId, onFailure);
-    return new GroupDisk(
-        this,
-        directory.resolve(GROUP_PREFIX + groupId),
-        new GroupLog(sharedLog, groupId),
-        resources.getRowOptions(),
-        onFailure);
+    var group =
+        new GroupDisk(
+            this,
+            directory.resolve(GROUP_PREFIX + groupId),
+            new GroupLog(sharedLog, groupId),
+            resources.getRowOptions(),
+            onFailure);
+    groupsById.put(groupId, group);
+    return group;
+  }
+
+  /**
+   * Measures the device, and deletes or restores the spare file. The reserve lets the replicas
+   * flush their write buffers, compact the log, and copy or compact the largest of them.
+   */
+  public DiskSpace measureSpace() {
+    long largestBytes = 0;
+    long bufferedBytes = 0;
+    for (GroupDisk group : groupsById.values()) {
+      RocksKeyValueStore rows = group.findRows();
+      if (rows != null) {
+        largestBytes = Math.max(largestBytes, rows.getSizeBytes());
+        bufferedBytes += rows.getBufferedBytes();
+      }
+    }
+    SharedLog sharedLog = log;
+    long logBytes =
+        sharedLog == null
+            ? 0
+            : sharedLog.listTables(_ -> true).stream()
+                .mapToLong(table -> table.toFile().length())
+                .sum();
+    File device = directory.toFile();
+    long baseBytes =
+        Math.min(
+            MAX_BASE_RESERVE_BYTES, device.getTotalSpace() / DEVICE_BYTES_PER_BASE_RESERVE_BYTE);
+    var space =
+        new DiskSpace(
+            device.getUsableSpace(),
+            baseBytes + largestBytes + bufferedBytes + Math.min(logBytes, MAX_LOG_COMPACTION_BYTES),
+            baseBytes);
+    try {
+      spareFile.adjustTo(space);
+    } catch (IOException e) {
+      LOG.debug("Cannot adjust {}", spareFile.file(), e);
+    }
+    return space;
   }
 
   /** Deletes the remains of damaged logs, unless a group is not rebuilt yet. */
@@ -53,19 +109,21 @@ public final class NodeDisk implements AutoCloseable {
   }
 
   private synchronized SharedLog openLog() throws IOException {
-    if (log != null) {
-      DiskException failure = log.findFailure();
+    SharedLog previous = log;
+    if (previous != null) {
+      DiskException failure = previous.findFailure();
       if (failure == null) {
-        return log;
+        return previous;
       }
-      log.close();
+      previous.close();
       log = null;
       logDamage = failure.getKind() == DiskException.Kind.DAMAGED ? failure : null;
     }
     try {
       repairLog();
-      log = new SharedLog(resources.getLogOptions(), salvage.directory());
-      return log;
+      var opened = new SharedLog(resources.getLogOptions(), salvage.directory());
+      log = opened;
+      return opened;
     } catch (DiskException e) {
       if (e.getKind() == DiskException.Kind.DAMAGED) {
         logDamage = e;

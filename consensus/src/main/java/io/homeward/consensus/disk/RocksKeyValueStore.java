@@ -95,10 +95,19 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-  /** Returns the size of the table files. */
+  /** Returns the size of the table files. Any thread may call it, also after {@link #close}. */
   public long getSizeBytes() {
+    return readProperty("rocksdb.live-sst-files-size");
+  }
+
+  /** Like {@link #getSizeBytes}, for the changes that are not flushed yet. */
+  long getBufferedBytes() {
+    return readProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  private synchronized long readProperty(String name) {
     try {
-      return database.getLongProperty("rocksdb.live-sst-files-size");
+      return isClosed ? 0 : database.getLongProperty(name);
     } catch (RocksDBException e) {
       throw reportFailure(e);
     }

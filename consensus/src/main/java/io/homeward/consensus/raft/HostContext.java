@@ -17,6 +17,7 @@ record HostContext(
     JraftRuntime runtime,
     ReadThreads readThreads,
     CompletableFuture<NodeDisk> disk,
+    SpaceMonitor spaceMonitor,
     MeterRegistry meters,
     Consumer<Throwable> onFatalError) {
 

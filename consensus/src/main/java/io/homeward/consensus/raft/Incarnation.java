@@ -16,6 +16,7 @@ import io.homeward.protocol.consensus.JoinResponse;
 import io.homeward.protocol.consensus.Member;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -46,6 +47,11 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   /** A joiner would have to start over if the log behind its snapshot were dropped. */
   private static final int SNAPSHOT_POSTPONEMENT_FACTOR = 8;
 
+  /** On a full disk, frequent snapshots free the log and the tables that only a snapshot keeps. */
+  private static final Duration FULL_DISK_SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
+
+  private static final long FULL_DISK_SNAPSHOT_BYTES = 1 << 20;
+
   private final Context<C, R> context;
   private final Scheduler scheduler;
   private final GroupDisk disk;
@@ -55,6 +61,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   private final ReadBarrier readBarrier;
   private @Nullable MembershipReconciler reconciler;
   private long snapshotAppliedBytes;
+  private long snapshotNanos;
   private boolean isTakingSnapshot;
   private boolean isStopped;
 
@@ -63,6 +70,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     this.context = context;
     this.disk = disk;
     scheduler = context.scheduler();
+    snapshotNanos = scheduler.getNanoTime();
     forcedResumeCount = Terms.getForcedResumeCount(term);
     node = new RaftNode(context.host().runtime(), context.groupId(), member, disk, this);
     proposals =
@@ -115,13 +123,24 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     if (isSnapshotDue()) {
       isTakingSnapshot = true;
       long appliedBytes = context.applier().getAppliedBytes();
-      Futures.completeOn(scheduler, node.takeSnapshot())
+      Futures.completeOn(scheduler, node.takeSnapshot().thenCompose(_ -> freeLogIfFull()))
           .whenComplete(
               (_, failure) -> {
                 isTakingSnapshot = false;
+                snapshotNanos = scheduler.getNanoTime();
                 snapshotAppliedBytes = failure == null ? appliedBytes : snapshotAppliedBytes;
               });
     }
+  }
+
+  private CompletableFuture<Void> freeLogIfFull() {
+    return isDiskFull()
+        ? context.host().runBlocking(disk.getLog()::compactDeletedEntries)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean isDiskFull() {
+    return context.host().spaceMonitor().getSpace().isFull();
   }
 
   private boolean isSnapshotDue() {
@@ -129,8 +148,15 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     long newBytes = context.applier().getAppliedBytes() - snapshotAppliedBytes;
     // A resumed candidate's configuration must reach a snapshot only through the log.
     if (isTakingSnapshot
-        || newBytes < minBytes
         || context.tracker().getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
+      return false;
+    }
+    boolean isPostponed = reconciler != null && reconciler.hasLaggingJoiner();
+    if (isDiskFull() && !isPostponed) {
+      return newBytes >= Math.min(minBytes, FULL_DISK_SNAPSHOT_BYTES)
+          || scheduler.getNanoTime() - snapshotNanos > FULL_DISK_SNAPSHOT_INTERVAL.toNanos();
+    }
+    if (newBytes < minBytes) {
       return false;
     }
     long dueBytes =
@@ -138,7 +164,6 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
             context.applier().getStoreSizeBytes(),
             minBytes,
             minBytes * MAX_SNAPSHOT_INTERVAL_FACTOR);
-    boolean isPostponed = reconciler != null && reconciler.hasLaggingJoiner();
     return newBytes >= dueBytes * (isPostponed ? SNAPSHOT_POSTPONEMENT_FACTOR : 1);
   }
 

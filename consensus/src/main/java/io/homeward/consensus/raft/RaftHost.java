@@ -5,6 +5,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.DiskSpace;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.ReplicatedGroup;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 public final class RaftHost implements GroupHost, AutoCloseable {
   private final HostContext context;
   private final Map<Integer, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> spaceMonitoring;
   private boolean isClosed;
 
   /**
@@ -52,6 +54,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             new JraftRuntime(rpcClient),
             new ReadThreads(),
             disk,
+            new SpaceMonitor(),
             meters,
             onFatalError);
     context
@@ -61,6 +64,8 @@ public final class RaftHost implements GroupHost, AutoCloseable {
               disk.completeExceptionally(failure);
               return null;
             });
+    spaceMonitoring =
+        disk.thenAcceptAsync(context.spaceMonitor()::run, context.runtime().getBlockingExecutor());
     registerHandlers(rpcServer, rpcClient.getScheduler());
   }
 
@@ -106,6 +111,11 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     return group;
   }
 
+  @Override
+  public DiskSpace getDiskSpace() {
+    return context.spaceMonitor().getSpace();
+  }
+
   /**
    * Stops all replicas; a leader first asks another voter to take over. It blocks, and needs the
    * schedulers of the groups and of the RPC client to be running.
@@ -116,11 +126,13 @@ public final class RaftHost implements GroupHost, AutoCloseable {
       return;
     }
     isClosed = true;
+    context.spaceMonitor().stop();
     List<CompletableFuture<Void>> closings =
         groups.values().stream()
             .map(group -> Futures.startOn(group.getScheduler(), group::close))
             .toList();
     Futures.collectAll(closings).join();
+    spaceMonitoring.exceptionally(_ -> null).join();
     context.disk().thenAccept(NodeDisk::close).exceptionally(_ -> null).join();
   }
 

@@ -111,7 +111,8 @@ class RaftGroupTest {
     cluster.assertConsistent(expected);
     cluster.callAsync(leader, ReplicatedGroup::destroy).join();
     try (var children = Files.list(cluster.getDirectory(leader))) {
-      assertThat(children.map(child -> child.getFileName().toString())).containsExactly("log");
+      assertThat(children.map(child -> child.getFileName().toString()))
+          .containsExactlyInAnyOrder("log", "spare");
     }
   }
 

@@ -30,6 +30,12 @@ public final class Failures {
             .formatted(region, Math.round(100 * fillRatio)));
   }
 
+  public static ObjectStoreException createIndexFull(String homeRegion) {
+    return new ObjectStoreException(
+        Reason.SLOW_DOWN,
+        "The index disks in the bucket's home region %s are full.".formatted(homeRegion));
+  }
+
   public static ObjectStoreException createObjectChanged() {
     return createUnavailable("The object was replaced or deleted during the read.");
   }

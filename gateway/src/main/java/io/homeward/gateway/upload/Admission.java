@@ -68,7 +68,7 @@ final class Admission {
       return refuseUpload(
           new ObjectStoreException(Reason.SLOW_DOWN, "The gateway's upload buffers are full."));
     }
-    if (size == 0 || region.getFillRatio() <= settings.softWatermark()) {
+    if (region.getFillRatio() <= settings.softWatermark()) {
       return CompletableFuture.completedFuture(null);
     }
     long nowNanos = context.getNanoTime();

@@ -3,6 +3,7 @@ package io.homeward.gateway.upload;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.IndexSpace;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
@@ -21,9 +22,11 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.NodeState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Starts a gateway's uploads and other writes, and keeps sessions and extents ready for them. */
 public final class UploadService {
@@ -35,6 +38,7 @@ public final class UploadService {
   private final Admission admission;
   private final HomeSessions sessions;
   private boolean isInService = true;
+  private Set<String> fullHomeRegions = Set.of();
 
   public UploadService(
       GatewaySettings settings,
@@ -75,8 +79,8 @@ public final class UploadService {
               "This gateway in region %s is being removed.".formatted(context.region())));
     }
     long startNanos = context.getNanoTime();
-    return admission
-        .admitUpload(destination.get(), maxSize, isLaterPart)
+    return checkIndexSpace(access)
+        .thenCompose(_ -> admission.admitUpload(destination.get(), maxSize, isLaterPart))
         .thenCompose(_ -> sessions.awaitWriter(access.bucket().getHomeRegion()))
         .thenApply(
             writer -> {
@@ -85,6 +89,16 @@ public final class UploadService {
               return new Upload<>(
                   context, metrics, indexAccess, writer.getSession(), access, body, committer);
             });
+  }
+
+  /** Fails with {@code SLOW_DOWN} if the bucket's index has no room for more rows. */
+  public CompletableFuture<Void> checkIndexSpace(BucketAccess access) {
+    String homeRegion = access.bucket().getHomeRegion();
+    if (!fullHomeRegions.contains(homeRegion)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    metrics.refusedUploads().increment();
+    return CompletableFuture.failedFuture(Failures.createIndexFull(homeRegion));
   }
 
   /** Runs an index write that hands over no ranges. {@code write} receives the session id. */
@@ -108,6 +122,10 @@ public final class UploadService {
                 .findNode(context.nodeId())
                 .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
                 .isPresent();
+    fullHomeRegions =
+        homeRegions.stream()
+            .filter(region -> IndexSpace.isFull(snapshot, context.health(), region))
+            .collect(Collectors.toSet());
     sessions.listWriters().forEach(ChunkWriter::maintainExtents);
     RegionStatus nearest = regions.selectNearestRegion();
     List<String> preparedHomes = new ArrayList<>();

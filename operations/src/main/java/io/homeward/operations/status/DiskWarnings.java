@@ -1,20 +1,29 @@
 package io.homeward.operations.status;
 
+import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.IndexSpace;
 import io.homeward.protocol.operations.GroupState;
+import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Says in sentences what the nodes report about their disks. */
 final class DiskWarnings {
+  /** Gateways refuse new uploads at about this level. */
+  private static final double MIN_FREE_RATIO = 0.12;
+
   private DiskWarnings() {}
 
-  static List<String> listWarnings(NodeSurvey survey) {
+  static List<String> listWarnings(NodeSurvey survey, ClusterHealth health) {
     List<String> warnings = new ArrayList<>();
     survey
         .states()
         .forEach(
             (nodeId, state) -> {
               String name = survey.snapshot().getNode(nodeId).getName();
+              if (health.getHealth(nodeId).disk().isIndexFull()) {
+                warnings.add("The index disk of %s is full.".formatted(name));
+              }
               for (GroupState group : state.getGroupsList()) {
                 if (!group.getDiskFault().isEmpty()) {
                   warnings.add(
@@ -23,6 +32,26 @@ final class DiskWarnings {
                 }
               }
             });
+    for (String region : survey.snapshot().getRegionNames()) {
+      if (IndexSpace.isFull(survey.snapshot(), health, region)) {
+        warnings.add(
+"""
+Uploads to buckets in %s are refused until its index disks have room. Delete objects, \
+free space on those disks, or add index nodes.\
+"""
+                .formatted(region));
+      }
+      if (areExtentDisksFull(survey.getStates(region))) {
+        warnings.add(
+            "The extent disks in %s are nearly full, so it refuses new bytes. Add storage nodes, or delete objects."
+                .formatted(region));
+      }
+    }
     return warnings;
+  }
+
+  private static boolean areExtentDisksFull(List<NodeStateResponse> states) {
+    return states.stream().mapToLong(NodeStateResponse::getFreeBytes).sum()
+        < MIN_FREE_RATIO * states.stream().mapToLong(NodeStateResponse::getCapacityBytes).sum();
   }
 }

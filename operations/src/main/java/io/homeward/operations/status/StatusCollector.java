@@ -82,7 +82,7 @@ public final class StatusCollector {
                     snapshot.isAccessEnforced())
                     .stream(),
                 Stream.concat(
-                    DiskWarnings.listWarnings(survey).stream(),
+                    DiskWarnings.listWarnings(survey, context.cluster().getHealth()).stream(),
                     SettingsPublisher.listDifferingNodes(snapshot).stream()
                         .map(Warnings::describeDifferingSettings)))
             .toList());

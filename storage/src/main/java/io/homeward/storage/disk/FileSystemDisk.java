@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ public final class FileSystemDisk implements Disk {
   private final Path directory;
   private final Scheduler scheduler;
   private final boolean usesDirectIo;
+  private volatile LongSupplier protectedBytes = () -> 0;
   private final Executor urgentExecutor = createExecutor("disk-journal", 1);
   private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
   private final Executor readExecutor = createExecutor("disk-read", READER_THREAD_COUNT);
@@ -124,9 +126,16 @@ public final class FileSystemDisk implements Disk {
     return submit(readExecutor, () -> Files.size(directory.resolve(name)));
   }
 
+  /** Hides part of the device's free space, which the node's index needs. */
+  public void setProtectedBytes(LongSupplier bytes) {
+    protectedBytes = bytes;
+  }
+
   @Override
   public CompletableFuture<Long> getUsableBytes() {
-    return submit(readExecutor, () -> directory.toFile().getUsableSpace());
+    return submit(
+        readExecutor,
+        () -> Math.max(0, directory.toFile().getUsableSpace() - protectedBytes.getAsLong()));
   }
 
   @Override
