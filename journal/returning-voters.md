@@ -61,3 +61,10 @@ hosts in one process on a machine at a load average of 40.
 The rows survive a restart, so only the entries since their last flush are applied again. Rebuilding
 them from the snapshot at each start would have been simpler, but would have forced frequent snapshots,
 and therefore a log too short for a restarted node to catch up from.
+
+## A spare that dies during a move
+
+Two decommissions used both of a group's moves, and the leaving nodes were dropped only together. A
+spare that died before it voted kept one of them a voter, so the limit blocked the very replacement that
+would have ended the move. Leaving nodes are now dropped one by one, and the limit applies only to live
+voters. The in-memory model had hidden this, because it changed its voters at once.

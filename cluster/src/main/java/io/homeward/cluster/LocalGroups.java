@@ -179,11 +179,11 @@ public final class LocalGroups implements GroupRegistry {
     if (!matchesVoters(status.targetVoterNodeIds(), placement)) {
       return group.setVoters(placement.getVoterNodeIdsList());
     }
-    boolean hasLeavingVoter =
-        placement.getLeavingNodeIdsList().stream().anyMatch(status.voterNodeIds()::contains);
-    return placement.getLeavingNodeIdsCount() == 0 || hasLeavingVoter
+    List<Integer> remainingNodeIds =
+        placement.getLeavingNodeIdsList().stream().filter(status.voterNodeIds()::contains).toList();
+    return remainingNodeIds.size() == placement.getLeavingNodeIdsCount()
         ? completedFuture(null)
-        : topology.completeMoves(groupId, placement).thenAccept(_ -> {});
+        : topology.completeMoves(groupId, placement, remainingNodeIds).thenAccept(_ -> {});
   }
 
   private static boolean matchesVoters(List<Integer> nodeIds, GroupPlacement placement) {

@@ -202,12 +202,19 @@ public final class Topology {
                 .forEach(node -> changeNode(map, node.getId(), change)));
   }
 
-  /** Records that a group has reached {@code placement}, unless the map has moved on. */
-  CompletableFuture<ClusterSnapshot> completeMoves(int groupId, GroupPlacement placement) {
+  /** Drops the leaving nodes but {@code remainingNodeIds}, unless {@code placement} has changed. */
+  CompletableFuture<ClusterSnapshot> completeMoves(
+      int groupId, GroupPlacement placement, List<Integer> remainingNodeIds) {
     return update(
         map -> {
           if (getPlacement(map, groupId).equals(placement)) {
-            setPlacement(map, groupId, placement.toBuilder().clearLeavingNodeIds().build());
+            setPlacement(
+                map,
+                groupId,
+                placement.toBuilder()
+                    .clearLeavingNodeIds()
+                    .addAllLeavingNodeIds(remainingNodeIds)
+                    .build());
           }
         });
   }
@@ -237,12 +244,12 @@ public final class Topology {
     require(
         snapshot.getActiveNodes(source.getRegion(), Role.ROLE_INDEX).contains(target)
             && health.getHealth(target.getId()).isAlive()
-            && !ClusterSnapshot.getHostNodeIds(placement).contains(target.getId()),
+            && !voters.contains(target.getId()),
         Reason.INVALID_ARGUMENT,
-        "node=%s must be a live index node of region=%s without a replica of group=%d"
+        "node=%s must be a live index node of region=%s that is no voter of group=%d"
             .formatted(target.getName(), source.getRegion(), move.groupId()));
     require(
-        placement.getLeavingNodeIdsCount() < VoterPlanner.MAX_LEAVING_COUNT,
+        new VoterPlanner(snapshot, health).mayLeave(placement, source.getId()),
         Reason.UNAVAILABLE,
         "group=%d has not finished its earlier moves".formatted(move.groupId()));
     setPlacement(
@@ -250,6 +257,11 @@ public final class Topology {
         move.groupId(),
         placement.toBuilder()
             .setVoterNodeIds(voters.indexOf(source.getId()), target.getId())
+            .clearLeavingNodeIds()
+            .addAllLeavingNodeIds(
+                placement.getLeavingNodeIdsList().stream()
+                    .filter(nodeId -> nodeId != target.getId())
+                    .toList())
             .addLeavingNodeIds(source.getId())
             .build());
   }

@@ -14,11 +14,8 @@ import java.util.Optional;
 
 /** Decides which voter moves to which node. */
 final class VoterPlanner {
-  /**
-   * A majority of the intended voters must have been members before. Otherwise empty newcomers
-   * could mistake themselves for a new group.
-   */
-  static final int MAX_LEAVING_COUNT = 2;
+  /** At most this many live voters leave at once, so that most intended voters have the data. */
+  private static final int MAX_LEAVING_COUNT = 2;
 
   record VoterMove(int groupId, int sourceNodeId, int targetNodeId) {}
 
@@ -33,7 +30,7 @@ final class VoterPlanner {
   /** Finds a spare for a voter that is leaving the cluster, or down for {@code downDuration}. */
   Optional<VoterMove> findReplacement(int groupId, Duration downDuration) {
     GroupPlacement placement = snapshot.findPlacement(groupId).orElseThrow();
-    if (placement.getLeavingNodeIdsCount() >= MAX_LEAVING_COUNT || !hasLeader(groupId, placement)) {
+    if (!hasLeader(groupId, placement)) {
       return Optional.empty();
     }
     return placement.getVoterNodeIdsList().stream()
@@ -41,8 +38,16 @@ final class VoterPlanner {
             nodeId ->
                 snapshot.getNode(nodeId).getState() != NodeState.NODE_STATE_ACTIVE
                     || health.getHealth(nodeId).isDownFor(downDuration))
+        .filter(nodeId -> mayLeave(placement, nodeId))
         .min(Comparator.comparing(nodeId -> health.getHealth(nodeId).isAlive()))
         .flatMap(nodeId -> findMove(groupId, placement, nodeId));
+  }
+
+  /** A dead voter may always leave: the earlier moves may be waiting for it to catch up. */
+  boolean mayLeave(GroupPlacement placement, int nodeId) {
+    return placement.getLeavingNodeIdsCount() < MAX_LEAVING_COUNT
+        || snapshot.getNode(nodeId).getState() == NodeState.NODE_STATE_REMOVED
+        || !health.getHealth(nodeId).isAlive();
   }
 
   /** Finds a move that evens out the shard replicas per node, or spreads them over more domains. */
@@ -74,12 +79,12 @@ final class VoterPlanner {
   }
 
   private Optional<VoterMove> findMove(int groupId, GroupPlacement placement, int sourceNodeId) {
-    List<Integer> hostNodeIds = ClusterSnapshot.getHostNodeIds(placement);
+    // A leaving node that is active again is a spare too, and may be the only one.
     List<Node> spares =
         snapshot
             .getActiveNodes(snapshot.getNode(sourceNodeId).getRegion(), Role.ROLE_INDEX)
             .stream()
-            .filter(node -> !hostNodeIds.contains(node.getId()))
+            .filter(node -> !placement.getVoterNodeIdsList().contains(node.getId()))
             .filter(node -> health.getHealth(node.getId()).isAlive())
             .toList();
     return GroupPlacements.chooseVoter(

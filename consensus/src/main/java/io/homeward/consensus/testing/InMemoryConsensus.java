@@ -11,23 +11,46 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ideal consensus for single-threaded tests and the simulation. Each group has one log that loses
- * nothing, and each replica applies it to its own store, from the start after every opening. The
- * first voter to open a group leads it, and one running voter is enough for progress.
+ * A model of consensus for single-threaded tests and the simulation. Each group has one log, and
+ * each replica applies it to its own store, from the start after every opening.
+ *
+ * <p>By default the first voter to open a group leads it, and one running voter is enough for
+ * progress. With a {@link Connectivity}, a leader commits and reads only while it reaches a
+ * majority, a deposed leader learns of it late, and a group that loses its majority resumes.
  */
 public final class InMemoryConsensus {
+  /** The state of the network between the replicas. */
+  @FunctionalInterface
+  public interface Connectivity {
+    boolean canSend(int sourceNodeId, int targetNodeId);
+  }
+
+  private static final Duration DEFAULT_COMMIT_DELAY = Duration.ofMillis(2);
+
+  private final @Nullable Connectivity connectivity;
   private final Scheduler scheduler;
   private final Duration commitDelay;
   private final Map<Integer, InMemoryLog> logs = new TreeMap<>();
 
   /** {@code scheduler} must not be one that is stopped or paused. */
   public InMemoryConsensus(Scheduler scheduler) {
-    this(scheduler, Duration.ofMillis(2));
+    this(scheduler, DEFAULT_COMMIT_DELAY);
   }
 
   public InMemoryConsensus(Scheduler scheduler, Duration commitDelay) {
+    this(scheduler, commitDelay, null);
+  }
+
+  public InMemoryConsensus(Scheduler scheduler, Connectivity connectivity) {
+    this(scheduler, DEFAULT_COMMIT_DELAY, connectivity);
+  }
+
+  private InMemoryConsensus(
+      Scheduler scheduler, Duration commitDelay, @Nullable Connectivity connectivity) {
+    this.connectivity = connectivity;
     this.scheduler = scheduler;
     this.commitDelay = commitDelay;
   }
@@ -40,7 +63,7 @@ public final class InMemoryConsensus {
         InMemoryLog log =
             logs.computeIfAbsent(
                 options.groupId(),
-                _ -> new InMemoryLog(scheduler, commitDelay, options.voterNodeIds()));
+                _ -> new InMemoryLog(scheduler, commitDelay, connectivity, options.voterNodeIds()));
         var replica = new InMemoryReplica<>(nodeId, log, groupScheduler, stateMachine);
         log.addReplica(nodeId, replica);
         return replica;
@@ -54,8 +77,8 @@ public final class InMemoryConsensus {
   }
 
   /**
-   * Starts a term led by {@code nodeId}. The older half of the commands in flight is committed and
-   * the rest is lost; all of them fail with an unknown outcome.
+   * Starts a term led by {@code nodeId}, if it has a quorum. The older half of the commands in
+   * flight is committed and the rest is lost; all of them fail with an unknown outcome.
    */
   public void electLeader(int groupId, int nodeId) {
     getLog(groupId).electLeader(nodeId);

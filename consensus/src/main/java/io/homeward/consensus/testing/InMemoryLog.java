@@ -9,6 +9,7 @@ import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.testing.InMemoryConsensus.Connectivity;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,27 +18,50 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The log and leader of one group of {@link InMemoryConsensus}. */
 final class InMemoryLog {
   record Entry(EntryContext context, MessageLite command) {}
 
+  /** {@code isReplicated} says that the leader had a quorum, so a successor may have the entry. */
+  private record Proposal(Entry entry, long dueNanos, boolean isReplicated) {}
+
   private static final Duration ELECTION_DURATION = Duration.ofMillis(500);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
+
+  /** How long a deposed leader takes to hear of its successor, once it can. */
+  private static final Duration DEPOSITION_NOTICE_DELAY = Duration.ofMillis(400);
 
   private final Scheduler scheduler;
   private final Duration commitDelay;
+  private final @Nullable Connectivity connectivity;
+  private final InMemoryVoters voters;
   private final List<Entry> committedEntries = new ArrayList<>();
-  private final Queue<Entry> entriesInFlight = new ArrayDeque<>();
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Map<Integer, InMemoryReplica<?, ?>> replicas = new TreeMap<>();
-  private List<Integer> voterNodeIds;
   private long term;
+  private long termStartNanos;
+  private long lastQuorumNanos;
   private int leaderNodeId = Leadership.NO_LEADER;
   private boolean isAvailable = true;
 
-  InMemoryLog(Scheduler scheduler, Duration commitDelay, List<Integer> voterNodeIds) {
+  /** A majority of the voters has stopped, so the group waits for all of them, and resumes. */
+  private boolean needsResume;
+
+  /** Without {@code connectivity}, one running voter is a quorum and all news travel at once. */
+  InMemoryLog(
+      Scheduler scheduler,
+      Duration commitDelay,
+      @Nullable Connectivity connectivity,
+      List<Integer> voterNodeIds) {
     this.scheduler = scheduler;
     this.commitDelay = commitDelay;
-    this.voterNodeIds = voterNodeIds;
+    this.connectivity = connectivity;
+    voters = new InMemoryVoters(voterNodeIds);
+    if (connectivity != null) {
+      scheduler.scheduleRepeatedly(HEARTBEAT_INTERVAL, this::runHeartbeat);
+    }
   }
 
   void addReplica(int nodeId, InMemoryReplica<?, ?> replica) {
@@ -45,14 +69,16 @@ final class InMemoryLog {
     replicas.put(nodeId, replica);
     replica.scheduleCatchUp();
     electIfLeaderless();
+    advanceVoters();
   }
 
   void removeReplica(int nodeId) {
     InMemoryReplica<?, ?> removed = replicas.remove(nodeId);
     if (removed != null) {
       removed.stop();
+      needsResume |= connectivity != null && !voters.hasMajority(replicas::containsKey);
     }
-    if (nodeId == leaderNodeId) {
+    if (leaderNodeId != Leadership.NO_LEADER && (nodeId == leaderNodeId || needsResume)) {
       deposeLeader();
     }
   }
@@ -67,60 +93,70 @@ final class InMemoryLog {
   }
 
   void setVoters(List<Integer> nodeIds) {
-    voterNodeIds = nodeIds.stream().sorted().toList();
-    if (!voterNodeIds.contains(leaderNodeId)) {
-      deposeLeader();
-    }
+    voters.setTarget(nodeIds);
+    advanceVoters();
   }
 
   void resume(int keptCommitCount, boolean isForced) {
     List<Entry> lostEntries = committedEntries.subList(keptCommitCount, committedEntries.size());
     checkState(lostEntries.isEmpty() || replicas.isEmpty(), "A replica has applied a lost entry");
-    entriesInFlight.clear();
+    proposals.clear();
     if (!lostEntries.isEmpty()) {
       lostEntries.clear();
       term = committedEntries.isEmpty() ? 0 : committedEntries.getLast().context().term();
     }
     term = isForced ? Terms.getTermAfterForcedResume(term) : Terms.getTermAfterResume(term);
+    needsResume = false;
     deposeLeader();
   }
 
+  /** Has no effect if {@code nodeId} could not win an election. */
   void electLeader(int nodeId) {
-    for (int count = (entriesInFlight.size() + 1) / 2; count > 0; count--) {
-      committedEntries.add(entriesInFlight.remove());
+    if (hasQuorum(nodeId)) {
+      startTerm(nodeId);
     }
-    entriesInFlight.clear();
-    term++;
-    leaderNodeId = nodeId;
-    replicas.values().forEach(InMemoryReplica::scheduleCatchUp);
   }
 
   /** Returns the index that {@code command} will have, unless its leader is deposed first. */
   long append(LeaderClock clock, long epochMillis, MessageLite command) {
-    long index = committedEntries.size() + entriesInFlight.size() + 1L;
-    entriesInFlight.add(
-        new Entry(new EntryContext(term, index, clock.stampMillis(), epochMillis), command));
-    scheduler.schedule(
-        commitDelay,
-        () -> {
-          if (term == clock.term()) {
-            committedEntries.add(entriesInFlight.remove());
-            replicas.values().forEach(InMemoryReplica::scheduleCatchUp);
-          }
-        });
+    long index = committedEntries.size() + proposals.size() + 1L;
+    proposals.add(
+        new Proposal(
+            new Entry(new EntryContext(term, index, clock.stampMillis(), epochMillis), command),
+            scheduler.getNanoTime() + commitDelay.toNanos(),
+            hasQuorum(leaderNodeId)));
+    scheduler.schedule(commitDelay, this::commitDueProposals);
     return index;
+  }
+
+  /** Returns whether {@code nodeId} exchanges messages with a majority of the voters. */
+  boolean hasQuorum(int nodeId) {
+    return connectivity == null
+        || (!needsResume && voters.hasMajority(voter -> areConnected(nodeId, voter)));
+  }
+
+  /** Returns whether the replica on {@code nodeId} learns of the current term and its commits. */
+  boolean isInformed(int nodeId, Leadership belief) {
+    if (connectivity == null) {
+      return true;
+    }
+    boolean isUnaware =
+        belief.isLeader()
+            && belief.term() != term
+            && scheduler.getNanoTime() - termStartNanos < DEPOSITION_NOTICE_DELAY.toNanos();
+    return leaderNodeId != Leadership.NO_LEADER && areConnected(leaderNodeId, nodeId) && !isUnaware;
   }
 
   List<Entry> getCommittedEntries() {
     return committedEntries;
   }
 
-  List<Integer> getVoterNodeIds() {
-    return voterNodeIds;
+  InMemoryVoters getVoters() {
+    return voters;
   }
 
-  List<Integer> listStoppedVoterNodeIds() {
-    return voterNodeIds.stream().filter(nodeId -> !replicas.containsKey(nodeId)).toList();
+  boolean isRunning(int nodeId) {
+    return replicas.containsKey(nodeId);
   }
 
   long getTerm() {
@@ -138,14 +174,82 @@ final class InMemoryLog {
         .getLocalState();
   }
 
+  private void runHeartbeat() {
+    long nowNanos = scheduler.getNanoTime();
+    if (leaderNodeId != Leadership.NO_LEADER && hasQuorum(leaderNodeId)) {
+      lastQuorumNanos = nowNanos;
+      commitDueProposals();
+      advanceVoters();
+    } else if (nowNanos - lastQuorumNanos >= ELECTION_DURATION.toNanos()) {
+      if (leaderNodeId != Leadership.NO_LEADER) {
+        startTerm(Leadership.NO_LEADER);
+      }
+      electIfLeaderless();
+    }
+    replicas.values().forEach(replica -> replica.handleHeartbeat(HEARTBEAT_INTERVAL));
+  }
+
+  private void commitDueProposals() {
+    if (!isProposalDue() || !hasQuorum(leaderNodeId)) {
+      return;
+    }
+    while (isProposalDue()) {
+      committedEntries.add(proposals.remove().entry());
+    }
+    replicas.values().forEach(InMemoryReplica::scheduleCatchUp);
+  }
+
+  private boolean isProposalDue() {
+    return !proposals.isEmpty() && proposals.element().dueNanos() <= scheduler.getNanoTime();
+  }
+
+  private void advanceVoters() {
+    if (leaderNodeId != Leadership.NO_LEADER && hasQuorum(leaderNodeId)) {
+      voters.advance(nodeId -> areConnected(leaderNodeId, nodeId));
+      if (!voters.getNodeIds().contains(leaderNodeId)) {
+        deposeLeader();
+      }
+    }
+  }
+
+  private boolean areConnected(int firstNodeId, int secondNodeId) {
+    return isRunning(firstNodeId)
+        && isRunning(secondNodeId)
+        && (connectivity == null
+            || (connectivity.canSend(firstNodeId, secondNodeId)
+                && connectivity.canSend(secondNodeId, firstNodeId)));
+  }
+
+  private void startTerm(int nodeId) {
+    proposals.stream()
+        .limit((proposals.size() + 1) / 2)
+        .takeWhile(Proposal::isReplicated)
+        .forEach(proposal -> committedEntries.add(proposal.entry()));
+    proposals.clear();
+    term++;
+    termStartNanos = scheduler.getNanoTime();
+    lastQuorumNanos = termStartNanos;
+    leaderNodeId = nodeId;
+    replicas.values().forEach(InMemoryReplica::scheduleCatchUp);
+  }
+
   private void deposeLeader() {
-    electLeader(Leadership.NO_LEADER);
+    startTerm(Leadership.NO_LEADER);
     scheduler.schedule(ELECTION_DURATION, this::electIfLeaderless);
   }
 
   private void electIfLeaderless() {
-    if (isAvailable && leaderNodeId == Leadership.NO_LEADER) {
-      voterNodeIds.stream().filter(replicas::containsKey).findFirst().ifPresent(this::electLeader);
+    if (!isAvailable || leaderNodeId != Leadership.NO_LEADER) {
+      return;
     }
+    List<Integer> nodeIds = voters.getNodeIds();
+    if (needsResume && nodeIds.stream().allMatch(id -> areConnected(nodeIds.getFirst(), id))) {
+      needsResume = false;
+      term = Terms.getTermAfterResume(term);
+    }
+    nodeIds.stream()
+        .filter(nodeId -> isRunning(nodeId) && hasQuorum(nodeId))
+        .findFirst()
+        .ifPresent(this::startTerm);
   }
 }

@@ -36,6 +36,11 @@ import java.util.function.Supplier;
 /** One replica of {@link InMemoryConsensus}. */
 final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup<C, R> {
   private static final Duration HEARTBEAT_ROUND_TRIP = Duration.ofMillis(1);
+  private static final Duration HEARTBEAT_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration FOLLOWER_TIMEOUT = Duration.ofMillis(500);
+
+  /** Longer than an election, as under the backoff, so that two replicas believe that they lead. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
 
   private final int nodeId;
   private final InMemoryLog log;
@@ -44,6 +49,8 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   private final LeadershipTracker tracker;
   private final KeyValueStore store = new InMemoryKeyValueStore();
   private final Map<Long, CompletableFuture<R>> resultsByIndex = new TreeMap<>();
+  private Duration silence = Duration.ZERO;
+  private long lastVoidIndex;
   private int appliedCount;
   private boolean isStopped;
 
@@ -66,13 +73,41 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
     scheduleCatchUp();
   }
 
+  /** Runs on the log's scheduler, every {@code interval}, even while this replica is paused. */
+  void handleHeartbeat(Duration interval) {
+    boolean isInformed = log.isInformed(nodeId, getLeadership());
+    silence = isInformed ? Duration.ZERO : silence.plus(interval);
+    boolean hasLeader = getLeadership().leaderNodeId() != Leadership.NO_LEADER;
+    boolean isBehind =
+        !hasLeader
+            || getLeadership().term() != log.getTerm()
+            || appliedCount < log.getCommittedEntries().size();
+    if (isInformed ? isBehind : hasLeader && hasTimedOut()) {
+      scheduleCatchUp();
+    }
+  }
+
+  private boolean hasTimedOut() {
+    return silence.compareTo(getLeadership().isLeader() ? LEADER_TIMEOUT : FOLLOWER_TIMEOUT) >= 0;
+  }
+
+  private void forgetLeader() {
+    tracker.clearLeader();
+    List<CompletableFuture<R>> abandoned = List.copyOf(resultsByIndex.values());
+    resultsByIndex.clear();
+    var failure = new ConsensusException(Reason.OUTCOME_UNKNOWN, "The leader was deposed");
+    abandoned.forEach(result -> result.completeExceptionally(failure));
+  }
+
   private void catchUp() {
+    if (!isStopped && !log.isInformed(nodeId, getLeadership())) {
+      if (hasTimedOut() && !isTrueLeader()) {
+        forgetLeader();
+      }
+      return;
+    }
     if (isStopped || log.getTerm() != getLeadership().term()) {
-      tracker.clearLeader();
-      List<CompletableFuture<R>> abandoned = List.copyOf(resultsByIndex.values());
-      resultsByIndex.clear();
-      var failure = new ConsensusException(Reason.OUTCOME_UNKNOWN, "The leader was deposed");
-      abandoned.forEach(result -> result.completeExceptionally(failure));
+      forgetLeader();
     }
     while (!isStopped && appliedCount < log.getCommittedEntries().size()) {
       applyEntry(log.getCommittedEntries().get(appliedCount++));
@@ -108,24 +143,35 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
 
   @Override
   public CompletableFuture<R> propose(C command) {
-    if (!isTrueLeader()) {
+    if (isStopped || !getLeadership().isLeader()) {
       return failedFuture(tracker.createNotLeaderError());
     }
     var result = new CompletableFuture<R>();
-    long index = log.append(readLeaderClock().orElseThrow(), scheduler.getEpochMillis(), command);
+    // A deposed leader's command waits, under an index that no entry has, until it steps down.
+    long index =
+        isTrueLeader()
+            ? log.append(readLeaderClock().orElseThrow(), scheduler.getEpochMillis(), command)
+            : --lastVoidIndex;
     resultsByIndex.put(index, result);
     return result;
   }
 
   @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
-    return Futures.sleep(scheduler, HEARTBEAT_ROUND_TRIP)
-        .thenApply(
+    return confirmLeadership(HEARTBEAT_ROUND_TRIP).thenApply(_ -> query.apply(store));
+  }
+
+  /** Waits until this replica has a quorum in the current term, or knows that it does not lead. */
+  private CompletableFuture<Void> confirmLeadership(Duration delay) {
+    return Futures.sleep(scheduler, delay)
+        .thenCompose(
             _ -> {
-              if (!isTrueLeader()) {
+              if (isStopped || !getLeadership().isLeader()) {
                 throw tracker.createNotLeaderError();
               }
-              return query.apply(store);
+              return isTrueLeader() && log.hasQuorum(nodeId)
+                  ? completedFuture(null)
+                  : confirmLeadership(HEARTBEAT_RETRY_DELAY);
             });
   }
 
@@ -157,7 +203,8 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
 
   @Override
   public GroupStatus getStatus() {
-    List<Integer> voters = log.getVoterNodeIds();
+    List<Integer> voters = log.getVoters().getNodeIds();
+    List<Integer> targets = log.getVoters().getTargetNodeIds();
     GroupStatus.State state =
         voters.contains(nodeId) ? GroupStatus.State.FOLLOWER : GroupStatus.State.JOINING;
     return new GroupStatus(
@@ -165,8 +212,8 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
         getLeadership(),
         appliedCount,
         voters,
-        voters,
-        log.listStoppedVoterNodeIds());
+        targets,
+        targets.stream().filter(id -> !voters.contains(id) || !log.isRunning(id)).toList());
   }
 
   @Override
@@ -186,8 +233,7 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
 
   @Override
   public CompletableFuture<Void> transferLeadership(int targetNodeId) {
-    if (!log.getVoterNodeIds().contains(targetNodeId)
-        || log.listStoppedVoterNodeIds().contains(targetNodeId)) {
+    if (!log.getVoters().getNodeIds().contains(targetNodeId) || !log.isRunning(targetNodeId)) {
       return failedFuture(
           new ConsensusException(Reason.REFUSED, "nodeId=" + targetNodeId + " is no live voter"));
     }
@@ -214,7 +260,7 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   }
 
   private CompletableFuture<Void> runAsLeader(Runnable action) {
-    if (!isTrueLeader()) {
+    if (!isTrueLeader() || !log.hasQuorum(nodeId)) {
       return failedFuture(tracker.createNotLeaderError());
     }
     action.run();
