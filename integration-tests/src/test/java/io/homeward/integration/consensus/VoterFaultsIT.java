@@ -96,9 +96,20 @@ class VoterFaultsIT {
     CLUSTER.resume("sin-4", "sin-5");
     CLUSTER.start("sin-3");
     Thread.sleep(OBSERVATION_DURATION);
+    // These requests began while all three nodes ran, and have waited for their answer.
+    long restartNanos = load.getNanoTime();
+    waitUntil(
+        "a read and a write to end during the outage",
+        () ->
+            assertThat(load.getHistory())
+                .filteredOn(operation -> operation.startNanos() > restartNanos)
+                .map(Operation::isWrite)
+                .contains(true, false));
+
     assertThat(load.getHistory())
         .filteredOn(operation -> operation.startNanos() > outageStartNanos)
         .as("answers without a quorum of current voters")
+        .isNotEmpty()
         .allMatch(Operation::hasFailed);
 
     CLUSTER.resume("sin-1", "sin-2");

@@ -65,6 +65,11 @@ class IndexFaultsIT {
       keys.parallelStream().forEach(IndexFaultsIT::assertUploadIsRefused);
       waitUntil("the overwrite", () -> CLUSTER.putObject("sin", keys.getFirst(), toBytes("later")));
       waitUntil("the delete", () -> deleteKey(BUCKET, keys.getLast()));
+      waitUntil(
+          "a nearby write to end during the partition",
+          () ->
+              assertThat(workload.getHistory())
+                  .anyMatch(each -> isNearbyWriteAfter(each, cutNanos)));
       long healNanos = workload.getNanoTime();
       CLUSTER.heal();
 
@@ -74,8 +79,8 @@ class IndexFaultsIT {
 
       result.assertConsistent();
       assertThat(result.operations())
-          .filteredOn(each -> each.isWrite() && each.region().equals("usw"))
-          .filteredOn(each -> each.startNanos() > cutNanos && each.endNanos() < healNanos)
+          .filteredOn(each -> isNearbyWriteAfter(each, cutNanos) && each.endNanos() < healNanos)
+          .isNotEmpty()
           .noneMatch(each -> each.outcome() == Operation.Outcome.OK);
     }
     for (String region : List.of("sin", "usw")) {
@@ -104,7 +109,9 @@ class IndexFaultsIT {
   /** The deletion starts ever later, from before the upload's commit arrives until after it. */
   @Test
   void uploadAndBucketDeletionNeverBothSucceed() {
-    for (int round = 0; round < BUCKET_RACE_COUNT; round++) {
+    int uploadedCount = 0;
+    for (int round = 0; round < BUCKET_RACE_COUNT || uploadedCount == 0; round++) {
+      assertThat(round).as("rounds without a successful upload").isLessThan(5 * BUCKET_RACE_COUNT);
       String bucket = createBucket();
       waitUntil(
           "usw to know the bucket",
@@ -119,6 +126,7 @@ class IndexFaultsIT {
 
       boolean isDeleted = deletion.join();
       if (isUploaded) {
+        uploadedCount++;
         assertThat(isDeleted).as("deletion of bucket=%s", bucket).isFalse();
         waitUntil(
             "the object to be readable",
@@ -157,6 +165,12 @@ class IndexFaultsIT {
     assertThat(answer.get()).isEqualTo(404);
     createBucket(bucket);
     assertThat(nearby.listObjectsV2(request -> request.bucket(bucket)).contents()).isEmpty();
+  }
+
+  private static boolean isNearbyWriteAfter(Operation operation, long nanos) {
+    return operation.isWrite()
+        && operation.region().equals("usw")
+        && operation.startNanos() > nanos;
   }
 
   private static CheckedWorkload startWorkload() {
