@@ -19,6 +19,9 @@ final class ClientWrite {
   /** The answer said that the write had no effect. */
   boolean isRejected;
 
+  /** The write began before the index lost commits, so its effect or its bytes may be gone. */
+  boolean mayBeLost;
+
   long contentSeed;
   int size;
 

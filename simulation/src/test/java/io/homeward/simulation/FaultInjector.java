@@ -12,6 +12,7 @@ import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,7 +25,9 @@ final class FaultInjector {
     ALL,
     SLOW_LINK,
     EXPIRED_SESSIONS,
-    LATE_WORKERS
+    LATE_WORKERS,
+    /** Shards lose commits, while messages from before the loss are still on their way. */
+    LOST_COMMITS
   }
 
   /** Every fault ends within this time. */
@@ -61,6 +64,7 @@ final class FaultInjector {
           case SLOW_LINK -> List.of(this::delayLink);
           case EXPIRED_SESSIONS -> List.of(this::dropRenewals, this::pauseNode);
           case LATE_WORKERS -> List.of(this::delayRelocation);
+          case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
           case ALL ->
               List.of(
                   this::restartNode,
@@ -75,6 +79,7 @@ final class FaultInjector {
                   this::cutPowerOfRegion,
                   this::partitionRegions,
                   this::isolateNode,
+                  this::isolateLeader,
                   this::delayNode,
                   this::delayLink,
                   this::delayLink,
@@ -90,6 +95,24 @@ final class FaultInjector {
 
   void injectFault() {
     cluster.choose(faults).run();
+  }
+
+  /**
+   * Cuts the power of the home region, and takes some shards back to their entries in {@code
+   * commitCounts}, as the loss of more than two disks does.
+   */
+  void loseCommits(Map<Integer, Integer> commitCounts) {
+    cutPower(SimulatedCluster.HOME_REGION);
+    boolean isForced = random.nextBoolean();
+    int certainShardId = cluster.choose(List.copyOf(commitCounts.keySet()));
+    commitCounts.forEach(
+        (shardId, count) -> {
+          if (shardId == certainShardId || random.nextBoolean()) {
+            record("shardId=%d keeps %d commits, isForced=%b".formatted(shardId, count, isForced));
+            cluster.consensus.resumeGroup(shardId, count, isForced);
+            cluster.invariants.rollBackShard(shardId, count);
+          }
+        });
   }
 
   List<String> getLog() {
@@ -115,7 +138,10 @@ final class FaultInjector {
   }
 
   private void cutPowerOfRegion() {
-    String region = chooseNode().self.getRegion();
+    cutPower(chooseNode().self.getRegion());
+  }
+
+  private void cutPower(String region) {
     cluster.nodes.stream()
         .filter(node -> node.self.getRegion().equals(region))
         .forEach(node -> restart(node, DiskState.CURRENT));
@@ -180,6 +206,19 @@ final class FaultInjector {
         (isOneWay ? "drop messages to nodeId=" : "isolate nodeId=") + nodeId,
         message ->
             message.targetNodeId() == nodeId || (!isOneWay && message.sourceNodeId() == nodeId));
+  }
+
+  /** Cuts a leader off from its region only, so that the other region's gateways still reach it. */
+  private void isolateLeader() {
+    int groupId = chooseGroupId();
+    int nodeId = cluster.consensus.getLeaderNodeId(groupId);
+    dropMessages(
+        "isolate leaderNodeId=%d of groupId=%d in its region".formatted(nodeId, groupId),
+        message ->
+            (message.sourceNodeId() == nodeId || message.targetNodeId() == nodeId)
+                && cluster
+                    .getRegion(message.sourceNodeId())
+                    .equals(cluster.getRegion(message.targetNodeId())));
   }
 
   /** Expires the node's session and leases while its commits and completions still arrive. */

@@ -17,9 +17,11 @@ import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.simulation.KeyHistories.ObjectKey;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -31,6 +33,10 @@ final class IndexInvariants {
   private final BiPredicate<Long, Replica> isReplicaWritten;
   private final BooleanSupplier mayHaveLostBytes;
   private final Map<Integer, ReferenceShard> shardsById = new TreeMap<>();
+  private final Set<Long> issuedExtentIds = new HashSet<>();
+
+  /** The extents from before the last loss of commits, whose rows and replicas may disagree. */
+  private final Set<Long> unprotectedExtentIds = new HashSet<>();
 
   /** {@code isReplicaWritten} tells whether a replica of the extent with an id reached its disk. */
   IndexInvariants(
@@ -60,7 +66,24 @@ final class IndexInvariants {
         context.index());
   }
 
+  /** From now on, the writes and extents so far must only give no wrong answer. */
+  void rollBackShard(int shardId, int keptCommitCount) {
+    var rolledBack = new ReferenceShard(shardId);
+    getShard(shardId).replayTo(rolledBack, keptCommitCount);
+    shardsById.put(shardId, rolledBack);
+    unprotectedExtentIds.addAll(issuedExtentIds);
+    histories.recordLoss(this::lookUp);
+  }
+
+  /** Returns whether a key refers to bytes that are not live, which only lost commits may cause. */
+  boolean isDangling(ObjectKey key) {
+    return !lookUp(key).getFragmentsList().stream().allMatch(this::isLive);
+  }
+
   void checkReplicaIsRetired(int nodeId, ReplicaKey key) {
+    if (unprotectedExtentIds.contains(key.getExtentId())) {
+      return;
+    }
     List<Replica> referenced =
         findExtent(key.getExtentId()).map(ExtentRows::listReferencedReplicas).orElse(List.of());
     violations.check(
@@ -75,7 +98,16 @@ final class IndexInvariants {
   List<ExtentRow> listExtents() {
     return shardsById.values().stream()
         .flatMap(shard -> shard.getCatalog().listExtents(0, Integer.MAX_VALUE).stream())
+        .filter(row -> !unprotectedExtentIds.contains(ExtentRows.getId(row)))
         .toList();
+  }
+
+  private LookupResult lookUp(ObjectKey key) {
+    return shardsById.values().stream()
+        .map(shard -> shard.lookUp(key))
+        .filter(LookupResult::hasInfo)
+        .findFirst()
+        .orElse(LookupResult.getDefaultInstance());
   }
 
   private void applyWrite(ReferenceShard shard, EntryContext context, Command command) {
@@ -111,10 +143,20 @@ final class IndexInvariants {
     Optional<ExtentRow> before = shard.getCatalog().findExtent(relocatedExtentId);
     shard.applyCommand(context, command);
     violations.check(
-        !command.getCatalog().hasMarkUnreadable() || mayHaveLostBytes.getAsBoolean(),
+        !command.getCatalog().hasMarkUnreadable()
+            || mayHaveLostBytes.getAsBoolean()
+            || unprotectedExtentIds.contains(
+                command.getCatalog().getMarkUnreadable().getExtentId()),
         "An extent is reported as lost after at most two losses: %s",
         command);
-    if (before.isPresent()) {
+    if (command.getCatalog().hasRegisterExtents()) {
+      for (ExtentRow row : shard.getResult(context).getCatalog().getRowsList()) {
+        long extentId = ExtentRows.getId(row);
+        violations.check(
+            issuedExtentIds.add(extentId), "I5: extentId=%x was issued twice", extentId);
+      }
+    }
+    if (before.isPresent() && !unprotectedExtentIds.contains(relocatedExtentId)) {
       findExtent(relocatedExtentId).ifPresent(after -> checkSwap(before.get(), after));
     }
     for (var live : histories.listLiveVersions()) {
@@ -144,7 +186,23 @@ final class IndexInvariants {
   }
 
   private void checkFragmentIsLive(String tag, Fragment fragment) {
-    long extentId = fragment.getExtentId();
+    if (!histories.getWrite(tag).mayBeLost && !isLive(fragment)) {
+      violations.check(
+          false,
+          "I7: %s refers to offset=%d of extentId=%x, whose live ranges are %s",
+          tag,
+          fragment.getOffset(),
+          fragment.getExtentId(),
+          getLiveRanges(fragment.getExtentId()));
+    }
+  }
+
+  private boolean isLive(Fragment fragment) {
+    return getLiveRanges(fragment.getExtentId())
+        .encloses(createRange(fragment.getOffset(), fragment.getLength()));
+  }
+
+  private RangeSet<Long> getLiveRanges(long extentId) {
     RangeSet<Long> live = TreeRangeSet.create();
     findExtent(extentId)
         .ifPresent(
@@ -156,13 +214,7 @@ final class IndexInvariants {
                         row.getSealed() ? row.getLength() : Long.MAX_VALUE,
                         Long.MAX_VALUE)
                     .forEach(range -> live.add(createRange(range.getOffset(), range.getLength()))));
-    violations.check(
-        live.encloses(createRange(fragment.getOffset(), fragment.getLength())),
-        "I7: %s refers to offset=%d of extentId=%x, whose live ranges are %s",
-        tag,
-        fragment.getOffset(),
-        extentId,
-        live);
+    return live;
   }
 
   private Optional<ExtentRow> findExtent(long extentId) {

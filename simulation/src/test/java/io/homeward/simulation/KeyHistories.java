@@ -1,6 +1,7 @@
 package io.homeward.simulation;
 
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.Fragment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Every version that each key has had in the index, and the rules that tie them to requests. */
 final class KeyHistories {
@@ -41,7 +43,8 @@ final class KeyHistories {
 
   void recordEffect(ObjectKey key, String tag, long versionNumber, List<Fragment> fragments) {
     ClientWrite write = getWrite(tag);
-    violations.check(!write.isApplied, "I3: %s took effect twice on %s", tag, key);
+    violations.check(
+        !write.isApplied || write.mayBeLost, "I3: %s took effect twice on %s", tag, key);
     violations.check(!write.isRejected, "I3: %s took effect after its rejection", tag);
     write.isApplied = true;
     List<Version> versions = versionsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
@@ -53,6 +56,19 @@ final class KeyHistories {
           earlier.write().tag);
     }
     versions.add(new Version(versionNumber, clock.getNanoTime(), write, fragments));
+  }
+
+  /** Records that the index has lost commits, after which {@code lookUp} gives each key's state. */
+  void recordLoss(Function<ObjectKey, LookupResult> lookUp) {
+    writesByTag.values().forEach(write -> write.mayBeLost = true);
+    versionsByKey.forEach(
+        (key, versions) ->
+            versions.add(
+                new Version(
+                    lookUp.apply(key).getInfo().getVersion(),
+                    clock.getNanoTime(),
+                    versions.getLast().write(),
+                    List.of())));
   }
 
   /** Checks that {@code versionNumber} was current at some time since {@code startedNanos}. */
@@ -76,11 +92,11 @@ final class KeyHistories {
     return versionsByKey.keySet().stream().filter(key -> key.bucketId() == bucketId).toList();
   }
 
-  /** Returns the current version of each key that exists. */
+  /** Returns the current version of each key that exists, unless it may be lost. */
   List<Map.Entry<ObjectKey, Version>> listLiveVersions() {
     return versionsByKey.entrySet().stream()
         .map(entry -> Map.entry(entry.getKey(), entry.getValue().getLast()))
-        .filter(entry -> entry.getValue().number() != ABSENT)
+        .filter(entry -> entry.getValue().number() != ABSENT && !entry.getValue().write().mayBeLost)
         .toList();
   }
 }

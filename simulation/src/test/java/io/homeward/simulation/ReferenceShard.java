@@ -15,11 +15,13 @@ import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.Query;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A replica that never fails or lags, from which the invariants read a shard's true state. */
 final class ReferenceShard {
   private final KeyValueStore store = new InMemoryKeyValueStore();
   private final ShardStateMachine stateMachine;
+  private final List<Map.Entry<EntryContext, Command>> entries = new ArrayList<>();
   private final List<CommandResult> results = new ArrayList<>();
 
   ReferenceShard(int shardId) {
@@ -32,9 +34,17 @@ final class ReferenceShard {
   }
 
   void applyCommand(EntryContext context, Command command) {
+    entries.add(Map.entry(context, command));
     KeyValueBatch batch = store.createBatch();
     results.add(stateMachine.applyCommand(batch, context, command));
     store.write(batch);
+  }
+
+  /** Applies this shard's first {@code count} commands to {@code target}. */
+  void replayTo(ReferenceShard target, int count) {
+    entries.stream()
+        .limit(count)
+        .forEach(entry -> target.applyCommand(entry.getKey(), entry.getValue()));
   }
 
   CommandResult getResult(EntryContext context) {

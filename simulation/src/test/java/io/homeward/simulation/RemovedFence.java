@@ -22,7 +22,9 @@ enum RemovedFence {
   /** Closing a bucket has no effect. */
   CLOSED_BUCKET,
   /** A worker's completion counts for whichever lease is current. */
-  TASK_LEASE;
+  TASK_LEASE,
+  /** A resume skips no id. */
+  ID_SKIP;
 
   Command rewriteCommand(KeyValueReader store, EntryContext context, Command command) {
     Command noOperation = Command.newBuilder().setMinimumMapVersion(0).build();
@@ -34,6 +36,8 @@ enum RemovedFence {
     } else if (this == DEDUPLICATION && command.hasWrite()) {
       rewritten.getWriteBuilder().setRequestSlot((int) context.index());
     } else if (this == SESSION && command.hasFenceSessionId()) {
+      return noOperation;
+    } else if (this == ID_SKIP && command.hasStartResume()) {
       return noOperation;
     } else if (this == CLOSED_BUCKET && command.hasCloseBucket()) {
       return noOperation;

@@ -5,6 +5,7 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.testkit.SimulatedNetwork;
@@ -30,7 +31,7 @@ final class SimulatedCluster {
   final KeyHistories histories = new KeyHistories(timeline, violations);
   final IndexInvariants invariants =
       new IndexInvariants(violations, histories, this::isReplicaWritten, this::mayHaveLostBytes);
-  final InMemoryConsensus consensus = new InMemoryConsensus(timeline);
+  final InMemoryConsensus consensus = new InMemoryConsensus(timeline, this::canSendRaftMessage);
   final List<SimulatedNode> nodes = new ArrayList<>();
 
   /** A message that any of these matches is lost. */
@@ -110,12 +111,24 @@ final class SimulatedCluster {
     return delay;
   }
 
+  /** Partitions and pauses cut consensus off like every other protocol. */
+  private boolean canSendRaftMessage(int sourceNodeId, int targetNodeId) {
+    var probe =
+        new Message(
+            sourceNodeId, targetNodeId, "consensus.raft", true, RaftRequest.getDefaultInstance());
+    return !getNode(sourceNodeId).isPaused() && !isDropped(probe);
+  }
+
   private boolean inspectMessage(Message message) {
     if (message.isRequest() && message.body() instanceof DeleteReplicasRequest request) {
       request
           .getKeysList()
           .forEach(key -> invariants.checkReplicaIsRetired(message.targetNodeId(), key));
     }
+    return isDropped(message);
+  }
+
+  private boolean isDropped(Message message) {
     return message.sourceNodeId() != message.targetNodeId()
         && dropRules.stream().anyMatch(rule -> rule.test(message));
   }

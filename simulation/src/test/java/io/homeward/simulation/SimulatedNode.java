@@ -73,6 +73,7 @@ final class SimulatedNode {
   private InMemoryDisk backup;
   private InMemoryMapStore mapStore = new InMemoryMapStore();
   private @Nullable NodeProcess process;
+  private long pausedUntilNanos;
   private boolean isRunning;
 
   SimulatedNode(Node self, SimulatedCluster cluster) {
@@ -103,13 +104,19 @@ final class SimulatedNode {
   void pause(Duration duration) {
     if (isRunning) {
       scheduler.pause(duration);
+      pausedUntilNanos = cluster.timeline.getNanoTime() + duration.toNanos();
     }
+  }
+
+  boolean isPaused() {
+    return cluster.timeline.getNanoTime() < pausedUntilNanos;
   }
 
   /** Cuts the power, which drops unsynced writes. */
   void crash() {
     if (isRunning) {
       isRunning = false;
+      pausedUntilNanos = 0;
       process = null;
       scheduler.stop();
       disk = disk.losePower(cluster.timeline);

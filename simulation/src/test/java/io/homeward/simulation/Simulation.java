@@ -1,16 +1,21 @@
 package io.homeward.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentRows;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.replication.FsckReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -28,12 +33,14 @@ final class Simulation {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final long seed;
+  private final FaultInjector.Mix mix;
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
 
   Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
     this.seed = seed;
+    this.mix = mix;
     cluster = new SimulatedCluster(seed, removedFence);
     workload = new Workload(cluster);
     faults = new FaultInjector(cluster, mix);
@@ -43,12 +50,11 @@ final class Simulation {
   String run() {
     try {
       runFor(Duration.ofSeconds(5));
-      for (int episode = 0; episode < EPISODE_COUNT; episode++) {
-        runEpisode();
-        awaitRecovery();
-        readEverything();
+      if (mix == FaultInjector.Mix.LOST_COMMITS) {
+        runWithLostCommits();
+      } else {
+        runWithinToleratedLosses();
       }
-      deleteEverything();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
           "%s%nat %.3f s of seed=%d, after:%n%s"
@@ -67,6 +73,47 @@ final class Simulation {
             cluster.random.nextInt());
   }
 
+  private void runWithinToleratedLosses() {
+    for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+      runEpisode();
+      awaitRecovery();
+      readEverything();
+    }
+    deleteEverything();
+  }
+
+  /**
+   * The shards fall back to one state twice. Only later writes must survive, but no read may lie.
+   */
+  private void runWithLostCommits() {
+    Cancellable load =
+        cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, workload::startRandomRequest);
+    runFor(Duration.ofMillis(cluster.random.nextInt(10_000)));
+    Map<Integer, Integer> commitCounts =
+        Maps.toMap(
+            cluster.initialMap.getShardsList().stream().map(Shard::getId).toList(),
+            cluster.consensus::getCommitCount);
+    for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+      faults.injectFault();
+      runFor(Duration.ofMillis(cluster.random.nextInt(15_000)));
+      faults.loseCommits(commitCounts);
+      runFor(FaultInjector.MAX_FAULT_DURATION.plusSeconds(10));
+    }
+    load.cancel();
+    awaitQuiescence();
+    awaitExtentsAtHome();
+    assertThat(listLiveKeys()).as("keys written after the loss").isNotEmpty();
+    readEverything();
+    List<KeyHistories.ObjectKey> keys = cluster.histories.listKeys(TestMaps.BUCKET_ID);
+    keys.forEach(key -> await(readObject(key).exceptionally(_ -> null)));
+    long danglingCount =
+        cluster.getNewestSnapshot().getBuckets().stream()
+            .flatMap(bucket -> cluster.histories.listKeys(bucket.getId()).stream())
+            .filter(cluster.invariants::isDangling)
+            .count();
+    assertThat(checkDisks().danglingObjectCount()).isEqualTo(danglingCount);
+  }
+
   private void runEpisode() {
     Duration faultInterval = Duration.ofMillis(cluster.random.nextInt(700, 4000));
     List<Cancellable> timers =
@@ -77,15 +124,23 @@ final class Simulation {
                 Duration.ofSeconds(2), () -> cluster.choose(cluster.nodes).takeBackup()));
     runFor(EPISODE_DURATION);
     timers.forEach(Cancellable::cancel);
+    awaitQuiescence();
+  }
+
+  private void awaitQuiescence() {
     // Messages that were delayed at the end of a fault arrive later still.
     runFor(FaultInjector.MAX_FAULT_DURATION.multipliedBy(2));
     awaitCondition(workload::isIdle, () -> "A request was never answered");
   }
 
-  private void awaitRecovery() {
+  private void awaitExtentsAtHome() {
     awaitCondition(
         () -> findUnfinishedExtent().isEmpty(),
         () -> "P5: an extent is not settled at home: " + findUnfinishedExtent().orElseThrow());
+  }
+
+  private void awaitRecovery() {
+    awaitExtentsAtHome();
     awaitCondition(
         () -> countLiveExtentBytes() == countObjectBytes(),
         () ->
@@ -99,14 +154,16 @@ final class Simulation {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     for (KeyHistories.ObjectKey key : listLiveKeys()) {
       if (key.bucketId() == TestMaps.BUCKET_ID) {
-        reads.add(
-            workload.send(
-                TestMaps.BUCKET_NAME,
-                client -> client.readObject(key.name(), new ByteSelection.All())));
+        reads.add(readObject(key));
       }
     }
     reads.add(workload.send(TestMaps.BUCKET_NAME, CheckedClient::listObjects));
     reads.forEach(this::await);
+  }
+
+  private CompletableFuture<Void> readObject(KeyHistories.ObjectKey key) {
+    return workload.send(
+        TestMaps.BUCKET_NAME, client -> client.readObject(key.name(), new ByteSelection.All()));
   }
 
   private void deleteEverything() {

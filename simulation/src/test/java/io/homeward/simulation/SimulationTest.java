@@ -26,6 +26,12 @@ class SimulationTest {
     System.out.println(new Simulation(seed, Mix.ALL, RemovedFence.NONE).run());
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsLaterWritesAfterLostCommits(long seed) {
+    System.out.println(new Simulation(seed, Mix.LOST_COMMITS, RemovedFence.NONE).run());
+  }
+
   @Test
   void seedDeterminesRun() {
     assertThat(new Simulation(1, Mix.ALL, RemovedFence.NONE).run())
@@ -38,7 +44,8 @@ class SimulationTest {
     "DEDUPLICATION, ALL, I3:|I7:",
     "SESSION, EXPIRED_SESSIONS, I7:",
     "CLOSED_BUCKET, ALL, P1: .* its bucket was deleted",
-    "TASK_LEASE, LATE_WORKERS, I6:"
+    "TASK_LEASE, LATE_WORKERS, I6:",
+    "ID_SKIP, LOST_COMMITS, I5:"
   })
   void catchesRemovedFence(RemovedFence fence, Mix mix, String expectedViolation) {
     for (long seed = 1; seed <= MAX_SEEDS_PER_REMOVED_FENCE; seed++) {
