@@ -11,6 +11,10 @@ public final class LogPositions {
 
   private LogPositions() {}
 
+  public static LogPosition getLater(LogPosition first, LogPosition second) {
+    return ORDER.compare(first, second) >= 0 ? first : second;
+  }
+
   public static LogPosition create(long term, long index) {
     return LogPosition.newBuilder().setTerm(term).setIndex(index).build();
   }

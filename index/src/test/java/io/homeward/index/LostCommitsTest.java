@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.ShardControl;
+import io.homeward.cluster.testing.TestMaps;
 import io.homeward.extents.SessionIds;
 import io.homeward.index.SimulatedIndex.Client;
 import io.homeward.protocol.index.FoundKey;
@@ -118,6 +120,19 @@ class LostCommitsTest {
 
     assertThat(listDanglingKeys(client, otherShardId)).containsExactly(key);
     assertThat(listDanglingKeys(client, getSessionShardId())).isEmpty();
+  }
+
+  @Test
+  void reopensABucketWhoseReopeningIsLost() {
+    ShardControl control = cluster.new Client(GATEWAY_NODE_ID).router.getShardControl();
+    scheduler.await(control.closeBucket(1, TestMaps.BUCKET_ID, 1));
+    Map<Integer, Integer> commitCounts = countCommits(List.of(1));
+    scheduler.await(control.reopenBucket(1, TestMaps.BUCKET_ID, 1));
+
+    resumeShards(commitCounts, true);
+
+    assertThat(cluster.new Client(GATEWAY_NODE_ID).put(findKey(1), "after").getVersion())
+        .isPositive();
   }
 
   @Test

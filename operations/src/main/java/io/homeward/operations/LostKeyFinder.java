@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.AdminMessages.PageRequest;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -15,14 +17,19 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Scans the index, shard by shard, for objects with bytes in lost or other given extents. A cursor
- * is the shard's index in the map, a colon, and the shard's own cursor in hexadecimal. Its calls
- * block.
+ * is the index of a scan, a colon, and the shard's own cursor in hexadecimal. Its calls block.
  */
 public final class LostKeyFinder {
-  private static final int SCANS_PER_PAGE = 20;
+  private static final int STEPS_PER_PAGE = 20;
+
+  /** One pass over the objects of one shard. */
+  private interface Scan {
+    CompletableFuture<FoundKeys> readNext(ByteString cursor);
+  }
 
   private final OperationsContext context;
 
@@ -30,43 +37,66 @@ public final class LostKeyFinder {
     this.context = context;
   }
 
+  /** Lists the objects in lost extents, and then those that lost commits have left dangling. */
   LostKeyPage listLostKeys(PageRequest page) {
-    return listKeys(
-        context.callReplication(ReplicationAdmin::listLostExtents).join().stream()
-            .map(ExtentLocation::getExtentId)
-            .toList(),
-        page.cursor());
+    List<Scan> scans =
+        createExtentScans(
+            context.callReplication(ReplicationAdmin::listLostExtents).join().stream()
+                .map(ExtentLocation::getExtentId)
+                .toList());
+    if (context.getSnapshot().featureVersion() >= FeatureVersion.V2) {
+      for (Shard shard : context.getSnapshot().getShards()) {
+        scans.add(cursor -> context.router().findDanglingKeys(shard.getId(), cursor));
+      }
+    }
+    return readPage(scans, page.cursor());
   }
 
   /** Returns a page of the objects with bytes in {@code extentIds}. */
   public LostKeyPage listKeys(Collection<Long> extentIds, String cursor) {
+    return readPage(createExtentScans(extentIds), cursor);
+  }
+
+  private List<Scan> createExtentScans(Collection<Long> extentIds) {
+    var request = FindKeysRequest.newBuilder().addAllExtentIds(extentIds);
+    List<Scan> scans = new ArrayList<>();
+    for (Shard shard : context.cluster().getView().refresh().join().getShards()) {
+      scans.add(
+          cursor ->
+              extentIds.isEmpty()
+                  ? CompletableFuture.completedFuture(FoundKeys.getDefaultInstance())
+                  : context.router().findKeys(shard.getId(), request.setCursor(cursor).build()));
+    }
+    return scans;
+  }
+
+  private LostKeyPage readPage(List<Scan> scans, String cursor) {
     String[] cursorParts = (cursor.isEmpty() ? "0:" : cursor).split(":", 2);
-    int shardIndex = Integer.parseInt(cursorParts[0]);
-    checkArgument(cursorParts.length == 2 && shardIndex >= 0, "cursor=%s is invalid", cursor);
-    ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
-    var request =
-        FindKeysRequest.newBuilder()
-            .setCursor(ByteString.fromHex(cursorParts[1]))
-            .addAllExtentIds(extentIds);
+    int scanIndex = Integer.parseInt(cursorParts[0]);
+    checkArgument(cursorParts.length == 2 && scanIndex >= 0, "cursor=%s is invalid", cursor);
+    ByteString shardCursor = ByteString.fromHex(cursorParts[1]);
+    ClusterSnapshot snapshot = context.getSnapshot();
     List<ObjectName> objects = new ArrayList<>();
-    for (int scanCount = 0; scanCount < SCANS_PER_PAGE; scanCount++) {
-      if (request.getExtentIdsCount() == 0 || shardIndex >= snapshot.getShards().size()) {
-        return new LostKeyPage(objects, null);
-      }
-      int shardId = snapshot.getShards().get(shardIndex).getId();
-      FoundKeys found =
-          context.startCall(() -> context.router().findKeys(shardId, request.build())).join();
+    for (int stepCount = 0; stepCount < STEPS_PER_PAGE && scanIndex < scans.size(); stepCount++) {
+      FoundKeys found = runStep(scans.get(scanIndex), shardCursor);
       for (var key : found.getKeysList()) {
         snapshot
             .findBucket(key.getBucketId())
             .ifPresent(bucket -> objects.add(new ObjectName(bucket.getName(), key.getKey())));
       }
-      request.setCursor(found.getNextCursor());
-      if (found.getNextCursor().isEmpty()) {
-        shardIndex++;
+      shardCursor = found.getNextCursor();
+      if (shardCursor.isEmpty()) {
+        scanIndex++;
       }
     }
     return new LostKeyPage(
-        objects, shardIndex + ":" + HexFormat.of().formatHex(request.getCursor().toByteArray()));
+        objects,
+        scanIndex < scans.size()
+            ? scanIndex + ":" + HexFormat.of().formatHex(shardCursor.toByteArray())
+            : null);
+  }
+
+  private FoundKeys runStep(Scan scan, ByteString cursor) {
+    return context.startCall(() -> scan.readNext(cursor)).join();
   }
 }

@@ -6,6 +6,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
+import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.LogPosition;
@@ -104,10 +105,11 @@ public final class GroupFinder {
 
   /** Asks the witnesses before the voters, whose logs must then hold what the witnesses saw. */
   private CompletableFuture<Void> resumeGroup(Survey earlier, boolean isForced) {
-    return (earlier.isEveryLogEmpty() ? completedFuture(NO_COMMIT) : findWitnessedCommit.get())
+    boolean needsWitnesses = earlier.isLossless() && !earlier.isEveryLogEmpty();
+    return (needsWitnesses ? findWitnessedCommit.get() : completedFuture(NO_COMMIT))
         .thenCompose(
             position -> {
-              witnessedCommit = position;
+              witnessedCommit = LogPositions.getLater(witnessedCommit, position);
               return surveyGroup();
             })
         .thenCompose(survey -> coordinator.resumeGroup(survey, isForced));

@@ -27,6 +27,8 @@ record Survey(
   /** A group has at least four voters, so every commit is on this many disks. */
   private static final int MIN_COMMIT_DISK_COUNT = 3;
 
+  private static final long MAX_WITNESSED_TERM_LEAD = 4L << Integer.SIZE;
+
   /** Returns the report of the replica that claims the leadership in the highest term. */
   Optional<ReplicaReport> findLeader() {
     return reports.values().stream()
@@ -114,7 +116,14 @@ record Survey(
     }
     return isLossless()
         ? Terms.getTermAfterResume(getHighestTerm())
-        : Terms.getTermAfterForcedResume(getHighestTerm());
+        : Terms.getTermAfterForcedResume(Math.max(getHighestTerm(), getWitnessedTerm()));
+  }
+
+  /**
+   * The lost commits may include forced resumes. The limit keeps a false witness from using up ids.
+   */
+  private long getWitnessedTerm() {
+    return Math.min(witnessedCommit.getTerm(), getHighestTerm() + MAX_WITNESSED_TERM_LEAD);
   }
 
   /** Returns whether the voters that answered are enough to commit, and to stop the others. */

@@ -1,24 +1,19 @@
 package io.homeward.index.client;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Cancellable;
 import io.homeward.common.ChecksummedFile;
-import io.homeward.common.Futures;
-import io.homeward.consensus.LogPositions;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
-import io.homeward.protocol.index.GetWitnessedCommitsRequest;
 import io.homeward.protocol.index.WitnessedCommits;
-import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcServer;
-import io.homeward.rpc.TrafficClass;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Remembers the last commit of each shard that this node has heard of. Voters whose disks were
@@ -28,10 +23,8 @@ public final class CommitWitness implements AutoCloseable {
   /** The file's name in a node's data directory. */
   public static final String FILE_NAME = "witnessed-commits";
 
+  private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
-  private static final int MAX_WITNESSES_PER_REGION = 16;
-  private static final CallOptions OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
   private final IndexRouter router;
   private final ChecksummedFile file;
@@ -48,31 +41,6 @@ public final class CommitWitness implements AutoCloseable {
         router.getScheduler(),
         (_, _) -> CompletableFuture.completedFuture(getCommits()));
     timer = router.getScheduler().scheduleRepeatedly(SAVE_INTERVAL, this::saveCommits);
-  }
-
-  /** Returns the last commit of a shard that the nodes which answer have seen, or the default. */
-  public static CompletableFuture<LogPosition> findLastCommit(IndexRouter router, int shardId) {
-    ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
-    LogPosition none = LogPosition.getDefaultInstance();
-    List<CompletableFuture<LogPosition>> answers =
-        snapshot.getMap().getRegionsList().stream()
-            .flatMap(
-                region ->
-                    snapshot.getNodes(region.getName()).stream().limit(MAX_WITNESSES_PER_REGION))
-            .map(
-                node ->
-                    router
-                        .getRpcClient()
-                        .call(
-                            node.getId(),
-                            IndexMethods.GET_WITNESSED_COMMITS,
-                            GetWitnessedCommitsRequest.getDefaultInstance(),
-                            OPTIONS)
-                        .thenApply(commits -> commits.getPositionsByShardIdOrDefault(shardId, none))
-                        .exceptionally(_ -> none))
-            .toList();
-    return Futures.collectAll(answers)
-        .thenApply(positions -> positions.stream().max(LogPositions.ORDER).orElse(none));
   }
 
   @Override
@@ -93,8 +61,24 @@ public final class CommitWitness implements AutoCloseable {
   private void saveCommits() {
     WitnessedCommits commits = getCommits();
     if (!commits.equals(saved)) {
+      commits.getPositionsByShardIdMap().forEach(this::reportRegression);
       saved = commits;
       file.saveInBackground(commits::toByteArray);
+    }
+  }
+
+  /**
+   * The shard may have resumed while this node was away. A deposed leader's lower term proves
+   * nothing.
+   */
+  private void reportRegression(int shardId, LogPosition current) {
+    LogPosition previous = saved.getPositionsByShardIdOrDefault(shardId, current);
+    if (current.getTerm() >= previous.getTerm() && current.getIndex() < previous.getIndex()) {
+      LOG.warn(
+          "Shard {} has lost commits: its log is at index={}, but had reached index={}. Run fsck.",
+          shardId,
+          current.getIndex(),
+          previous.getIndex());
     }
   }
 }

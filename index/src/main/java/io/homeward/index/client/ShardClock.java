@@ -1,9 +1,9 @@
 package io.homeward.index.client;
 
 import io.homeward.protocol.index.ShardTime;
-import java.util.NavigableMap;
+import java.util.LinkedHashMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +18,14 @@ final class ShardClock {
   /** The leader read {@code time} between the local instants sentNanos and receivedNanos. */
   private record Sample(ShardTime time, long sentNanos, long receivedNanos) {}
 
-  private final NavigableMap<Long, Sample> samplesByTerm = new TreeMap<>();
+  /** In order of arrival, since terms fall when a shard loses commits. */
+  private final SequencedMap<Long, Sample> samplesByTerm = new LinkedHashMap<>();
+
   private @Nullable Sample lastSample;
 
   void addSample(ShardTime time, long sentNanos, long receivedNanos) {
     lastSample = new Sample(time, sentNanos, receivedNanos);
-    samplesByTerm.put(time.getTerm(), lastSample);
+    samplesByTerm.putLast(time.getTerm(), lastSample);
     if (samplesByTerm.size() > MAX_TERM_COUNT) {
       samplesByTerm.pollFirstEntry();
     }

@@ -1,5 +1,6 @@
 package io.homeward.index.host;
 
+import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
@@ -8,6 +9,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
 import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Query;
@@ -114,14 +116,42 @@ final class ResumeRecovery implements Cancellable {
                   incarnation);
               return callAllShards(id -> loop.router().fenceSessionsBelow(id, incarnation));
             })
-        // The lost commits may include a revocation.
+        .thenCompose(_ -> reopenBuckets())
+        // The lost commits may include a revocation, or the closing of a deleted bucket.
         .thenCompose(
             _ ->
-                propose(
-                    Command.newBuilder()
-                        .setMinimumMapVersion(view.getSnapshot().getMap().getRequiredVersion())))
+                propose(Command.newBuilder().setMinimumMapVersion(view.getSnapshot().getVersion())))
         .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
         .thenApply(_ -> true);
+  }
+
+  /** Repeats the lost reopening of buckets whose deletion attempt has failed. */
+  private CompletableFuture<?> reopenBuckets() {
+    List<BucketAttempt> attempts =
+        ShardQueries.listClosingAttempts(group.getLocalState()).stream()
+            .filter(attempt -> view.getSnapshot().findBucket(attempt.getBucketId()).isPresent())
+            .toList();
+    if (attempts.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return Futures.completeOn(loop.router().getScheduler(), view.refresh())
+        .thenCompose(
+            snapshot ->
+                Futures.collectAll(
+                    attempts.stream()
+                        .filter(attempt -> hasFailed(attempt, snapshot))
+                        .map(attempt -> propose(Command.newBuilder().setReopenBucket(attempt)))
+                        .toList()));
+  }
+
+  private static boolean hasFailed(BucketAttempt attempt, ClusterSnapshot snapshot) {
+    return snapshot
+        .findBucket(attempt.getBucketId())
+        .filter(
+            bucket ->
+                bucket.getDeletion().getIsReopening()
+                    || bucket.getDeletion().getAttempt() != attempt.getAttempt())
+        .isPresent();
   }
 
   private CompletableFuture<Boolean> haveAllShardsRecovered() {

@@ -7,7 +7,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.extents.catalog.ExtentCatalog;
-import io.homeward.index.client.CommitWitness;
+import io.homeward.index.client.WitnessSurvey;
 import io.homeward.index.shard.ShardStateMachine;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.Command;
@@ -52,7 +52,7 @@ final class ShardReplica {
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
             scheduler,
             stateMachine);
-    group.setCommitWitness(() -> CommitWitness.findLastCommit(loop.router(), shard.getId()));
+    group.setCommitWitness(() -> new WitnessSurvey(loop.router(), shard).findLastCommit());
     relay =
         new LeaderRelay(
             nodeId, loop.router().getRpcClient(), group::getLeadership, this::serveLocally);

@@ -10,8 +10,10 @@ import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.BucketRow;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardHeader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -42,13 +44,24 @@ final class Fences {
       }
     }
     closedBucketIds.clear();
+    listClosingAttempts(store).forEach(attempt -> closedBucketIds.add(attempt.getBucketId()));
+  }
+
+  static List<BucketAttempt> listClosingAttempts(KeyValueReader store) {
+    List<BucketAttempt> attempts = new ArrayList<>();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.BUCKET))) {
       for (; cursor.isValid(); cursor.next()) {
-        if (Rows.parseRow(BucketRow.parser(), cursor.getValue()).getIsClosed()) {
-          closedBucketIds.add(RowKeys.getFirstNumber(cursor.getKey()));
+        BucketRow row = Rows.parseRow(BucketRow.parser(), cursor.getValue());
+        if (row.getIsClosed()) {
+          attempts.add(
+              BucketAttempt.newBuilder()
+                  .setBucketId(RowKeys.getFirstNumber(cursor.getKey()))
+                  .setAttempt(row.getAttempt())
+                  .build());
         }
       }
     }
+    return attempts;
   }
 
   void createHeaderIfAbsent(KeyValueBatch batch) {

@@ -3,10 +3,12 @@ package io.homeward.index.shard;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.index.IndexException;
+import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ResumeState;
 import io.homeward.protocol.index.ShardHeader;
+import java.util.List;
 
 /** The queries that need only one shard's rows. They keep no state, so any thread may run them. */
 public final class ShardQueries {
@@ -41,6 +43,11 @@ public final class ShardQueries {
 
   public static ShardHeader readHeader(KeyValueReader store) {
     return Fences.readHeader(store);
+  }
+
+  /** Returns the deletion attempts that hold a bucket closed. */
+  public static List<BucketAttempt> listClosingAttempts(KeyValueReader store) {
+    return Fences.listClosingAttempts(store);
   }
 
   private static ResumeState readResumeState(KeyValueReader store) {
