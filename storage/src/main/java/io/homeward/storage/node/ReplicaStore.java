@@ -67,10 +67,8 @@ final class ReplicaStore {
       usedBytes += replica.reservedBytes;
       sealedBytes += replica.sealedLength;
     }
-    long capacityBytes =
-        settings.capacityBytes() > 0 ? settings.capacityBytes() : usedBytes + deviceFreeBytes;
-    space = new SpaceLedger(capacityBytes, usedBytes, deviceFreeBytes);
-    filePool = new FilePool(disk, scheduler, space);
+    space = new SpaceLedger(settings.capacityBytes(), usedBytes, deviceFreeBytes);
+filePool = new FilePool(disk, scheduler, space);
     journal =
         new Journal(
             disk, scheduler, space.getJournalSegmentBytes(), settings.syncInterval(), meters);

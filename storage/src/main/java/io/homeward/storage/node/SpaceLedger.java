@@ -12,22 +12,29 @@ final class SpaceLedger {
   private static final long MAX_CACHE_BYTES = 64L << 30;
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
-  private final long capacityBytes;
+  private final boolean followsDevice;
+private final int journalSegmentBytes;
+private final long cacheBytes;
+private long capacityBytes;
   private long usedBytes;
   private long deviceFreeBytes;
 
-  SpaceLedger(long capacityBytes, long usedBytes, long deviceFreeBytes) {
-    this.capacityBytes = capacityBytes;
+  /** With {@code capacityBytes=0}, the capacity is the most that the device has offered. */
+SpaceLedger(long capacityBytes, long usedBytes, long deviceFreeBytes) {
+followsDevice = capacityBytes == 0;
+this.capacityBytes = followsDevice ? usedBytes + deviceFreeBytes : capacityBytes;
+journalSegmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, this.capacityBytes / 128);
+cacheBytes = Math.min(MAX_CACHE_BYTES, this.capacityBytes / 16);
     this.usedBytes = usedBytes;
     this.deviceFreeBytes = deviceFreeBytes;
   }
 
   int getJournalSegmentBytes() {
-    return (int) Math.min(MAX_SEGMENT_BYTES, capacityBytes / 128);
+    return journalSegmentBytes;
   }
 
   long getCacheBytes() {
-    return Math.min(MAX_CACHE_BYTES, capacityBytes / 16);
+    return cacheBytes;
   }
 
   private long getHeadroomBytes() {
@@ -42,7 +49,7 @@ final class SpaceLedger {
 
   /** Returns how much more uploads and relocations may reserve. It is negative in the headroom. */
   long getFreeBytes() {
-    // Even maintenance leaves a quarter of the headroom on the device, for the index.
+    // Even maintenance leaves a quarter of the headroom on the device.
     return Math.min(
         getUploadCapacityBytes() - usedBytes, deviceFreeBytes - getHeadroomBytes() * 5 / 4);
   }
@@ -73,5 +80,8 @@ final class SpaceLedger {
 
   void setDeviceFreeBytes(long bytes) {
     deviceFreeBytes = bytes;
+if (followsDevice) {
+capacityBytes = Math.max(capacityBytes, usedBytes + bytes);
+}
   }
 }
