@@ -26,4 +26,6 @@ allocate it without writing it, at every first start. 32 MiB is enough to open t
 ## What else it needed
 
 Deleted log entries keep their space until a compaction, and a snapshot keeps every table that it links.
-On a full disk, a replica therefore takes snapshots often and compacts the deleted part of its log.
+A replica therefore shortens its snapshot interval with the free space, and compacts the deleted part of
+its log. A first version did so only below the reserve. On a 96 MB disk, the log and the write buffers
+then raised the reserve until extents were refused at a third of the disk, and nothing shrank them.

@@ -63,6 +63,10 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.group }} lacks a voter; add an index node."}
+      - alert: HomewardIndexDiskFault
+        expr: increase(homeward_consensus_disk_faults_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "An index file on {{ $labels.instance }} was damaged or not writable."}
       - alert: HomewardNodeDown
         expr: max by (node) (homeward_cluster_node_alive) == 0
         for: 5m

@@ -19,6 +19,7 @@ import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -52,7 +53,12 @@ public final class RaftNode {
   private volatile boolean isStopped;
 
   public RaftNode(
-      JraftRuntime runtime, int groupId, Member member, GroupDisk disk, RaftListener listener) {
+      JraftRuntime runtime,
+      int groupId,
+      Member member,
+      GroupDisk disk,
+      RaftListener listener,
+      MeterRegistry meters) {
     this.runtime = runtime;
     this.member = member;
     this.disk = disk;
@@ -65,7 +71,7 @@ public final class RaftNode {
             .build();
     options = new RaftSender.RoutedNodeOptions(runtime, groupId);
     options.setFsm(new ListenerStateMachine(member.getNodeId(), listener));
-    options.setServiceFactory(new SharedLogServices(disk.getLog(), listener::onFailure));
+    options.setServiceFactory(new SharedLogServices(disk.getLog(), listener::onFailure, meters));
     options.setSnapshotUri(disk.getSnapshotDirectory().toString());
     options.setSnapshotIntervalSecs(0);
     options.setRpcInstallSnapshotTimeout((int) SNAPSHOT_INSTALL_TIMEOUT.toMillis());

@@ -12,7 +12,10 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import io.homeward.common.WaitStage;
 import io.homeward.consensus.disk.GroupLog;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class SharedLogServices extends DefaultJRaftServiceFactory {
   private final GroupLog log;
   private final Consumer<Throwable> onFailure;
+  private final Timer syncWait;
   private volatile boolean hasFailed;
 
-  SharedLogServices(GroupLog log, Consumer<Throwable> onFailure) {
+  SharedLogServices(GroupLog log, Consumer<Throwable> onFailure, MeterRegistry meters) {
     this.log = log;
     this.onFailure = onFailure;
+    syncWait = WaitStage.LOG_SYNC.register(meters);
   }
 
   @Override
@@ -113,7 +118,7 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
-      return tryWrite(() -> log.appendEntries(entries)) ? entries.size() : 0;
+      return tryWrite(() -> syncWait.record(() -> log.appendEntries(entries))) ? entries.size() : 0;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.consensus.jraft.RaftListener;
+import io.homeward.consensus.jraft.RaftListener.CommittedEntry;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.consensus.membership.MembershipReconciler;
 import io.homeward.consensus.membership.VoterState;
@@ -41,17 +42,6 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
 
   private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
 
-  /** A large store keeps a long log, so that a restart needs no copy of the whole store. */
-  private static final int MAX_SNAPSHOT_INTERVAL_FACTOR = 16;
-
-  /** A joiner would have to start over if the log behind its snapshot were dropped. */
-  private static final int SNAPSHOT_POSTPONEMENT_FACTOR = 8;
-
-  /** On a full disk, frequent snapshots free the log and the tables that only a snapshot keeps. */
-  private static final Duration FULL_DISK_SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
-
-  private static final long FULL_DISK_SNAPSHOT_BYTES = 1 << 20;
-
   private final Context<C, R> context;
   private final Scheduler scheduler;
   private final GroupDisk disk;
@@ -60,6 +50,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   private final ProposalQueue<C, R> proposals;
   private final ReadBarrier readBarrier;
   private @Nullable MembershipReconciler reconciler;
+  private final SnapshotPolicy snapshotPolicy;
   private long snapshotAppliedBytes;
   private long snapshotNanos;
   private boolean isTakingSnapshot;
@@ -71,11 +62,17 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     this.disk = disk;
     scheduler = context.scheduler();
     snapshotNanos = scheduler.getNanoTime();
+    snapshotPolicy = new SnapshotPolicy(context.host().settings().snapshotIntervalBytes());
     forcedResumeCount = Terms.getForcedResumeCount(term);
-    node = new RaftNode(context.host().runtime(), context.groupId(), member, disk, this);
-    proposals =
-        new ProposalQueue<>(
-            scheduler, context.tracker(), node, context.host().settings().batchInterval());
+    node =
+        new RaftNode(
+            context.host().runtime(),
+            context.groupId(),
+            member,
+            disk,
+            this,
+            context.host().meters());
+    proposals = new ProposalQueue<>(scheduler, context.tracker(), node, context.host());
     readBarrier = new ReadBarrier(scheduler, context.tracker(), node);
   }
 
@@ -123,7 +120,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     if (isSnapshotDue()) {
       isTakingSnapshot = true;
       long appliedBytes = context.applier().getAppliedBytes();
-      Futures.completeOn(scheduler, node.takeSnapshot().thenCompose(_ -> freeLogIfFull()))
+      Futures.completeOn(scheduler, node.takeSnapshot().thenCompose(_ -> freeLogIfSpaceIsShort()))
           .whenComplete(
               (_, failure) -> {
                 isTakingSnapshot = false;
@@ -133,38 +130,22 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     }
   }
 
-  private CompletableFuture<Void> freeLogIfFull() {
-    return isDiskFull()
+  private CompletableFuture<Void> freeLogIfSpaceIsShort() {
+    return snapshotPolicy.isSpaceShort(context.host().spaceMonitor().getSpace())
         ? context.host().runBlocking(disk.getLog()::compactDeletedEntries)
         : CompletableFuture.completedFuture(null);
   }
 
-  private boolean isDiskFull() {
-    return context.host().spaceMonitor().getSpace().isFull();
-  }
-
   private boolean isSnapshotDue() {
-    long minBytes = context.host().settings().snapshotIntervalBytes();
-    long newBytes = context.applier().getAppliedBytes() - snapshotAppliedBytes;
     // A resumed candidate's configuration must reach a snapshot only through the log.
-    if (isTakingSnapshot
-        || context.tracker().getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
-      return false;
-    }
-    boolean isPostponed = reconciler != null && reconciler.hasLaggingJoiner();
-    if (isDiskFull() && !isPostponed) {
-      return newBytes >= Math.min(minBytes, FULL_DISK_SNAPSHOT_BYTES)
-          || scheduler.getNanoTime() - snapshotNanos > FULL_DISK_SNAPSHOT_INTERVAL.toNanos();
-    }
-    if (newBytes < minBytes) {
-      return false;
-    }
-    long dueBytes =
-        Math.clamp(
+    return !isTakingSnapshot
+        && context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER
+        && snapshotPolicy.isDue(
+            context.applier().getAppliedBytes() - snapshotAppliedBytes,
+            Duration.ofNanos(scheduler.getNanoTime() - snapshotNanos),
             context.applier().getStoreSizeBytes(),
-            minBytes,
-            minBytes * MAX_SNAPSHOT_INTERVAL_FACTOR);
-    return newBytes >= dueBytes * (isPostponed ? SNAPSHOT_POSTPONEMENT_FACTOR : 1);
+            context.host().spaceMonitor().getSpace(),
+            reconciler != null && reconciler.hasLaggingJoiner());
   }
 
   /** Ends the leadership at once. The future completes when the log is final. */

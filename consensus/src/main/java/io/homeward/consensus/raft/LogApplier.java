@@ -135,7 +135,9 @@ final class LogApplier<C extends MessageLite, R> {
     if (!parsed.isEmpty()) {
       long parsedBytes = byteCount;
       queuedBytes.addAndGet(parsedBytes);
-      scheduler.execute(() -> runUnlessFailed(() -> applyEntries(parsed, parsedBytes)));
+      long committedNanos = scheduler.getNanoTime();
+      scheduler.execute(
+          () -> runUnlessFailed(() -> applyEntries(parsed, parsedBytes, committedNanos)));
     }
   }
 
@@ -159,7 +161,7 @@ final class LogApplier<C extends MessageLite, R> {
     return new ParsedEntry<>(context, commands, batch.getTargetVoterNodeIdsList(), proposal);
   }
 
-  private void applyEntries(List<ParsedEntry<C, R>> entries, long byteCount) {
+  private void applyEntries(List<ParsedEntry<C, R>> entries, long byteCount, long committedNanos) {
     RocksKeyValueStore rows = getHealthyStore();
     KeyValueBatch batch = rows.createBatch();
     AppliedState.Builder state = appliedState.toBuilder().setFormatVersion(FORMAT_VERSION);
@@ -175,7 +177,7 @@ final class LogApplier<C extends MessageLite, R> {
       }
       var proposal = entry.proposal();
       if (proposal != null) {
-        completions.add(() -> proposal.complete(results));
+        completions.add(() -> proposal.complete(results, committedNanos));
       }
     }
     appliedState = state.build();

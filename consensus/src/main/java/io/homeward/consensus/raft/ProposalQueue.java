@@ -1,16 +1,20 @@
 package io.homeward.consensus.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
+import io.homeward.common.WaitStage;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.ConsensusException.Reason;
 import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.protocol.consensus.LogBatch;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,12 +42,17 @@ final class ProposalQueue<C extends MessageLite, R> {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private List<Integer> targetVoterNodeIds = List.of();
     private int byteCount;
+    private final long openedNanos = scheduler.getNanoTime();
+    private long proposedNanos;
 
     List<C> getCommands() {
       return commands;
     }
 
-    void complete(List<R> values) {
+    /** {@code committedNanos} is when JRaft reported that a majority has the entry. */
+    void complete(List<R> values, long committedNanos) {
+      replicationWait.record(committedNanos - proposedNanos, NANOSECONDS);
+      applyWait.record(scheduler.getNanoTime() - committedNanos, NANOSECONDS);
       finishProposal(this);
       for (int i = 0; i < values.size(); i++) {
         results.get(i).complete(values.get(i));
@@ -68,17 +77,22 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final LeadershipTracker tracker;
   private final RaftNode node;
   private final long batchIntervalNanos;
+  private final Timer queueWait;
+  private final Timer replicationWait;
+  private final Timer applyWait;
   private final Deque<Proposal> waiting = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private long nextEntryNanos;
   private boolean isFlushScheduled;
 
-  ProposalQueue(
-      Scheduler scheduler, LeadershipTracker tracker, RaftNode node, Duration batchInterval) {
+  ProposalQueue(Scheduler scheduler, LeadershipTracker tracker, RaftNode node, HostContext host) {
     this.scheduler = scheduler;
     this.tracker = tracker;
     this.node = node;
-    batchIntervalNanos = batchInterval.toNanos();
+    batchIntervalNanos = host.settings().batchInterval().toNanos();
+    queueWait = WaitStage.SHARD_QUEUE.register(host.meters());
+    replicationWait = WaitStage.REPLICATION.register(host.meters());
+    applyWait = WaitStage.APPLY.register(host.meters());
     nextEntryNanos = scheduler.getNanoTime();
   }
 
@@ -163,6 +177,8 @@ final class ProposalQueue<C extends MessageLite, R> {
     Proposal proposal = waiting.removeFirst();
     inFlight.addLast(proposal);
     long nowNanos = scheduler.getNanoTime();
+    proposal.proposedNanos = nowNanos;
+    queueWait.record(nowNanos - proposal.openedNanos, NANOSECONDS);
     // The intervals of all groups begin together, so that their entries share packets and fsyncs.
     nextEntryNanos =
         nowNanos + batchIntervalNanos - Math.floorMod(nowNanos, Math.max(1, batchIntervalNanos));

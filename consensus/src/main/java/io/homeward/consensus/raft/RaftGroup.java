@@ -80,9 +80,16 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     finder =
         new GroupFinder(
             host.nodeId(), this, new GroupPeers(groupId, host.runtime().getRpcClient(), scheduler));
-    commandCounter = host.meters().counter("homeward.consensus.commands", "group", "" + groupId);
+    commandCounter =
+        Counter.builder("homeward.consensus.commands")
+            .description("Commands proposed to the replica")
+            .tag("group", "" + groupId)
+            .register(host.meters());
     electionCounter =
-        host.meters().counter("homeward.consensus.elections.won", "group", "" + groupId);
+        Counter.builder("homeward.consensus.elections.won")
+            .description("Times that the replica became the leader")
+            .tag("group", "" + groupId)
+            .register(host.meters());
   }
 
   private ReplicaLifecycle<C, R> getLifecycle() {

@@ -76,7 +76,11 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
     this.stateMachine = stateMachine;
     this.onFatalError = onFatalError;
     backoff = new ElectionBackoff(host.settings().electionTimeout(), scheduler.getNanoTime());
-    faultCounter = host.meters().counter("homeward.consensus.disk.faults", "group", "" + groupId);
+    faultCounter =
+        Counter.builder("homeward.consensus.disk.faults")
+            .description("Times that the replica stopped on damage or a disk error")
+            .tag("group", "" + groupId)
+            .register(host.meters());
     current = new Attempt(predecessorClosed, false);
   }
 

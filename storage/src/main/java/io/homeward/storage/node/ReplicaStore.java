@@ -68,7 +68,7 @@ final class ReplicaStore {
       sealedBytes += replica.sealedLength;
     }
     space = new SpaceLedger(settings.capacityBytes(), usedBytes, deviceFreeBytes);
-filePool = new FilePool(disk, scheduler, space);
+    filePool = new FilePool(disk, scheduler, space);
     journal =
         new Journal(
             disk, scheduler, space.getJournalSegmentBytes(), settings.syncInterval(), meters);

@@ -13,18 +13,18 @@ final class SpaceLedger {
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
   private final boolean followsDevice;
-private final int journalSegmentBytes;
-private final long cacheBytes;
-private long capacityBytes;
+  private final int journalSegmentBytes;
+  private final long cacheBytes;
+  private long capacityBytes;
   private long usedBytes;
   private long deviceFreeBytes;
 
   /** With {@code capacityBytes=0}, the capacity is the most that the device has offered. */
-SpaceLedger(long capacityBytes, long usedBytes, long deviceFreeBytes) {
-followsDevice = capacityBytes == 0;
-this.capacityBytes = followsDevice ? usedBytes + deviceFreeBytes : capacityBytes;
-journalSegmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, this.capacityBytes / 128);
-cacheBytes = Math.min(MAX_CACHE_BYTES, this.capacityBytes / 16);
+  SpaceLedger(long capacityBytes, long usedBytes, long deviceFreeBytes) {
+    followsDevice = capacityBytes == 0;
+    this.capacityBytes = followsDevice ? usedBytes + deviceFreeBytes : capacityBytes;
+    journalSegmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, this.capacityBytes / 128);
+    cacheBytes = Math.min(MAX_CACHE_BYTES, this.capacityBytes / 16);
     this.usedBytes = usedBytes;
     this.deviceFreeBytes = deviceFreeBytes;
   }
@@ -80,8 +80,8 @@ cacheBytes = Math.min(MAX_CACHE_BYTES, this.capacityBytes / 16);
 
   void setDeviceFreeBytes(long bytes) {
     deviceFreeBytes = bytes;
-if (followsDevice) {
-capacityBytes = Math.max(capacityBytes, usedBytes + bytes);
-}
+    if (followsDevice) {
+      capacityBytes = Math.max(capacityBytes, usedBytes + bytes);
+    }
   }
 }
