@@ -4,6 +4,7 @@ import static io.homeward.cluster.MapEntries.require;
 
 import com.google.common.io.BaseEncoding;
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.KeySecrets;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -39,11 +40,15 @@ public final class AccessKeys {
     this.scheduler = scheduler;
   }
 
-  /** Returns a key with a random id of 20 characters, a random secret of 40, and no rights. */
-  public static AccessKey.Builder generateKey() {
+  /**
+   * Returns a key with a random id of 20 characters and no grants. Its secret has 40 characters, or
+   * 72 for an admin key, so that {@link KeySecrets} can replace it by hashes.
+   */
+  public static AccessKey.Builder generateKey(boolean isAdmin) {
     return AccessKey.newBuilder()
         .setId("HW" + BaseEncoding.base32().encode(generateBytes(15)).substring(0, 18))
-        .setSecret(BaseEncoding.base32().lowerCase().encode(generateBytes(25)));
+        .setSecret(BaseEncoding.base32().lowerCase().encode(generateBytes(isAdmin ? 45 : 25)))
+        .setIsAdmin(isAdmin);
   }
 
   public static boolean isExpired(AccessKey key, long epochMillis) {
@@ -149,14 +154,14 @@ public final class AccessKeys {
         Reason.LIMIT_EXCEEDED,
         "A cluster holds at most %d access keys".formatted(MAX_KEY_COUNT));
     AccessKey key =
-        generateKey()
-            .setIsAdmin(template.getIsAdmin())
+        generateKey(template.getIsAdmin())
             .setIsMonitoring(template.getIsMonitoring())
             .addAllGrants(template.getGrantsList())
             .setDescription(template.getDescription())
             .setCreatedAtMillis(scheduler.getEpochMillis())
             .build();
-    map.addAccessKeys(key);
+    map.addAccessKeys(
+        map.getFeatureVersion() >= FeatureVersion.V2 ? KeySecrets.hashSecret(key) : key);
     return key;
   }
 

@@ -1,6 +1,9 @@
 package io.homeward.cluster;
 
+import io.homeward.protocol.cluster.AnnouncementResponse;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.FeatureRequest;
+import io.homeward.protocol.cluster.FeatureResponse;
 import io.homeward.protocol.cluster.FoundingRequest;
 import io.homeward.protocol.cluster.FoundingResponse;
 import io.homeward.protocol.cluster.HeartbeatRequest;
@@ -10,8 +13,11 @@ import io.homeward.protocol.cluster.HistoryResponse;
 import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Caller;
 import io.homeward.rpc.auth.Callers;
+import io.homeward.rpc.auth.PeerIdentity;
 import java.util.Set;
 
 /** The remote operations of this module. */
@@ -41,6 +47,26 @@ public final class ClusterMethods {
           Callers.CERTIFICATE_HOLDERS,
           MapRequest.parser(),
           MapResponse.parser());
+
+  /** Adds or updates the caller's own entry in the map. */
+  public static final RpcMethod<Node, AnnouncementResponse> ANNOUNCE_NODE =
+      new RpcMethod<>(
+          203,
+          "cluster.announceNode",
+          (Caller caller, Node node) ->
+              caller
+                  .identity()
+                  .equals(new PeerIdentity(node.getId(), node.getCertificateIssuedSeconds())),
+          Node.parser(),
+          AnnouncementResponse.parser());
+
+  public static final RpcMethod<FeatureRequest, FeatureResponse> PREPARE_FEATURE_VERSION =
+      new RpcMethod<>(
+          204,
+          "cluster.prepareFeatureVersion",
+          Callers.INDEX_NODES,
+          FeatureRequest.parser(),
+          FeatureResponse.parser());
 
   public static final RpcMethod<HistoryRequest, HistoryResponse> GET_HISTORY =
       new RpcMethod<>(

@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.MapTrust;
 import io.homeward.cluster.founding.Founding;
 import io.homeward.cluster.founding.MapSearch;
 import io.homeward.cluster.health.HealthBoard;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,8 @@ public final class ClusterNode implements AutoCloseable {
   private final MapUpdater updater;
   private final HealthBoard health;
   private final Topology topology;
+  private final NodeAnnouncer announcer;
+  private final FeatureUpgrade upgrade;
   private final LocalGroups groups;
   private final Founding founding;
   private final MapSearch mapSearch;
@@ -73,6 +77,7 @@ public final class ClusterNode implements AutoCloseable {
       RpcServer server,
       GroupHost groupHost,
       ClusterSettings settings,
+      NodeEnvironment environment,
       RandomGenerator random) {
     this.self = self;
     this.settings = settings;
@@ -80,17 +85,33 @@ public final class ClusterNode implements AutoCloseable {
     scheduler = client.getScheduler();
     bootId = random.nextLong(1, Long.MAX_VALUE);
     view = new MapGroupClient(copy, client);
-    gossip = new MapGossip(copy, client, server);
     updater = new MapUpdater(view, scheduler, random);
     versionSurvey = new MapVersionSurvey(copy, view, client);
     health = new HealthBoard(self.getRegion());
+    gossip = new MapGossip(self, copy, environment, health, client, server);
     topology = new Topology(view, updater, health);
+    announcer =
+        new NodeAnnouncer(
+            self,
+            environment.signer().getIdentity().certificateIssuedSeconds(),
+            view,
+            topology,
+            client,
+            server);
+    IntConsumer raiseFormatVersion = environment.raiseFormatVersion();
+    upgrade = new FeatureUpgrade(client, server, updater, raiseFormatVersion);
+    // A new or restored data directory has not taken part in the upgrade.
+    subscriptions.add(
+        copy.addListener(
+            scheduler, snapshot -> raiseFormatVersion.accept(snapshot.featureVersion())));
+    raiseFormatVersion.accept(copy.getSnapshot().featureVersion());
     groups = new LocalGroups(copy, view, topology);
     founding = new Founding(copy, view, client, server, random);
     mapSearch = new MapSearch(copy, gossip, client, random);
     subscriptions.add(mapSearch.start());
     subscriptions.add(
-        new MapService(self.getId(), copy, groupHost, groups, scheduler).start(server));
+        new MapService(self.getId(), copy, new MapTrust(environment), groupHost, groups, scheduler)
+            .start(server));
     subscriptions.add(
         new Heartbeats(self, copy, gossip, client, health).start(server, this::createReport));
   }
@@ -113,8 +134,8 @@ public final class ClusterNode implements AutoCloseable {
                       .formatted(self.getName())))
           : completedFuture(null);
     }
-    return topology
-        .announceNode(self)
+    return announcer
+        .announceSelf()
         .thenAccept(_ -> {})
         .exceptionallyCompose(
             failure -> {
@@ -143,12 +164,17 @@ public final class ClusterNode implements AutoCloseable {
         scheduler.scheduleRepeatedly(
             MAINTENANCE_PERIOD,
             () -> {
-              announceConfiguration();
+              if (announcer.isEntryOutdated()) {
+                tasks.startUnlessRunning("announce this node", announcer::announceSelf);
+              }
               groups.confirmNewShards();
               groups.reconcileLedGroups();
               balancer.balanceLeaders();
               if (groups.getLedGroupIds().contains(ClusterSnapshot.MAP_GROUP_ID)) {
                 maintenance.runRound(view.getSnapshot(), scheduler.getEpochMillis());
+                tasks.startUnlessRunning(
+                    "raise the feature version",
+                    () -> upgrade.raiseVersionIfSupported(view.getSnapshot()));
               }
             }));
     return new ClusterServices(
@@ -212,13 +238,5 @@ public final class ClusterNode implements AutoCloseable {
         .setFreeBytes(disk.freeBytes())
         .setStoredBytes(disk.storedBytes())
         .addAllLedGroupIds(groups.getLedGroupIds());
-  }
-
-  private void announceConfiguration() {
-    view.getSnapshot()
-        .findNode(self.getId())
-        .filter(entry -> !Topology.applyConfiguration(entry, self).build().equals(entry))
-        .ifPresent(
-            _ -> tasks.startUnlessRunning("announce addresses", () -> topology.announceNode(self)));
   }
 }

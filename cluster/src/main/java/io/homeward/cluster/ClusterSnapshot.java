@@ -102,6 +102,17 @@ public final class ClusterSnapshot implements PeerDirectory {
     return Optional.ofNullable(nodesById.get(nodeId));
   }
 
+  public boolean isRemoved(int nodeId) {
+    Node node = nodesById.get(nodeId);
+    return node != null && node.getState() == NodeState.NODE_STATE_REMOVED;
+  }
+
+  /** Returns whether {@code nodeId} is in the map with {@code role}, and is not removed. */
+  public boolean hasRole(int nodeId, Role role) {
+    Node node = nodesById.get(nodeId);
+    return node != null && !isRemoved(nodeId) && node.getRolesList().contains(role);
+  }
+
   /** Finds a node that is not removed. */
   public Optional<Node> findNode(String name) {
     return nodes.stream().filter(node -> node.getName().equals(name)).findAny();

@@ -1,5 +1,7 @@
 package io.homeward.cluster;
 
+import io.homeward.protocol.cluster.ClusterMap;
+
 /**
  * The generations of replicated commands, internal calls and stored formats. A node produces those
  * of version {@code n} only while {@link ClusterSnapshot#featureVersion} is at least {@code n}, so
@@ -16,4 +18,9 @@ public final class FeatureVersion {
   public static final int LATEST = V2;
 
   private FeatureVersion() {}
+
+  /** Also raises the format version, which is all that release 0.1.0 checks. */
+  static ClusterMap.Builder setLatest(ClusterMap.Builder map) {
+    return map.setFeatureVersion(LATEST).setFormatVersion(LATEST);
+  }
 }

@@ -14,7 +14,6 @@ import java.util.List;
 
 /** Builds version 1 of a cluster's map. Equal arguments give equal maps on every node. */
 public final class InitialMap {
-  public static final int FORMAT_VERSION = 1;
   public static final int MAX_SHARDS_PER_REGION = 64;
 
   private InitialMap() {}
@@ -36,9 +35,7 @@ public final class InitialMap {
         MAX_SHARDS_PER_REGION);
     List<Node> sortedNodes = nodes.stream().sorted(Comparator.comparingInt(Node::getId)).toList();
     ClusterMap.Builder map =
-        ClusterMap.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setFeatureVersion(FeatureVersion.LATEST)
+        FeatureVersion.setLatest(ClusterMap.newBuilder())
             .setClusterId(clusterId)
             .setVersion(1)
             .setDefaultHomeRegion(defaultHomeRegion)
@@ -67,9 +64,8 @@ public final class InitialMap {
    */
   public static ClusterMap createFoundingMap(
       ClusterMap initialMap, long historyId, AccessKey adminKey) {
-    return initialMap.toBuilder()
+    return FeatureVersion.setLatest(initialMap.toBuilder())
         .setVersion(2)
-        .setFeatureVersion(FeatureVersion.LATEST)
         .setHistoryId(historyId)
         .setMapPlacement(initialMap.getMapPlacement().toBuilder().setIsEstablished(true))
         .clearAccessKeys()

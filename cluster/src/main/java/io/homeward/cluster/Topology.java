@@ -51,6 +51,14 @@ public final class Topology {
                 Reason.INVALID_ARGUMENT,
                 "nodeId=%d belongs to node=%s in region=%s"
                     .formatted(node.getId(), known.get().getName(), known.get().getRegion()));
+            require(
+                !snapshot.isRemoved(node.getId())
+                    && (snapshot.featureVersion() < FeatureVersion.V2
+                        || node.getCertificateIssuedSeconds()
+                            >= known.get().getCertificateIssuedSeconds()),
+                Reason.INVALID_ARGUMENT,
+                "node=%s has been removed, or its certificate has been replaced"
+                    .formatted(node.getName()));
             changeNode(map, node.getId(), entry -> applyConfiguration(entry.build(), node));
             return;
           }
@@ -77,7 +85,10 @@ public final class Topology {
         .setHost(configured.getHost())
         .setPort(configured.getPort())
         .setS3Endpoint(configured.getS3Endpoint())
-        .setAdminEndpoint(configured.getAdminEndpoint());
+        .setAdminEndpoint(configured.getAdminEndpoint())
+        .setCertificateIssuedSeconds(
+            Math.max(
+                entry.getCertificateIssuedSeconds(), configured.getCertificateIssuedSeconds()));
   }
 
   /** Starts to empty a node. Refuses if the others cannot take over its data or its votes. */

@@ -3,6 +3,8 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.MapTrust;
+import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
@@ -20,12 +22,12 @@ class AccessKeysTest {
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(TestMaps.createMap(5, 2, "sin", "usw"), 1);
-  private final AccessKeys keys = cluster.getAccessKeys(6);
+  private final AccessKeys keys = cluster.getAccessKeys(5);
   private final AccessKey key = cluster.scheduler.await(keys.createKey(TEMPLATE));
 
   @Test
   void raisesEveryShardAboveTheLastMapWithARevokedKey() {
-    long lastVersionWithKey = cluster.getSnapshot(6).getVersion();
+    long lastVersionWithKey = cluster.getSnapshot(5).getVersion();
 
     cluster.scheduler.await(keys.revokeKey(key.getId()));
 
@@ -37,7 +39,7 @@ class AccessKeysTest {
   void raisesAnUnreachableShardLater() {
     cluster.shards.unreachableShardIds.add(2);
     assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.UNAVAILABLE);
-    cluster.killNode(6);
+    cluster.killNode(5);
     cluster.killNode(cluster.consensus.getLeaderNodeId(0));
 
     cluster.shards.unreachableShardIds.clear();
@@ -60,15 +62,17 @@ class AccessKeysTest {
 
   @Test
   void restoresARevocationThatAForcedResumeLostButOneNodeSaw() {
-    ClusterMap map = cluster.getSnapshot(6).getMap();
+    ClusterMap map = cluster.getSnapshot(5).getMap();
     long lostVersion = map.getVersion() + 3;
     cluster.restartNodeWithMap(
         10,
-        map.toBuilder()
-            .setVersion(lostVersion)
-            .setRequiredVersion(lostVersion)
-            .removeAccessKeys(map.getAccessKeysList().indexOf(key))
-            .build());
+        new MapTrust(TestEnvironments.createEnvironment(1))
+            .signMap(
+                map.toBuilder()
+                    .setVersion(lostVersion)
+                    .setRequiredVersion(lostVersion)
+                    .removeAccessKeys(map.getAccessKeysList().indexOf(key))
+                    .build()));
     cluster.scheduler.runFor(Duration.ofSeconds(6));
 
     AccessKey laterKey = cluster.scheduler.await(cluster.getAccessKeys(2).createKey(TEMPLATE));

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class FoundingTest {
   private static final ClusterMap INITIAL_MAP =
       TestMaps.createMap(5, 2, "sin", "usw").toBuilder().clearHistoryId().build();
-  private static final AccessKey FIRST_KEY = AccessKeys.generateKey().setIsAdmin(true).build();
+  private static final AccessKey FIRST_KEY = AccessKeys.generateKey(/* isAdmin= */ true).build();
 
   private final SimulatedCluster cluster = new SimulatedCluster(INITIAL_MAP, 1);
 

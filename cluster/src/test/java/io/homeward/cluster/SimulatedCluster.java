@@ -1,10 +1,13 @@
 package io.homeward.cluster;
 
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
+import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
@@ -17,6 +20,7 @@ import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
@@ -27,13 +31,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Production {@link ClusterNode}s in virtual time, with 180 ms between regions. */
 final class SimulatedCluster {
   static final DiskUsage DISK = new DiskUsage(1000, 600, 300);
 
   private record RunningNode(
-      SimulatedScheduler scheduler, ClusterNode node, ClusterServices services) {}
+      SimulatedScheduler scheduler,
+      SimulatedNetwork.Endpoint endpoint,
+      ClusterNode node,
+      ClusterServices services) {}
 
   final SimulatedScheduler scheduler = new SimulatedScheduler();
   final SimulatedNetwork network;
@@ -43,6 +51,14 @@ final class SimulatedCluster {
   /** The groups that any replica has been allowed to start from an empty log. */
   final Set<Integer> creatableGroupIds = new TreeSet<>();
 
+  /** The format version of each node's data directory. */
+  final Map<Integer, Integer> formatVersions = new TreeMap<>();
+
+  /** When each node's next certificate was issued. */
+  final Map<Integer, Long> certificateIssuedSeconds = new TreeMap<>();
+
+  final Map<Integer, Throwable> fatalErrors = new TreeMap<>();
+
   private final SplittableRandom random;
   private final ClusterMap initialMap;
   private final Map<Integer, Node> configurations = new TreeMap<>();
@@ -50,6 +66,10 @@ final class SimulatedCluster {
   private final Map<Integer, RunningNode> processes = new TreeMap<>();
 
   SimulatedCluster(ClusterMap initialMap, long seed) {
+    this(initialMap, seed, _ -> true);
+  }
+
+  SimulatedCluster(ClusterMap initialMap, long seed, Predicate<Node> isStarted) {
     this.initialMap = initialMap;
     random = new SplittableRandom(seed);
     shards = new FakeShards(scheduler, random.split());
@@ -57,7 +77,7 @@ final class SimulatedCluster {
     network.setDelay(
         (source, target) ->
             Duration.ofMillis(getRegion(source).equals(getRegion(target)) ? 1 : 90));
-    initialMap.getNodesList().forEach(this::startNode);
+    initialMap.getNodesList().stream().filter(isStarted).forEach(this::startNode);
     scheduler.runFor(Duration.ofSeconds(5));
   }
 
@@ -67,6 +87,8 @@ final class SimulatedCluster {
     SimulatedScheduler process = scheduler.createProcess(Duration.ZERO);
     var endpoint = network.addNode(nodeId, process);
     var copy = new MapCopy(stores.computeIfAbsent(nodeId, _ -> new InMemoryMapStore()), initialMap);
+    var identity = new PeerIdentity(nodeId, certificateIssuedSeconds.getOrDefault(nodeId, 0L));
+    endpoint.setAuthorization(identity, new MapAuthorizer(nodeId, copy::getSnapshot));
     var node =
         new ClusterNode(
             configuration,
@@ -75,8 +97,17 @@ final class SimulatedCluster {
             endpoint,
             createHost(nodeId),
             ClusterSettings.DEFAULTS,
+            new NodeEnvironment(
+                TestEnvironments.createSigner(identity),
+                Maps.filterValues(
+                        configurations,
+                        peer -> peer.getRegion().equals(initialMap.getDefaultHomeRegion()))
+                    .keySet(),
+                version -> formatVersions.merge(nodeId, version, Math::max),
+                failure -> fatalErrors.put(nodeId, failure)),
             random.split());
-    processes.put(nodeId, new RunningNode(process, node, node.startServices(shards, () -> DISK)));
+    processes.put(
+        nodeId, new RunningNode(process, endpoint, node, node.startServices(shards, () -> DISK)));
     return node;
   }
 
@@ -125,6 +156,16 @@ final class SimulatedCluster {
 
   ClusterNode getNode(int nodeId) {
     return processes.get(nodeId).node();
+  }
+
+  SimulatedNetwork.Endpoint getEndpoint(int nodeId) {
+    return processes.get(nodeId).endpoint();
+  }
+
+  /** Stops a node, and returns a connection with its certificate that runs no production code. */
+  SimulatedNetwork.Endpoint takeOverNode(int nodeId) {
+    killNode(nodeId);
+    return network.addNode(nodeId, scheduler.createProcess(Duration.ZERO));
   }
 
   ClusterSnapshot getSnapshot(int nodeId) {

@@ -18,7 +18,7 @@ class TopologyTest {
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(TestMaps.createMap(7, 1, "sin", "usw"), 1);
-  private final Topology topology = cluster.getNode(OBSERVER).getTopology();
+  private final Topology topology = cluster.getNode(7).getTopology();
   private final List<Integer> initialVoters = getMapPlacement().getVoterNodeIdsList();
 
   @Test
@@ -125,7 +125,7 @@ class TopologyTest {
     cluster.waitUntil(() -> cluster.shards.minimumVersions.containsKey(1), 3);
 
     cluster.network.heal();
-    cluster.waitUntil(() -> cluster.getSnapshot(OBSERVER).getNodes("usw").isEmpty(), 6);
+    cluster.waitUntil(() -> cluster.getSnapshot(OBSERVER).isRemoved(OBSERVER), 6);
     cluster.restartNode(OBSERVER);
 
     assertThat(cluster.shards.minimumVersions).containsEntry(1, fenceVersion);

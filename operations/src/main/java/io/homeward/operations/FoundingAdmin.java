@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.InitialMap;
+import io.homeward.cluster.access.KeySecrets;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.FoundingMethods;
 import io.homeward.operations.api.FoundingMethods.FoundingState;
@@ -63,7 +64,7 @@ final class FoundingAdmin {
             .setDescription("Created with the cluster")
             .setCreatedAtMillis(context.rpc().getScheduler().getEpochMillis())
             .build();
-    context.cluster().getFounding().foundCluster(adminKey).join();
+    context.cluster().getFounding().foundCluster(KeySecrets.hashSecret(adminKey)).join();
     return new Empty();
   }
 }

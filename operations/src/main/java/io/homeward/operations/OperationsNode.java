@@ -6,6 +6,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.console.Console;
+import io.homeward.operations.http.AdminForwarder;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.http.AdminServer;
 import io.homeward.operations.http.HttpReply;
@@ -41,11 +42,13 @@ public final class OperationsNode {
       String authorityCertificate,
       RandomGenerator random) {
     this.context = context;
+    var forwarder = new AdminForwarder(context.cluster(), context.rpc());
     router =
         new AdminRouter(
             context.cluster().getView(),
             context.cluster().getVersionSurvey(),
-            context.rpc().getScheduler()::getEpochMillis);
+            context.rpc().getScheduler()::getEpochMillis,
+            forwarder);
     var localState = new LocalState(context.cluster(), roles, meters);
     registerRpcMethods(rpcServer, localState);
     new IndexFileCheck(context).registerMethod(rpcServer);
@@ -73,6 +76,7 @@ public final class OperationsNode {
     new GroupOperations(context).registerRoutes(router);
     new RollingRestart(context).registerRoutes(router);
     Console.registerRoutes(router, context);
+    forwarder.serveRequests(rpcServer, router);
   }
 
   /** Opens the admin port, with HTTPS if {@code tls} is present. The caller closes the server. */

@@ -1,6 +1,7 @@
 package io.homeward.rpc;
 
 import io.homeward.common.EventLoopScheduler;
+import io.homeward.rpc.auth.PeerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,7 @@ final class ConnectionPool {
       openConnection();
     }
     if (best == null) {
-      call.failLater("the node is unknown or has just refused a connection");
+      call.failLater("the node is unknown or removed, or has just refused a connection");
     } else {
       best.startCall(call);
     }
@@ -85,7 +86,7 @@ final class ConnectionPool {
 
   private @Nullable OutboundConnection openConnection() {
     Peer peer = node.getPeers().findPeer(nodeId).orElse(null);
-    if (peer == null || scheduler.getNanoTime() - reconnectNanos < 0) {
+    if (peer == null || scheduler.getNanoTime() - reconnectNanos < 0 || !isAuthorized()) {
       return null;
     }
     boolean mayReorder = trafficClass.isPaced() || trafficClass == TrafficClass.CONTROL;
@@ -95,6 +96,11 @@ final class ConnectionPool {
     connections.add(connection);
     connection.connect(scheduler.eventLoop());
     return connection;
+  }
+
+  /** Saves the handshake with a node that is refused whatever its certificate. */
+  private boolean isAuthorized() {
+    return node.getAuthorizer().permitsPeer(new PeerIdentity(nodeId, Long.MAX_VALUE));
   }
 
   private void removeConnection(OutboundConnection connection) {

@@ -3,7 +3,6 @@ package io.homeward.rpc;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.auth.Caller;
 import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.auth.PeerIdentity;
@@ -28,16 +27,13 @@ final class HandlerRegistry implements RpcServer {
 
     CompletableFuture<Envelope<R>> invoke(Caller caller, Frame frame) {
       Envelope<Q> request = frame.parse(method.requestParser());
-      int sourceNodeId = caller.identity().nodeId();
-      if (method.callers().permitsCall(caller, request.message())) {
-        return invoke(sourceNodeId, request);
+      try {
+        method.checkCaller(caller, request.message());
+      } catch (RefusalException e) {
+        request.payload().release();
+        return CompletableFuture.failedFuture(e);
       }
-      request.payload().release();
-      return CompletableFuture.failedFuture(
-          new RefusalException(
-              Refusal.REFUSAL_NOT_PERMITTED,
-              "nodeId=%d with roles=%s may not make this call of method=%s"
-                  .formatted(sourceNodeId, caller.roles(), method.name())));
+      return invoke(caller.identity().nodeId(), request);
     }
 
     private CompletableFuture<Envelope<R>> invokeHere(int sourceNodeId, Envelope<Q> request) {

@@ -3,6 +3,8 @@ package io.homeward.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Ints;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.PrivateFiles;
@@ -12,6 +14,7 @@ import io.homeward.server.config.Section;
 import io.homeward.server.config.YamlFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -22,10 +25,10 @@ import java.util.stream.Stream;
 
 /**
  * A node's locked data directory. Its identity file ties it to one node of one cluster, and states
- * the format of everything in it.
+ * the format of everything in it: the highest {@link FeatureVersion} that it may have been written
+ * under.
  */
 public final class DataDirectory implements Closeable {
-  static final int FORMAT_VERSION = 1;
   static final String IDENTITY_FILE_NAME = "identity.yaml";
   static final String CONSENSUS_NAME = "consensus";
   private static final String LOCK_FILE_NAME = ".lock";
@@ -35,8 +38,10 @@ public final class DataDirectory implements Closeable {
 
   private final Path path;
   private final FileChannel lockChannel;
+  private Identity identity;
 
-  private DataDirectory(Path path, FileChannel lockChannel) {
+  private DataDirectory(Path path, FileChannel lockChannel, Identity identity) {
+    this.identity = identity;
     this.path = path;
     this.lockChannel = lockChannel;
   }
@@ -49,14 +54,14 @@ public final class DataDirectory implements Closeable {
       if (channel.tryLock() == null) {
         throw createRefusal(path, "is in use by another process");
       }
-      var expected = new Identity(FORMAT_VERSION, clusterId, nodeId);
+      var identity = new Identity(FeatureVersion.V1, clusterId, nodeId);
       if (Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
-        verifyIdentity(path, expected);
+        identity = readIdentity(path, identity);
       } else {
-        initialize(path, expected);
+        initialize(path, identity);
       }
       restrictToOwner(path);
-      return new DataDirectory(path, channel);
+      return new DataDirectory(path, channel, identity);
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
@@ -68,6 +73,19 @@ public final class DataDirectory implements Closeable {
     Path subdirectory = path.resolve(name);
     createDurably(subdirectory);
     return subdirectory;
+  }
+
+  /** Durably makes releases that support less than {@code version} refuse this directory. */
+  public synchronized void raiseFormatVersion(int version) {
+    if (version > identity.formatVersion()) {
+      var raised = new Identity(version, identity.clusterId(), identity.nodeId());
+      try {
+        writeIdentity(path, raised);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      identity = raised;
+    }
   }
 
   @Override
@@ -105,24 +123,26 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private static void verifyIdentity(Path path, Identity expected) throws IOException {
+  private static Identity readIdentity(Path path, Identity expected) throws IOException {
     Section stored = YamlFiles.readSection(path.resolve(IDENTITY_FILE_NAME));
     // The version comes first, because another format may have other fields.
     Object version = stored.entries().get("format_version");
-    if (!String.valueOf(FORMAT_VERSION).equals(version)) {
+    Integer number = Ints.tryParse(String.valueOf(version));
+    if (number == null || number < FeatureVersion.V1 || number > FeatureVersion.LATEST) {
       throw createRefusal(
           path,
-          "has format_version=%s, but this release reads format_version=%d"
-              .formatted(version, FORMAT_VERSION));
+          "has format_version=%s, but this release reads up to format_version=%d"
+              .formatted(version, FeatureVersion.LATEST));
     }
     Identity actual = new RecordBinder(path).bind(stored, Identity.class);
-    if (!actual.equals(expected)) {
+    if (!actual.clusterId().equals(expected.clusterId()) || actual.nodeId() != expected.nodeId()) {
       throw createRefusal(
           path,
           "belongs to node_id=%d of cluster_id=%s, but this is node_id=%d of cluster_id=%s"
               .formatted(
                   actual.nodeId(), actual.clusterId(), expected.nodeId(), expected.clusterId()));
     }
+    return actual;
   }
 
   private static void initialize(Path path, Identity identity) throws IOException {
@@ -142,6 +162,10 @@ public final class DataDirectory implements Closeable {
     }
     // First, because an identity without a history file marks a directory of release 0.1.0.
     new FileMapStore(path.resolve(FileMapStore.FILE_NAME)).saveHistoryId(HistoryGuard.NO_HISTORY);
+    writeIdentity(path, identity);
+  }
+
+  private static void writeIdentity(Path path, Identity identity) throws IOException {
     YamlFiles.write(
         path.resolve(IDENTITY_FILE_NAME),
         "Identifies this data directory. Do not edit.",

@@ -4,6 +4,8 @@ import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.NodeEnvironment;
+import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.common.EventLoopScheduler;
@@ -42,11 +44,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -160,7 +164,10 @@ public final class NodeRuntime implements AutoCloseable {
     // A node that can list no neighbors coordinates its own links.
     @SuppressWarnings("UnnecessaryMethodReference") // The reference drops listPeers.
     PeerDirectory peers = config.network().pacePerNode() ? allPeers::findPeer : allPeers;
-    RpcNode rpc = shutdown.add("RPC", new RpcNode(createRpcOptions(), peers, eventLoops, meters));
+    RpcNodeOptions rpcOptions = createRpcOptions();
+    var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot);
+    RpcNode rpc =
+        shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
     rpc.start();
 
@@ -188,6 +195,11 @@ public final class NodeRuntime implements AutoCloseable {
                 rpc,
                 groupHost,
                 config.membership(),
+                new NodeEnvironment(
+                    rpcOptions.tls().createSigner(nodeId),
+                    readPeerIds(initialMap.getDefaultHomeRegion()),
+                    directory::raiseFormatVersion,
+                    onFatalError),
                 createRandom()));
     cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
 
@@ -210,6 +222,13 @@ public final class NodeRuntime implements AutoCloseable {
     }
     return new NodeServices(
         directory, eventLoops, loops, rpc, groupHost, cluster, topology, meters);
+  }
+
+  private Set<Integer> readPeerIds(String region) throws IOException {
+    return config.cluster().readPeers().stream()
+        .filter(peer -> peer.region().equals(region))
+        .map(Peer::nodeId)
+        .collect(Collectors.toSet());
   }
 
   private RpcNodeOptions createRpcOptions() throws IOException {

@@ -58,12 +58,27 @@ class DataDirectoryTest {
   }
 
   @Test
+  void keepsTheFirstFormatUntilItIsRaisedAndNeverLowersIt() throws IOException {
+    Path identityFile = directory.resolve(DataDirectory.IDENTITY_FILE_NAME);
+    try (var opened = DataDirectory.open(directory, "cluster-a", 7)) {
+      assertThat(identityFile).content().containsPattern("format_version: \\W?1");
+      opened.raiseFormatVersion(2);
+    }
+
+    try (var opened = DataDirectory.open(directory, "cluster-a", 7)) {
+      opened.raiseFormatVersion(1);
+    }
+
+    assertThat(identityFile).content().containsPattern("format_version: \\W?2");
+  }
+
+  @Test
   void refusesANewerFormat() throws IOException {
     Files.writeString(
-        directory.resolve(DataDirectory.IDENTITY_FILE_NAME), "format_version: 2\nnew_field: x\n");
+        directory.resolve(DataDirectory.IDENTITY_FILE_NAME), "format_version: 99\nnew_field: x\n");
 
     assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-a", 7))
-        .hasMessageContaining("has format_version=2");
+        .hasMessageContaining("has format_version=99");
   }
 
   @Test

@@ -4,8 +4,11 @@ import io.homeward.cluster.BucketClient;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.NodeEnvironment;
+import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
+import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.ExtentSettings;
 import io.homeward.extents.leader.LeaderEnvironment;
@@ -142,14 +145,19 @@ final class SimulatedNode {
       mapStore = new InMemoryMapStore();
     }
     SimulatedNetwork.Endpoint rpc = cluster.network.addNode(self.getId(), scheduler);
+    var mapCopy = new MapCopy(mapStore, cluster.initialMap);
+    NodeEnvironment environment = TestEnvironments.createEnvironment(self.getId());
+    rpc.setAuthorization(
+        environment.signer().getIdentity(), new MapAuthorizer(self.getId(), mapCopy::getSnapshot));
     var member =
         new ClusterNode(
             self,
-            new MapCopy(mapStore, cluster.initialMap),
+            mapCopy,
             rpc,
             rpc,
             cluster.consensus.createHost(self.getId()),
             CLUSTER_SETTINGS,
+            environment,
             cluster.random);
     var topology = new ClusterStorageTopology(self.getId(), member.getView(), member.getHealth());
     StorageNode.start(disk, rpc, rpc, topology, StorageSettings.DEFAULTS, METERS)

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
@@ -12,6 +13,9 @@ import io.homeward.rpc.RpcException.Reason;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.PeerAuthorizer;
+import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.auth.RefusalException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -24,6 +28,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An in-memory network in virtual time that can delay, reorder, lose and duplicate messages. By
@@ -132,10 +137,19 @@ public final class SimulatedNetwork {
     private final int nodeId;
     private final Scheduler nodeScheduler;
     private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+    private PeerAuthorizer authorizer = PeerAuthorizer.CERTIFICATE_ONLY;
+    private PeerIdentity identity;
 
     private Endpoint(int nodeId, Scheduler nodeScheduler) {
+      identity = new PeerIdentity(nodeId, 0);
       this.nodeId = nodeId;
       this.nodeScheduler = nodeScheduler;
+    }
+
+    /** Authorizes calls as the real transport does. Without it, every call is permitted. */
+    public void setAuthorization(PeerIdentity ownIdentity, PeerAuthorizer newAuthorizer) {
+      identity = ownIdentity;
+      authorizer = newAuthorizer;
     }
 
     @Override
@@ -162,7 +176,7 @@ public final class SimulatedNetwork {
             int targetNodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
       var result = new CompletableFuture<Envelope<R>>();
       byte[] payload = consumePayload(request);
-      if (!isConnected() || !endpoints.containsKey(targetNodeId)) {
+      if (!isConnected() || !isCallable(endpoints.get(targetNodeId))) {
         fail(result, Reason.NOT_SENT, "nodeId=" + targetNodeId + " is unreachable");
         return result;
       }
@@ -196,11 +210,17 @@ public final class SimulatedNetwork {
         return;
       }
       CompletableFuture.supplyAsync(
-              () ->
-                  registration
-                      .handler()
-                      .handle(
-                          caller.nodeId, new Envelope<>(request, Unpooled.copiedBuffer(payload))),
+              () -> {
+                if (caller.nodeId != nodeId) {
+                  method.checkCaller(
+                      authorizer.admitCaller(
+                          caller.identity, caller.authorizer.getSupportedFeatureVersion()),
+                      request);
+                }
+                return registration
+                    .handler()
+                    .handle(caller.nodeId, new Envelope<>(request, Unpooled.copiedBuffer(payload)));
+              },
               registration.scheduler())
           .thenCompose(response -> response)
           .whenComplete(
@@ -215,9 +235,7 @@ public final class SimulatedNetwork {
                 } else {
                   transmit(
                       new Message(nodeId, caller.nodeId, method.name(), false, request),
-                      () ->
-                          caller.fail(
-                              result, Reason.REMOTE_ERROR, Futures.unwrap(failure).toString()));
+                      () -> caller.failRemotely(result, Futures.unwrap(failure)));
                 }
               });
     }
@@ -239,8 +257,18 @@ public final class SimulatedNetwork {
       }
     }
 
+    private boolean isCallable(@Nullable Endpoint target) {
+      return target != null && (equals(target) || authorizer.permitsPeer(target.identity));
+    }
+
     private boolean isConnected() {
       return equals(endpoints.get(nodeId));
+    }
+
+    private void failRemotely(CompletableFuture<?> result, Throwable cause) {
+      Refusal refusal = cause instanceof RefusalException e ? e.getRefusal() : Refusal.REFUSAL_NONE;
+      var failure = new RpcException(Reason.REMOTE_ERROR, cause.toString(), refusal);
+      nodeScheduler.execute(() -> result.completeExceptionally(failure));
     }
 
     private void fail(CompletableFuture<?> result, Reason reason, String message) {

@@ -58,8 +58,16 @@ public final class NodeCommands {
     @Parameters(paramLabel = "NODE", description = "The node's name.")
     private String name;
 
+    @Option(names = "--force", description = "Remove it although it runs, as a stolen machine may.")
+    private boolean isForced;
+
     RemoveLostNode() {
       super(AdminMethods.LIST_NODE_KEYS_AT_RISK, AdminMethods.REMOVE_LOST_NODE);
+    }
+
+    @Override
+    boolean isForced() {
+      return isForced;
     }
 
     @Override

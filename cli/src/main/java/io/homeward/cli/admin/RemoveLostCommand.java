@@ -32,12 +32,16 @@ abstract class RemoveLostCommand extends OperationCommand {
 
   abstract String getName();
 
+  boolean isForced() {
+    return false;
+  }
+
   /** Throws to stop the command after its list of objects. The cluster checks the consent too. */
   void checkConsent(boolean isLossAccepted) {}
 
   @Override
   Progress runStep(AdminClient client, long checkpoint) {
-    return client.call(removeMethod, new LostRemoval(getName(), isLossAccepted));
+    return client.call(removeMethod, new LostRemoval(getName(), isLossAccepted, isForced()));
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
     output.println();
     printGroups(status, output);
     output.println();
+    output.println("Feature version: " + Math.max(1, status.featureVersion()));
     output.println("Under-replicated extents: " + formatValue(status.underReplicatedExtentCount()));
     status.warnings().forEach(warning -> output.println("Warning: " + warning));
   }
@@ -49,10 +50,12 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
 
   private static void printNodes(ClusterStatus status, PrintWriter output) {
     var table =
-        new TextTable("NODE", "ROLES", "STATE", "HEALTH", "UPLOADS", "REPLICAS", "STORED", "FREE");
+        new TextTable(
+            "NODE", "VERSION", "ROLES", "STATE", "HEALTH", "UPLOADS", "REPLICAS", "STORED", "FREE");
     for (ClusterStatus.NodeStatus node : status.nodes()) {
       table.addRow(
           node.name(),
+          node.version(),
           node.roles(),
           node.state(),
           node.health(),

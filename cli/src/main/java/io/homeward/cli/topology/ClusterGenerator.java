@@ -163,7 +163,7 @@ public final class ClusterGenerator {
 
   private ClusterMap createInitialMap(List<NodeBundle> bundles) {
     long nowMillis = System.currentTimeMillis();
-    AccessKey rootKey = AccessKeys.generateKey().setIsAdmin(true).build();
+    AccessKey rootKey = AccessKeys.generateKey(/* isAdmin= */ true).build();
     return InitialMap.create(
             UUID.randomUUID().toString(),
             bundles.stream().map(bundle -> bundle.config().toMapEntry()).toList(),

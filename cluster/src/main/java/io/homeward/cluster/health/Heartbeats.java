@@ -119,6 +119,7 @@ public final class Heartbeats {
               awaitedNodeIds.remove(nodeId);
               if (failure != null) {
                 failedNodeIds.add(nodeId);
+                gossip.observeFailure(nodeId, failure);
                 return;
               }
               failedNodeIds.remove(nodeId);
@@ -151,6 +152,11 @@ public final class Heartbeats {
                   board.publishReport(
                       region.acceptFetchedReport(response.getOwnRegion(), elapsedMicros));
                   gossip.observeVersion(sourceNodeId, response.getMapVersion());
+                })
+            .exceptionally(
+                failure -> {
+                  gossip.observeFailure(sourceNodeId, failure);
+                  return null;
                 });
       }
     }

@@ -3,12 +3,15 @@ package io.homeward.cluster.map;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.InitialMap;
 import io.homeward.cluster.Listeners;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
@@ -99,6 +102,23 @@ public final class MapCopy implements PeerDirectory {
     return snapshot;
   }
 
+  /**
+   * Marks {@code self} as removed and erases the keys. The cluster sends a removed node no map, so
+   * this copy keeps its version; a removed node passes it to nobody.
+   */
+  synchronized void recordRemoval(Node self) {
+    Node removed =
+        snapshot.findNode(self.getId()).orElse(self).toBuilder()
+            .setState(NodeState.NODE_STATE_REMOVED)
+            .build();
+    ClusterMap.Builder map = snapshot.getMap().toBuilder().clearAccessKeys().clearSignature();
+    List<Node> others =
+        map.getNodesList().stream().filter(node -> node.getId() != self.getId()).toList();
+    snapshot = new ClusterSnapshot(map.clearNodes().addAllNodes(others).addNodes(removed).build());
+    store.saveMap(snapshot.getMap());
+    listeners.publish(snapshot);
+  }
+
   public Cancellable addListener(Scheduler scheduler, Consumer<ClusterSnapshot> listener) {
     return listeners.add(scheduler, listener);
   }
@@ -129,9 +149,10 @@ public final class MapCopy implements PeerDirectory {
         map.getClusterId(),
         clusterId);
     checkState(
-        map.getFormatVersion() <= InitialMap.FORMAT_VERSION,
-        "The map has formatVersion=%s, but this release reads only up to %s",
+        Math.max(map.getFormatVersion(), map.getFeatureVersion()) <= FeatureVersion.LATEST,
+        "The map has formatVersion=%s and featureVersion=%s, but this release supports only up to %s",
         map.getFormatVersion(),
-        InitialMap.FORMAT_VERSION);
+        map.getFeatureVersion(),
+        FeatureVersion.LATEST);
   }
 }

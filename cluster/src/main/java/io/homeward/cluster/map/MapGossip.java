@@ -1,33 +1,66 @@
 package io.homeward.cluster.map;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.NodeEnvironment;
+import io.homeward.cluster.access.MapAccess;
+import io.homeward.cluster.access.MapTrust;
+import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.MapCopyRequest;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcException;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Spreads new maps from node to node. Heartbeats carry the version, so the map's leader is not
- * involved. Runs on the client's scheduler.
+ * involved. A node that the cluster refuses learns that here too. Runs on the client's scheduler.
  */
 public final class MapGossip {
+  private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
 
+  private final Node self;
   private final MapCopy copy;
+  private final NodeEnvironment environment;
+  private final MapTrust trust;
+  private final ClusterHealth health;
   private final RpcClient client;
   private boolean isFetching;
+  private int fallbackCount;
 
-  public MapGossip(MapCopy copy, RpcClient client, RpcServer server) {
+  public MapGossip(
+      Node self,
+      MapCopy copy,
+      NodeEnvironment environment,
+      ClusterHealth health,
+      RpcClient client,
+      RpcServer server) {
     this.copy = copy;
+    this.environment = environment;
+    this.health = health;
     this.client = client;
+    this.self = self;
+    trust = new MapTrust(environment);
     server.register(
         ClusterMethods.GET_MAP_COPY,
         client.getScheduler(),
-        (_, _) -> CompletableFuture.completedFuture(copy.getSnapshot().getMap()));
+        (sourceNodeId, _) ->
+            completedFuture(MapAccess.getReadableMap(copy.getSnapshot(), sourceNodeId)));
   }
 
   /** Fetches the map from {@code nodeId} if its {@code version} is newer than this node's. */
@@ -37,15 +70,84 @@ public final class MapGossip {
     }
   }
 
-  /** Fetches the map from {@code nodeId}, unless a fetch is running. */
+  /** Looks for the cause if {@code nodeId} has refused a call that every node may make. */
+  public void observeFailure(int nodeId, Throwable failure) {
+    if (getRefusal(failure) != Refusal.REFUSAL_NONE) {
+      fetchMap(nodeId);
+    }
+  }
+
+  /**
+   * Fetches the map from {@code nodeId}, unless a fetch is running. If that yields no newer map, it
+   * asks an index node, so that no other node can keep this one from learning of a change.
+   */
   public void fetchMap(int nodeId) {
     if (isFetching) {
       return;
     }
     isFetching = true;
-    client
+    requestMap(nodeId)
+        .thenCompose(
+            isInstalled ->
+                isInstalled || isIndexNode(nodeId) ? completedFuture(true) : requestFromIndexNode())
+        .whenComplete((_, _) -> isFetching = false);
+  }
+
+  private CompletableFuture<Boolean> requestFromIndexNode() {
+    List<Integer> nodeIds =
+        copy.getSnapshot().getIndexNodes().stream()
+            .map(Node::getId)
+            .filter(nodeId -> nodeId != self.getId())
+            .toList();
+    List<Integer> liveNodeIds =
+        nodeIds.stream().filter(nodeId -> health.getHealth(nodeId).isAlive()).toList();
+    List<Integer> candidates = liveNodeIds.isEmpty() ? nodeIds : liveNodeIds;
+    return candidates.isEmpty()
+        ? completedFuture(false)
+        : requestMap(
+            candidates.get(Math.floorMod(self.getId() + fallbackCount++, candidates.size())));
+  }
+
+  /** Returns whether it has installed a map. Never fails. */
+  private CompletableFuture<Boolean> requestMap(int nodeId) {
+    return client
         .call(nodeId, ClusterMethods.GET_MAP_COPY, MapCopyRequest.getDefaultInstance(), OPTIONS)
-        .whenComplete((_, _) -> isFetching = false)
-        .thenAccept(copy::installMap);
+        .thenApply(map -> installIfAuthentic(map, nodeId))
+        .exceptionally(
+            failure -> {
+              if (isIndexNode(nodeId)) {
+                handleRefusal(Futures.unwrap(failure));
+              }
+              return false;
+            });
+  }
+
+  private boolean installIfAuthentic(ClusterMap map, int sourceNodeId) {
+    ClusterSnapshot own = copy.getSnapshot();
+    return map.getVersion() > own.getVersion()
+        && trust.isAuthentic(own, new ClusterSnapshot(map), sourceNodeId)
+        && copy.installMap(map).getVersion() > own.getVersion();
+  }
+
+  private void handleRefusal(Throwable failure) {
+    switch (getRefusal(failure)) {
+      case REFUSAL_NODE_REMOVED -> {
+        LOG.warn("This node has been removed from the cluster, and serves nothing from now on");
+        copy.recordRemoval(self);
+      }
+      case REFUSAL_CERTIFICATE_REPLACED, REFUSAL_RELEASE_TOO_OLD ->
+          environment.onFatalError().accept(failure);
+      default -> {}
+    }
+  }
+
+  private boolean isIndexNode(int nodeId) {
+    return copy.getSnapshot().hasRole(nodeId, Role.ROLE_INDEX);
+  }
+
+  private static Refusal getRefusal(Throwable failure) {
+    return Futures.unwrap(failure) instanceof RpcException e
+        ? e.getRefusal()
+        : Refusal.REFUSAL_NONE;
   }
 }

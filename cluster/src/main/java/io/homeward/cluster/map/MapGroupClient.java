@@ -58,6 +58,11 @@ public final class MapGroupClient implements ClusterView {
     return Futures.startOn(scheduler, this::joinUnsentRefresh);
   }
 
+  /** Returns the node that led the map group at the last successful request. */
+  public int getLeaderNodeId() {
+    return targetNodeId;
+  }
+
   /** Proposes {@code replacement}, and returns a snapshot from after it was applied or rejected. */
   CompletableFuture<ClusterSnapshot> replaceMap(MapReplacement replacement) {
     return sendRequest(MapRequest.newBuilder().setReplacement(replacement));

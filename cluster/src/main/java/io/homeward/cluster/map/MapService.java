@@ -1,5 +1,6 @@
 package io.homeward.cluster.map;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +8,8 @@ import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.GroupRegistry;
 import io.homeward.cluster.InitialMap;
+import io.homeward.cluster.access.MapAccess;
+import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
@@ -29,6 +32,7 @@ public final class MapService {
 
   private final int nodeId;
   private final MapCopy copy;
+  private final MapTrust trust;
   private final GroupHost host;
   private final GroupRegistry registry;
   private final Scheduler scheduler;
@@ -36,9 +40,15 @@ public final class MapService {
   private boolean isDestroying;
 
   public MapService(
-      int nodeId, MapCopy copy, GroupHost host, GroupRegistry registry, Scheduler scheduler) {
+      int nodeId,
+      MapCopy copy,
+      MapTrust trust,
+      GroupHost host,
+      GroupRegistry registry,
+      Scheduler scheduler) {
     this.nodeId = nodeId;
     this.copy = copy;
+    this.trust = trust;
     this.host = host;
     this.registry = registry;
     this.scheduler = scheduler;
@@ -46,7 +56,7 @@ public final class MapService {
 
   /** Follows the map until cancelled. The host closes the replica. */
   public Cancellable start(RpcServer server) {
-    server.register(ClusterMethods.ACCESS_MAP, scheduler, (_, request) -> handleRequest(request));
+    server.register(ClusterMethods.ACCESS_MAP, scheduler, this::handleRequest);
     scheduler.execute(this::followPlacement);
     return copy.addListener(scheduler, _ -> followPlacement());
   }
@@ -76,7 +86,7 @@ public final class MapService {
     }
   }
 
-  private CompletableFuture<MapResponse> handleRequest(MapRequest request) {
+  private CompletableFuture<MapResponse> handleRequest(int sourceNodeId, MapRequest request) {
     Replica current = replica;
     if (current == null) {
       return completedFuture(MapResponse.getDefaultInstance());
@@ -90,9 +100,38 @@ public final class MapService {
     proposeNewerCopy(current);
     CompletableFuture<ClusterMap> result =
         request.hasReplacement()
-            ? current.group().propose(request.getReplacement())
-            : current.group().read(_ -> current.stateMachine().getMap());
-    return result.thenApply(map -> createResponse(map, request.getKnownVersion()));
+            ? replaceIfPermitted(current, sourceNodeId, request.getReplacement())
+            : readMap(current);
+    return result.thenApply(map -> createResponse(map, sourceNodeId, request.getKnownVersion()));
+  }
+
+  /** Judges the change against the map that it expects, which is the only one it can replace. */
+  private CompletableFuture<ClusterMap> replaceIfPermitted(
+      Replica current, int sourceNodeId, MapReplacement replacement) {
+    return readMap(current)
+        .thenCompose(
+            map -> {
+              if (!InitialMap.isFounded(map)
+                  || !replacement.hasExpectedVersion()
+                  || replacement.getExpectedVersion() != map.getVersion()) {
+                return completedFuture(map);
+              }
+              checkArgument(
+                  MapAccess.permitsChange(
+                      new ClusterSnapshot(map), replacement.getMap(), sourceNodeId),
+                  "nodeId=%s may not make this change of the cluster map",
+                  sourceNodeId);
+              return proposeSigned(current, replacement.toBuilder());
+            });
+  }
+
+  private static CompletableFuture<ClusterMap> readMap(Replica current) {
+    return current.group().read(_ -> current.stateMachine().getMap());
+  }
+
+  private CompletableFuture<ClusterMap> proposeSigned(
+      Replica current, MapReplacement.Builder replacement) {
+    return current.group().propose(replacement.setMap(trust.signMap(replacement.getMap())).build());
   }
 
   /**
@@ -103,16 +142,19 @@ public final class MapService {
     ClusterMap map = copy.findFoundingMap().orElseGet(() -> copy.getSnapshot().getMap());
     if (InitialMap.isFounded(map)
         && map.getVersion() > current.stateMachine().getMap().getVersion()) {
-      current.group().propose(MapReplacement.newBuilder().setMap(map).build());
+      proposeSigned(current, MapReplacement.newBuilder().setMap(map));
     }
   }
 
-  private MapResponse createResponse(ClusterMap map, long knownVersion) {
+  private MapResponse createResponse(ClusterMap map, int sourceNodeId, long knownVersion) {
     if (!InitialMap.isFounded(map) || map.getVersion() < knownVersion) {
       // The caller retries here, until the newer copy has been logged.
       return MapResponse.newBuilder().setLeaderNodeId(nodeId).build();
     }
     MapResponse.Builder response = MapResponse.newBuilder().setIsLeader(true);
-    return (map.getVersion() == knownVersion ? response : response.setMap(map)).build();
+    if (map.getVersion() != knownVersion) {
+      response.setMap(MapAccess.getReadableMap(new ClusterSnapshot(map), sourceNodeId));
+    }
+    return response.build();
   }
 }

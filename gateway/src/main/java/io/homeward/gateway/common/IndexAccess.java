@@ -99,6 +99,7 @@ public final class IndexAccess {
   private static boolean grantsSame(AccessKey current, AccessKey original) {
     return current.getIsAdmin() == original.getIsAdmin()
         && current.getSecretBytes().equals(original.getSecretBytes())
+        && current.getSecretDigest().equals(original.getSecretDigest())
         && current.getGrantsList().equals(original.getGrantsList());
   }
 }

@@ -52,7 +52,7 @@ public final class AdminMessages {
   public record Step(String name, long checkpoint) {}
 
   /** The {@link Step} that removes a lost node or region. Bytes at risk need the consent. */
-  public record LostRemoval(String name, boolean acceptDataLoss) {}
+  public record LostRemoval(String name, boolean acceptDataLoss, boolean force) {}
 
   /** Asks for a page of the objects that the removal of a node or region may lose. */
   public record RiskRequest(String name, String cursor) {}

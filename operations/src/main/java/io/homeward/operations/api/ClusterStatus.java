@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer of {@code GET /api/status}. A figure that cannot be determined is null.
  *
+ * @param featureVersion rises once every node supports a higher one; 0 in an answer of release
+ *     0.1.0
  * @param groups the map group, with id 0, and then the shards
  * @param warnings what an operator should know or do, in sentences
  */
 public record ClusterStatus(
     String clusterId,
+    int featureVersion,
     long mapVersion,
     Map<String, RegionStatus> regions,
     @Nullable Long underReplicatedExtentCount,
@@ -45,6 +48,7 @@ public record ClusterStatus(
   /**
    * One node that is not removed.
    *
+   * @param version the release that it runs
    * @param state ACTIVE or DECOMMISSIONING
    * @param health ALIVE, DOWN, or UNKNOWN if its region is unreachable
    * @param endpoint the S3 URL, if it is a gateway
@@ -55,6 +59,8 @@ public record ClusterStatus(
       String name,
       String region,
       String failureDomain,
+      @Nullable String version,
+      @Nullable Integer supportedFeatureVersion,
       List<String> roles,
       String state,
       String health,

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.access.KeySecrets;
 import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.AccessKey;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.function.LongSupplier;
 
@@ -44,10 +44,7 @@ final class AdminAuthenticator {
   private AccessKey findKey(ClusterSnapshot snapshot, String[] credentials) {
     return snapshot
         .findValidAccessKey(credentials[0], epochMillis.getAsLong())
-        .filter(
-            key ->
-                MessageDigest.isEqual(
-                    credentials[1].getBytes(UTF_8), key.getSecret().getBytes(UTF_8)))
+        .filter(key -> KeySecrets.isSecretOf(key, credentials[1]))
         .filter(key -> key.getIsAdmin() || key.getIsMonitoring())
         .orElseThrow(AdminAuthenticator::createRefusal);
   }

@@ -40,12 +40,18 @@ public final class AdminRouter {
   private static final int INTERNAL_ERROR = 500;
 
   private final AdminAuthenticator authenticator;
+  private final AdminForwarder forwarder;
   private final Map<String, Function<AdminRequest, HttpReply>> routes = new ConcurrentHashMap<>();
   private final Map<String, Function<JsonNode, HttpReply>> healthChecks = new ConcurrentHashMap<>();
   private final Set<String> monitoringPaths = ConcurrentHashMap.newKeySet();
   private final AtomicReference<String> lastChange = new AtomicReference<>("");
 
-  public AdminRouter(ClusterView view, MapVersionSurvey survey, LongSupplier epochMillis) {
+  public AdminRouter(
+      ClusterView view,
+      MapVersionSurvey survey,
+      LongSupplier epochMillis,
+      AdminForwarder forwarder) {
+    this.forwarder = forwarder;
     authenticator = new AdminAuthenticator(view, survey, epochMillis);
   }
 
@@ -105,6 +111,9 @@ public final class AdminRouter {
           }
           Q parameters = parseParameters(method, request);
           if (method.kind() != Kind.QUERY) {
+            if (forwarder.isNeeded()) {
+              return forwarder.forwardRequest(request);
+            }
             logChange(
                 "key=%s calls %s with %s".formatted(caller.getId(), method.path(), parameters));
           }

@@ -80,8 +80,9 @@ public final class NodeOperations {
     Node node = context.getNode(removal.name());
     if (node.getState() != NodeState.NODE_STATE_REMOVED) {
       checkArgument(
-          context.cluster().getHealth().getHealth(node.getId()).isDownFor(Duration.ZERO),
-          "node=%s is not known to be down; use `node decommission` for a node that runs",
+          removal.force()
+              || context.cluster().getHealth().getHealth(node.getId()).isDownFor(Duration.ZERO),
+          "node=%s is not known to be down; use `node decommission` for a node that runs, or --force for one that is not trusted",
           node.getName());
       new DataAtRisk(context, List.of(node)).checkConsent(removal);
       topology.removeNode(node.getId()).join();

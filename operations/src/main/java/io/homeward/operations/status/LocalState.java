@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.operations.LocalRoles;
@@ -50,6 +51,8 @@ public final class LocalState {
     NodeStateResponse.Builder state =
         NodeStateResponse.newBuilder()
             .setBootId(cluster.getBootId())
+            .setRelease(Versions.OWN_RELEASE)
+            .setSupportedFeatureVersion(FeatureVersion.LATEST)
             .setMapVersion(snapshot.getVersion())
             .setCapacityBytes(disk.capacityBytes())
             .setFreeBytes(disk.freeBytes())

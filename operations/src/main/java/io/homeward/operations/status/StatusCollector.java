@@ -63,6 +63,7 @@ public final class StatusCollector {
     Optional<Long> lostCount = replication.totals().map(Totals::lostExtentCount);
     return new ClusterStatus(
         snapshot.getMap().getClusterId(),
+        snapshot.featureVersion(),
         snapshot.getVersion(),
         regions,
         replication.totals().map(Totals::underReplicatedExtentCount).orElse(null),
@@ -71,7 +72,7 @@ public final class StatusCollector {
         nodes,
         groups,
         links,
-        Stream.concat(
+        Stream.of(
                 Warnings.listWarnings(
                     regions,
                     nodes,
@@ -79,12 +80,13 @@ public final class StatusCollector {
                     links,
                     unavailableCount.orElse(0L),
                     lostCount.orElse(0L),
-                    snapshot.isAccessEnforced())
-                    .stream(),
-                Stream.concat(
-                    DiskWarnings.listWarnings(survey, context.cluster().getHealth()).stream(),
-                    SettingsPublisher.listDifferingNodes(snapshot).stream()
-                        .map(Warnings::describeDifferingSettings)))
+                    snapshot.isAccessEnforced()),
+                DiskWarnings.listWarnings(survey, context.cluster().getHealth()),
+                Versions.listWarnings(survey),
+                SettingsPublisher.listDifferingNodes(snapshot).stream()
+                    .map(Warnings::describeDifferingSettings)
+                    .toList())
+            .flatMap(List::stream)
             .toList());
   }
 
@@ -120,6 +122,8 @@ public final class StatusCollector {
         node.getName(),
         node.getRegion(),
         ClusterSnapshot.getFailureDomain(node),
+        state.map(Versions::getRelease).orElse(null),
+        state.map(Versions::getSupportedFeatureVersion).orElse(null),
         node.getRolesList().stream().map(role -> Ascii.toLowerCase(stripPrefix(role))).toList(),
         stripPrefix(node.getState()),
         (state.isPresent() ? Liveness.ALIVE : withoutAnswer).name(),

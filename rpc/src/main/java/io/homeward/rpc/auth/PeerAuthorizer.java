@@ -34,6 +34,15 @@ public interface PeerAuthorizer {
   /** Throws a {@link RefusalException} unless this node may exchange calls with {@code peer}. */
   void checkPeer(PeerIdentity peer);
 
+  default boolean permitsPeer(PeerIdentity peer) {
+    try {
+      checkPeer(peer);
+      return true;
+    } catch (RefusalException e) {
+      return false;
+    }
+  }
+
   /** Describes the sender of a call, or throws a {@link RefusalException}. */
   Caller admitCaller(PeerIdentity peer, int supportedFeatureVersion);
 

@@ -2,6 +2,7 @@ package io.homeward.rpc.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.rpc.auth.NodeSigner;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -23,7 +24,9 @@ public final class NodeTls {
   private static final String PROTOCOL = "TLSv1.3";
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
+  private final PrivateKey key;
   private final X509Certificate certificate;
+  private final X509Certificate authority;
   private final SslContext serverContext;
   private final SslContext clientContext;
 
@@ -31,9 +34,9 @@ public final class NodeTls {
   public NodeTls(String authorityCertificate, PemCredentials node) {
     try {
       // Given PEM text, Netty would load Bouncy Castle's provider, which slows every start.
-      PrivateKey key = node.parsePrivateKey();
+      key = node.parsePrivateKey();
       certificate = parseCertificate(node.certificate());
-      X509Certificate authority = parseCertificate(authorityCertificate);
+      authority = parseCertificate(authorityCertificate);
       serverContext =
           SslContextBuilder.forServer(key, certificate)
               .trustManager(authority)
@@ -65,18 +68,21 @@ public final class NodeTls {
   /** Returns the other end's identity, if the finished handshake authenticated {@code nodeId}. */
   public static Optional<PeerIdentity> identifyPeer(SSLSession session, int nodeId) {
     try {
-      var peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
-      return peerCertificate.getSubjectX500Principal().getName().equals(getSubject(nodeId))
-          ? Optional.of(PeerIdentity.of(nodeId, peerCertificate))
-          : Optional.empty();
+      return identifyNode((X509Certificate) session.getPeerCertificates()[0], nodeId);
     } catch (SSLPeerUnverifiedException e) {
       return Optional.empty();
     }
   }
 
-  /** Returns the identity that other nodes see if this is {@code nodeId}. */
-  public PeerIdentity getOwnIdentity(int nodeId) {
-    return PeerIdentity.of(nodeId, certificate);
+  /** Returns a signer with this certificate, which must be that of {@code nodeId}. */
+  public NodeSigner createSigner(int nodeId) {
+    return new CertificateSigner(nodeId, key, certificate, authority);
+  }
+
+  static Optional<PeerIdentity> identifyNode(X509Certificate verifiedCertificate, int nodeId) {
+    return verifiedCertificate.getSubjectX500Principal().getName().equals(getSubject(nodeId))
+        ? Optional.of(PeerIdentity.of(nodeId, verifiedCertificate))
+        : Optional.empty();
   }
 
   static String getSubject(int nodeId) {

@@ -92,7 +92,7 @@ public final class Authenticator {
       return useAccessKey(
           request.getParameter(SignatureV2.ACCESS_KEY_PARAMETER),
           accessKey -> {
-            SignatureV2.verifyUrl(request, accessKey.getSecret());
+            SignatureV2.verifyUrl(request, accessKey);
             return new Caller(accessKey, null);
           });
     }
@@ -111,7 +111,7 @@ public final class Authenticator {
       return useAccessKey(
           accessKeyIdV2,
           accessKey -> {
-            SignatureV2.verify(policy, accessKey.getSecret(), signature, "policy");
+            SignatureV2.verify(policy, accessKey, signature, "policy");
             return new Caller(accessKey, null);
           });
     }
@@ -167,11 +167,11 @@ public final class Authenticator {
 
   private SigningKey getSigningKey(AccessKey accessKey, CredentialScope credential) {
     SigningKey key = signingKeys.get(credential);
-    if (key == null || !key.isDerivedFrom(accessKey.getSecret())) {
+    if (key == null || !key.isDerivedFrom(accessKey)) {
       if (signingKeys.size() >= MAX_CACHED_KEY_COUNT) {
         signingKeys.clear();
       }
-      key = new SigningKey(accessKey.getSecret(), credential.scope());
+      key = new SigningKey(accessKey, credential.scope());
       signingKeys.put(credential, key);
     }
     return key;

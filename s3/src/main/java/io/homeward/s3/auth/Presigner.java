@@ -34,7 +34,7 @@ public record Presigner(AccessKey accessKey, Instant time, Duration lifetime) {
     S3Request request = S3Request.parse(httpRequest, List.of());
     String signature =
         SignatureV4.parseQuery(request, time.getEpochSecond())
-            .computeSignature(request, new SigningKey(accessKey.getSecret(), scope));
+            .computeSignature(request, new SigningKey(accessKey, scope));
     return "%s://%s%s&%s=%s"
         .formatted(endpoint.getScheme(), host, target, SignatureV4.SIGNATURE_PARAMETER, signature);
   }

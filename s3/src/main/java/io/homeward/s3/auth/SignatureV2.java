@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.S3Error;
@@ -56,8 +57,8 @@ final class SignatureV2 {
     }
   }
 
-  /** Throws unless the URL is signed with {@code secret}. Its query's headers must be merged. */
-  static void verifyUrl(S3Request request, String secret) {
+  /** Throws unless the URL is signed with {@code key}. Its query's headers must be merged. */
+  static void verifyUrl(S3Request request, AccessKey key) {
     HttpHeaders headers = request.headers();
     var text = new StringBuilder(request.method().name()).append('\n');
     text.append(headers.get(HttpHeaderNames.CONTENT_MD5, "")).append('\n');
@@ -76,12 +77,13 @@ final class SignatureV2 {
       text.append(request.rawPath());
     }
     text.append(new String(formatSignedQuery(request).getBytes(UTF_8), ISO_8859_1));
-    verify(text.toString(), secret, request.getParameter("Signature"), "request");
+    verify(text.toString(), key, request.getParameter("Signature"), "request");
   }
 
-  static void verify(String text, String secret, String signature, String subject) {
+  static void verify(String text, AccessKey key, String signature, String subject) {
     byte[] expected =
-        Signatures.createMac("HmacSHA1", secret.getBytes(UTF_8)).doFinal(text.getBytes(ISO_8859_1));
+        Signatures.createMac("HmacSHA1", Signatures.getV2Key(key))
+            .doFinal(text.getBytes(ISO_8859_1));
     Signatures.checkEqual(Base64.getEncoder().encodeToString(expected), signature, subject);
   }
 

@@ -1,7 +1,9 @@
 package io.homeward.s3.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.s3.wire.S3Error;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -12,6 +14,19 @@ import javax.crypto.spec.SecretKeySpec;
 final class Signatures {
   private Signatures() {}
 
+  /** Returns the first HMAC key of SigV4. The map holds its hash in place of a long secret. */
+  static byte[] getV4Key(AccessKey key) {
+    return key.getSecret().isEmpty()
+        ? key.getSignatureV4Key().toByteArray()
+        : ("AWS4" + key.getSecret()).getBytes(UTF_8);
+  }
+
+  static byte[] getV2Key(AccessKey key) {
+    return (key.getSecret().isEmpty() ? key.getSignatureV2Key() : key.getSecretBytes())
+        .toByteArray();
+  }
+
+  /** Throws for an empty {@code key}, so a key without a secret or hashes verifies nothing. */
   static Mac createMac(String algorithm, byte[] key) {
     try {
       Mac mac = Mac.getInstance(algorithm);

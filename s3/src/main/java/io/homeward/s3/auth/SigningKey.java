@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import io.homeward.protocol.cluster.AccessKey;
 import io.netty.buffer.ByteBufUtil;
 import javax.crypto.Mac;
 
@@ -11,22 +12,22 @@ import javax.crypto.Mac;
 final class SigningKey {
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
-  private final String secret;
+  private final AccessKey accessKey;
   private final String scope;
   private final Mac mac;
 
-  SigningKey(String secret, String scope) {
-    this.secret = secret;
+  SigningKey(AccessKey accessKey, String scope) {
+    this.accessKey = accessKey;
     this.scope = scope;
-    byte[] key = ("AWS4" + secret).getBytes(UTF_8);
+    byte[] key = Signatures.getV4Key(accessKey);
     for (String component : Splitter.on('/').split(scope)) {
       key = Signatures.createMac(MAC_ALGORITHM, key).doFinal(component.getBytes(UTF_8));
     }
     mac = Signatures.createMac(MAC_ALGORITHM, key);
   }
 
-  boolean isDerivedFrom(String otherSecret) {
-    return secret.equals(otherSecret);
+  boolean isDerivedFrom(AccessKey other) {
+    return accessKey.equals(other);
   }
 
   /** Returns the hexadecimal signature of SigV4's four-line string to sign. */

@@ -1,0 +1,73 @@
+package io.homeward.cluster.access;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.rpc.Refusal;
+import io.homeward.rpc.auth.Caller;
+import io.homeward.rpc.auth.PeerAuthorizer;
+import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.auth.RefusalException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Authorizes peers by this node's copy of the cluster map. */
+public final class MapAuthorizer implements PeerAuthorizer {
+  private final int nodeId;
+  private final Supplier<ClusterSnapshot> getSnapshot;
+
+  public MapAuthorizer(int nodeId, Supplier<ClusterSnapshot> getSnapshot) {
+    this.nodeId = nodeId;
+    this.getSnapshot = getSnapshot;
+  }
+
+  @Override
+  public void checkPeer(PeerIdentity peer) {
+    var _ = getRoles(getSnapshot.get(), peer);
+  }
+
+  @Override
+  public Caller admitCaller(PeerIdentity peer, int supportedFeatureVersion) {
+    ClusterSnapshot snapshot = getSnapshot.get();
+    List<Role> roles = getRoles(snapshot, peer);
+    if (supportedFeatureVersion < snapshot.featureVersion()) {
+      throw new RefusalException(
+          Refusal.REFUSAL_RELEASE_TOO_OLD,
+          "The cluster has featureVersion=%d, but nodeId=%d supports only %d; upgrade it"
+              .formatted(snapshot.featureVersion(), peer.nodeId(), supportedFeatureVersion));
+    }
+    return new Caller(peer, roles, snapshot.featureVersion() == FeatureVersion.V1);
+  }
+
+  @Override
+  public int getFeatureVersion() {
+    return getSnapshot.get().featureVersion();
+  }
+
+  @Override
+  public int getSupportedFeatureVersion() {
+    return FeatureVersion.LATEST;
+  }
+
+  private List<Role> getRoles(ClusterSnapshot snapshot, PeerIdentity peer) {
+    if (snapshot.isRemoved(nodeId)) {
+      throw new RefusalException(Refusal.REFUSAL_NOT_PERMITTED, describeRemoval(nodeId));
+    }
+    Node entry = snapshot.findNode(peer.nodeId()).orElse(Node.getDefaultInstance());
+    if (entry.getState() == NodeState.NODE_STATE_REMOVED) {
+      throw new RefusalException(Refusal.REFUSAL_NODE_REMOVED, describeRemoval(peer.nodeId()));
+    }
+    if (peer.certificateIssuedSeconds() < entry.getCertificateIssuedSeconds()) {
+      throw new RefusalException(
+          Refusal.REFUSAL_CERTIFICATE_REPLACED,
+          "The certificate of node=%s has been replaced by a newer one".formatted(entry.getName()));
+    }
+    return entry.getRolesList();
+  }
+
+  private static String describeRemoval(int removedNodeId) {
+    return "nodeId=%d has been removed from the cluster".formatted(removedNodeId);
+  }
+}

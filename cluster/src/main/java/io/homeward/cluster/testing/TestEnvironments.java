@@ -1,0 +1,56 @@
+package io.homeward.cluster.testing;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.homeward.cluster.NodeEnvironment;
+import io.homeward.protocol.cluster.NodeSignature;
+import io.homeward.rpc.auth.NodeSigner;
+import io.homeward.rpc.auth.PeerIdentity;
+import java.util.Optional;
+import java.util.Set;
+
+/** The environments of simulated nodes, which have no certificates. */
+public final class TestEnvironments {
+  private TestEnvironments() {}
+
+  /** Returns an environment without a data directory, in which a fatal error fails the test. */
+  public static NodeEnvironment createEnvironment(int nodeId) {
+    return new NodeEnvironment(
+        createSigner(new PeerIdentity(nodeId, 0)),
+        Set.of(),
+        _ -> {},
+        failure -> {
+          throw new AssertionError(failure);
+        });
+  }
+
+  /** Returns a signer whose signature is a checksum of the content and the signer's id. */
+  public static NodeSigner createSigner(PeerIdentity identity) {
+    return new ChecksumSigner(identity);
+  }
+
+  private record ChecksumSigner(PeerIdentity getIdentity) implements NodeSigner {
+    @Override
+    public NodeSignature sign(byte[] content) {
+      return NodeSignature.newBuilder()
+          .setNodeId(getIdentity.nodeId())
+          .setCertificate(
+              ByteString.copyFromUtf8(Long.toString(getIdentity.certificateIssuedSeconds())))
+          .setValue(computeChecksum(content, getIdentity.nodeId()))
+          .build();
+    }
+
+    @Override
+    public Optional<PeerIdentity> verifySignature(byte[] content, NodeSignature signature) {
+      return signature.getValue().equals(computeChecksum(content, signature.getNodeId()))
+          ? Optional.of(
+              new PeerIdentity(
+                  signature.getNodeId(), Long.parseLong(signature.getCertificate().toStringUtf8())))
+          : Optional.empty();
+    }
+
+    private static ByteString computeChecksum(byte[] content, int nodeId) {
+      return ByteString.copyFrom(Hashing.murmur3_128(nodeId).hashBytes(content).asBytes());
+    }
+  }
+}
