@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.homeward</groupId>
     <artifactId>homeward</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>homeward-testkit</artifactId>
   <description>Deterministic scheduler and network for tests</description>
