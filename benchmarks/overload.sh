@@ -7,10 +7,10 @@
 #   listings   the bystander, beside LIST_RATE (800) listings/s from another access key
 #   reads      the bystander, beside GET_RATE (40000) reads/s from another access key
 #   viewers    the bystander with 1 MB objects, beside VIEWERS (10000) stalled downloads
-#   spike      RATE (3000) uploads/s of SIZE (4KB), 15 s at SPIKE_RATE (24000), then 20 s at RATE
+#   spike      RATE (3000) uploads/s of SIZE (4KB), 15 s at SPIKE_RATE (30000), then 20 s at RATE
 # Uploads of "cold" and "spike" are retried twice, and their timeline has one entry per second.
 # Set SERVER_CPUS and CLIENT_CPUS, or the load takes the CPU time of the nodes. The default rates
-# suit 10 cores for the nodes. Variables: THREADS (8) of the load, and those of lib.sh.
+# suit 12 cores for the nodes. Variables: THREADS (8) of the load, and those of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -20,14 +20,19 @@ upload_options=(--size "${SIZE:-4KB}" --threads "${THREADS:-8}" --timeout 10s)
 
 # Prints the table of a run. A run without any success is a result too.
 run_load() {
-  { run_homeward bench --region usw --read-region usw "$@" || true; } | grep -v '^{'
+  { run_homeward bench --region usw --read-region usw --output "$cluster_directory/result.json" \
+    "$@" || true; } | grep -v '^{'
+}
+
+# Usage: print_timeline FIELD...
+print_timeline() {
+  jq -r '.upload_timeline as $seconds | $ARGS.positional[] as $field
+    | "\($field): \([$seconds[][$field]] | join(" "))"' "$cluster_directory/result.json" --args "$@"
 }
 
 run_retried_uploads() {
-  local result_file=$cluster_directory/result.json
-  run_load "${upload_options[@]}" --read-fraction 0.01 --retries 2 --output "$result_file" "$@"
-  jq -r '.upload_timeline as $seconds | ("success_count", "refused_count", "failed_count", "max_ms")
-    | . as $field | "\($field): \([$seconds[][$field]] | join(" "))"' "$result_file"
+  run_load "${upload_options[@]}" --read-fraction 0.01 --retries 2 "$@"
+  print_timeline success_count refused_count failed_count max_ms
 }
 
 # Usage: run_beside_storm BYSTANDER_SIZE STORM_OPTION...
@@ -48,6 +53,7 @@ run_bystander() {
   shift
   [[ $size == peak ]] || rate=20
   run_load --rate "$rate" --size "$size" --read-fraction 0.25 --warm-up 4s "$@"
+  print_timeline max_ms
 }
 
 create_storm_key() {
@@ -64,7 +70,7 @@ is_warm=false
 for scenario; do
   if [[ $scenario != cold && $is_warm == false ]]; then
     for rate in 500 "${RATE:-3000}"; do
-      run_load "${upload_options[@]}" --rate "$rate" --list-rate 10 --read-fraction 0.1 \
+      run_load "${upload_options[@]}" --rate "$rate" --list-rate 30 --read-fraction 0.1 \
         --warm-up 0 --duration "${WARM_UP:-20s}" >/dev/null
     done
     is_warm=true
@@ -72,14 +78,14 @@ for scenario; do
   echo "== $scenario"
   start_metrics_interval
   case $scenario in
-    cold) run_retried_uploads --rate "${SPIKE_RATE:-24000}" --warm-up 0 --duration 40s ;;
+    cold) run_retried_uploads --rate "${SPIKE_RATE:-30000}" --warm-up 0 --duration 40s ;;
     normal) run_bystander peak --duration 15s ;;
     listings) run_beside_storm peak --list-rate "${LIST_RATE:-800}" --timeout 10s ;;
     reads) run_beside_storm peak --get-rate "${GET_RATE:-40000}" --timeout 10s ;;
     viewers) run_beside_storm 1MB --stalled-viewers "${VIEWERS:-10000}" ;;
     spike)
       run_retried_uploads --rate "${RATE:-3000}" --warm-up 8s --duration 40s \
-        --spike-rate "${SPIKE_RATE:-24000}" --spike-start 5s --spike-duration 15s
+        --spike-rate "${SPIKE_RATE:-30000}" --spike-start 5s --spike-duration 15s
       ;;
     *)
       echo "Unknown scenario '$scenario'" >&2

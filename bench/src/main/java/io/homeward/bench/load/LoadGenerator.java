@@ -144,11 +144,12 @@ public final class LoadGenerator {
         plan.uploadRegion(),
         S3Request.createPut(key, content),
         response -> {
-          if (plan.retryCount() > 0 && attemptDueNanos >= measureNanos) {
+          if (attemptDueNanos >= measureNanos) {
             report.recordUploadAttempt(
                 (response.endNanos() - measureNanos) / 1_000_000_000,
                 response,
-                response.endNanos() - attemptDueNanos);
+                response.endNanos() - attemptDueNanos,
+                plan.retryCount() > 0);
           }
           boolean isRetryable = response.status() <= 0 || response.status() >= 500;
           if (!isRetryable || retryIndex == plan.retryCount()) {
@@ -199,7 +200,9 @@ public final class LoadGenerator {
         });
   }
 
-  /** The viewers arrive within a second, and keep their connections until the end of the run. */
+  /**
+   * The viewers arrive within five seconds, and keep their connections until the end of the run.
+   */
   private void startStalledViewers() {
     String key = createSetupKey(HOT_OBJECT_COUNT);
     uploadForSetup(
@@ -209,12 +212,21 @@ public final class LoadGenerator {
           long fromNanos = Math.max(measureNanos, System.nanoTime());
           startArrivals(
               fromNanos,
-              fromNanos + 1_000_000_000,
-              plan.stalledViewerCount(),
-              _ -> client.send(selectEndpoint(plan.readRegion()), S3Request.createStalledGet(key)));
+              fromNanos + 5_000_000_000L,
+              plan.stalledViewerCount() / 5.0,
+              dueNanos ->
+                  client
+                      .send(selectEndpoint(plan.readRegion()), S3Request.createStalledGet(key))
+                      .thenAccept(response -> recordEndedViewer(dueNanos, response)));
         });
     activityCount++;
     scheduler.schedule(Duration.ofNanos(endNanos - System.nanoTime()), this::endActivity);
+  }
+
+  private void recordEndedViewer(long dueNanos, S3Response response) {
+    if (!result.isDone()) {
+      record("ended_stalled_get", dueNanos, response, response.endNanos() - dueNanos);
+    }
   }
 
   private void uploadForSetup(String key, Content content, Runnable onStored) {

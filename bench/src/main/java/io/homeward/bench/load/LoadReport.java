@@ -59,11 +59,12 @@ public final class LoadReport {
   }
 
   /** Records one attempt of an upload that may have several. */
-  void recordUploadAttempt(long secondIndex, S3Response response, long latencyNanos) {
+  void recordUploadAttempt(
+      long secondIndex, S3Response response, long latencyNanos, boolean mayRetry) {
     uploadTimeline.recordAttempt(secondIndex, response, latencyNanos);
     if (response.isSlowDown()) {
       getLatencies("put_attempt_refused").recordSuccess(latencyNanos);
-    } else {
+    } else if (mayRetry) {
       recordResponse("put_attempt_admitted", response, latencyNanos);
     }
   }
