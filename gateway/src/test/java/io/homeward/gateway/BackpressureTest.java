@@ -41,6 +41,17 @@ class BackpressureTest {
   }
 
   @Test
+  void delaysNoThumbnailWhileLargeUploadsAreSlowedOrRefused() {
+    fixture.setFillRatio(0.89);
+    assertThat(beginUploads(50, LARGE_SIZE).getLast()).isCompletedExceptionally();
+    assertThat(beginUploads(200, 500_000)).allSatisfy(upload -> assertThat(upload).isCompleted());
+
+    fixture.setFillRatio(0.95);
+    assertThat(fixture.beginUpload("medium", 500_000)).isCompletedExceptionally();
+    assertThat(beginUploads(200, 200_000)).allSatisfy(upload -> assertThat(upload).isCompleted());
+  }
+
+  @Test
   void prefersLaterPartsAndSmallUploadsAtHardWatermarkAndRecovers() {
     fixture.setFillRatio(0.92);
 

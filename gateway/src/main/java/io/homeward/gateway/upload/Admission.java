@@ -21,21 +21,27 @@ import java.util.concurrent.CompletableFuture;
  * gateway needs to know. Uploads wait for their turn, and are refused if the wait is too long.
  */
 final class Admission {
-  private static final long MAX_SMALL_UPLOAD_BYTES = 128 << 10;
+  private static final long MAX_SMALL_UPLOAD_BYTES = 256 << 10;
 
   /** The admitted rate would fill the remaining space in about this time. */
   private static final double FILL_HORIZON_SECONDS = 10;
 
-  /** Each priority has its own queue and its own limits, so a lower one cannot starve it. */
+  /**
+   * Each priority has its own queue and its own limits, so a lower one cannot starve it. Smaller
+   * uploads are slowed only once the larger ones have been stopped.
+   */
   private enum Priority {
-    NEW_UPLOAD(GatewaySettings.NEW_UPLOAD_WATERMARK, 0.875),
-    LATER_PART(0.94, 0.875),
-    SMALL_UPLOAD(0.995, 1);
+    NEW_UPLOAD(0, GatewaySettings.NEW_UPLOAD_WATERMARK, 0.875),
+    LATER_PART(0, 0.94, 0.875),
+    MEDIUM_UPLOAD(GatewaySettings.NEW_UPLOAD_WATERMARK, 0.94, 0.875),
+    SMALL_UPLOAD(0.96, 0.995, 1);
 
+    private final double minSoftWatermark;
     private final double hardWatermark;
     private final double maxBufferRatio;
 
-    Priority(double hardWatermark, double maxBufferRatio) {
+    Priority(double minSoftWatermark, double hardWatermark, double maxBufferRatio) {
+      this.minSoftWatermark = minSoftWatermark;
       this.hardWatermark = hardWatermark;
       this.maxBufferRatio = maxBufferRatio;
     }
@@ -60,15 +66,12 @@ final class Admission {
 
   /** Completes when the upload may start, or fails with {@code SLOW_DOWN}. */
   CompletableFuture<Void> admitUpload(RegionStatus region, long size, boolean isLaterPart) {
-    Priority priority =
-        size <= MAX_SMALL_UPLOAD_BYTES
-            ? Priority.SMALL_UPLOAD
-            : isLaterPart ? Priority.LATER_PART : Priority.NEW_UPLOAD;
+    Priority priority = selectPriority(size, isLaterPart);
     if (buffers.getUsedRatio() >= priority.maxBufferRatio) {
       return refuseUpload(
           new ObjectStoreException(Reason.SLOW_DOWN, "The gateway's upload buffers are full."));
     }
-    if (region.getFillRatio() <= settings.softWatermark()) {
+    if (region.getFillRatio() <= getSoftWatermark(priority)) {
       return CompletableFuture.completedFuture(null);
     }
     long nowNanos = context.getNanoTime();
@@ -88,13 +91,24 @@ final class Admission {
     return Futures.sleep(context.getScheduler(), Duration.ofNanos(delayNanos));
   }
 
+  private static Priority selectPriority(long size, boolean isLaterPart) {
+    if (size <= UploadBody.CHUNK_BYTES) {
+      return size <= MAX_SMALL_UPLOAD_BYTES ? Priority.SMALL_UPLOAD : Priority.MEDIUM_UPLOAD;
+    }
+    return isLaterPart ? Priority.LATER_PART : Priority.NEW_UPLOAD;
+  }
+
+  private double getSoftWatermark(Priority priority) {
+    return Math.max(priority.minSoftWatermark, settings.softWatermark());
+  }
+
   /** Returns this gateway's share: unlimited at the soft watermark, and 0 at the hard one. */
   private double getBytesPerSecond(RegionStatus region, Priority priority) {
     double remainingRatio = priority.hardWatermark - region.getFillRatio();
     double remainingBytes = remainingRatio * region.getCapacityBytes() / RegionStatus.COPY_COUNT;
     double progress =
-        (region.getFillRatio() - settings.softWatermark())
-            / (priority.hardWatermark - settings.softWatermark());
+        (region.getFillRatio() - getSoftWatermark(priority))
+            / (priority.hardWatermark - getSoftWatermark(priority));
     int gatewayCount = Math.max(1, region.getGatewayNodes().size()) * context.loopCount();
     return remainingBytes / (FILL_HORIZON_SECONDS * progress) / gatewayCount;
   }
