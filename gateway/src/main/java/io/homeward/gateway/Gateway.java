@@ -5,8 +5,11 @@ import io.homeward.cluster.BucketClient;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Cancellable;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.admission.PathDelays;
+import io.homeward.gateway.admission.RequestAdmission;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
@@ -29,6 +32,8 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestKind;
+import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
@@ -58,7 +63,7 @@ import java.util.stream.Stream;
  * nodes, commits them in the bucket's home index, and reads the nearest copy.
  */
 public final class Gateway implements ObjectStore {
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofMillis(1500);
 
   private final GatewayContext context;
@@ -69,6 +74,7 @@ public final class Gateway implements ObjectStore {
   private final UploadService uploads;
   private final ReadService reads;
   private final CopyService copies;
+  private final RequestAdmission admission;
   private Cancellable maintenanceTimer = () -> {};
   private volatile Readiness uploadReadiness = Readiness.NONE;
   private volatile Readiness readReadiness = Readiness.NONE;
@@ -90,6 +96,12 @@ public final class Gateway implements ObjectStore {
     reads =
         new ReadService(settings, context, index, indexAccess, new SourceReader(reader, catalog));
     copies = new CopyService(context, regions, uploads);
+    admission =
+        new RequestAdmission(
+            context.getScheduler(),
+            context.random(),
+            context.meters(),
+            new PathDelays(index, uploads));
   }
 
   /** Starts opening sessions and registering extents. Any thread may call it. */
@@ -101,7 +113,7 @@ public final class Gateway implements ObjectStore {
               maintenanceTimer =
                   context
                       .getScheduler()
-                      .scheduleRepeatedly(MAINTENANCE_INTERVAL, this::runMaintenance);
+                      .scheduleRepeatedly(Deadlines.CHECK_INTERVAL, this::runMaintenance);
               runMaintenance();
             });
   }
@@ -145,6 +157,13 @@ public final class Gateway implements ObjectStore {
             found ->
                 found.filter(
                     key -> !AccessKeys.isExpired(key, context.getScheduler().getEpochMillis())));
+  }
+
+  @Override
+  public CompletableFuture<RequestPermit> admitRequest(
+      String accessKeyId, String bucketName, RequestKind kind) {
+    Optional<Bucket> bucket = context.clusterView().getSnapshot().findBucket(bucketName);
+    return admission.admitRequest(accessKeyId, bucket.map(Bucket::getHomeRegion).orElse(""), kind);
   }
 
   @Override

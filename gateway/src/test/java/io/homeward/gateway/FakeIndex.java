@@ -6,6 +6,7 @@ import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexClient;
 import io.homeward.index.IndexException;
+import io.homeward.index.IndexQueue;
 import io.homeward.index.PendingWrite;
 import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.protocol.index.DeleteObject;
@@ -46,6 +47,11 @@ final class FakeIndex implements IndexClient {
   int inlineReplyCount;
   int maxFragmentsPerLookup = 1000;
   CompletableFuture<Resolution> lastResolution;
+  Duration lastElapsed;
+
+  /** When the index gave its last answer, or null while it answers. */
+  Long silentSinceNanos;
+
   private final Scheduler scheduler;
   private final FakeCatalog catalog;
   private long nextVersion = 1;
@@ -56,7 +62,9 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
-  public PendingWrite<ObjectInfo> putObject(long sessionId, BucketRef bucket, PutObject put) {
+  public PendingWrite<ObjectInfo> putObject(
+      long sessionId, BucketRef bucket, PutObject put, Duration elapsed) {
+    lastElapsed = elapsed;
     var resolution = new CompletableFuture<Resolution>();
     lastResolution = resolution;
     return new PendingWrite<>(
@@ -118,7 +126,15 @@ final class FakeIndex implements IndexClient {
 
   @Override
   public boolean hasAnsweredWithin(String homeRegion, Duration age) {
+    if (silentSinceNanos != null) {
+      return scheduler.getNanoTime() - silentSinceNanos <= age.toNanos();
+    }
     return catalog.isReachable;
+  }
+
+  @Override
+  public long getQueueDelayNanos(String homeRegion, IndexQueue queue) {
+    return 0;
   }
 
   @Override
@@ -137,7 +153,8 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
-  public PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put) {
+  public PendingWrite<PartInfo> putPart(
+      long sessionId, BucketRef bucket, PutPart put, Duration elapsed) {
     throw new UnsupportedOperationException();
   }
 

@@ -13,6 +13,9 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,29 @@ class ReadAndCopyTest {
 
     assertThat(fixture.getObject("key", new ByteSelection.Range(1_000_001, 8_000_000)))
         .isEqualTo(Arrays.copyOfRange(content, 1_000_001, 8_000_001));
+  }
+
+  @Test
+  void resumesAtTheReturnedBytesAfterEachSuspension() {
+    putInterleavedObjects();
+    fixture.index.maxFragmentsPerLookup = 2;
+    fixture.index.inlineBytes = Arrays.copyOf(content, 1000);
+    var received = new ByteArrayOutputStream();
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      for (int i = 0; received.size() < content.length; i++) {
+        ByteBuf bytes = fixture.scheduler.await(reader.read());
+        int returnedCount = i % 3 == 0 ? bytes.readableBytes() / 2 : 0;
+        received.writeBytes(
+            ByteBufUtil.getBytes(
+                bytes, bytes.readerIndex(), bytes.readableBytes() - returnedCount));
+        bytes.release();
+        if (i % 3 == 0) {
+          reader.suspend(returnedCount);
+        }
+      }
+    }
+
+    assertThat(received.toByteArray()).isEqualTo(content);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.homeward.index;
 
+import io.homeward.common.Deadlines;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ListPartsRequest;
@@ -27,8 +28,17 @@ import java.util.concurrent.CompletableFuture;
  * <p>Every write names a session of the bucket's home region. One session uses only one client.
  */
 public interface IndexClient {
-  /** Makes {@code put} the key's current version, and returns its info as the index stored it. */
-  PendingWrite<ObjectInfo> putObject(long sessionId, BucketRef bucket, PutObject put);
+  /**
+   * Makes {@code put} the key's current version, and returns its info as the index stored it. If
+   * the shard has been silent, the client's wait since its last byte, {@code elapsed}, shortens the
+   * timeout.
+   */
+  PendingWrite<ObjectInfo> putObject(
+      long sessionId, BucketRef bucket, PutObject put, Duration elapsed);
+
+  default PendingWrite<ObjectInfo> putObject(long sessionId, BucketRef bucket, PutObject put) {
+    return putObject(sessionId, bucket, put, Duration.ZERO);
+  }
 
   /**
    * Deletes up to 1,000 keys and returns a status for each, in order. A missing key is OK, unless
@@ -41,7 +51,11 @@ public interface IndexClient {
   CompletableFuture<UploadInfo> createUpload(long sessionId, BucketRef bucket, UploadInfo upload);
 
   /** Adds or replaces a part, and returns its info as the index stored it. */
-  PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put);
+  PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put, Duration elapsed);
+
+  default PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put) {
+    return putPart(sessionId, bucket, put, Duration.ZERO);
+  }
 
   /**
    * Makes the named parts the key's current version, and returns its info without metadata. A
@@ -69,9 +83,12 @@ public interface IndexClient {
 
   CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query);
 
+  /** Returns the mean delay that the leaders in {@code homeRegion} have just reported, or 0. */
+  long getQueueDelayNanos(String homeRegion, IndexQueue queue);
+
   /** Returns whether every shard of {@code homeRegion} has had a leader in the last seconds. */
   default boolean isReachable(String homeRegion) {
-    return hasAnsweredWithin(homeRegion, Duration.ofSeconds(6));
+    return hasAnsweredWithin(homeRegion, Deadlines.UNREACHABLE_SILENCE);
   }
 
   /**

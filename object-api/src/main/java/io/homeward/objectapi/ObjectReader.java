@@ -23,6 +23,12 @@ public interface ObjectReader extends AutoCloseable {
    */
   CompletableFuture<ByteBuf> read();
 
+  /**
+   * Takes back the last {@code byteCount} bytes of the latest read, so that the next read starts
+   * with them, and frees what was read ahead. No read may be in progress.
+   */
+  void suspend(int byteCount);
+
   /** Cancels reading. A call in progress still ends, with bytes or with a failure. */
   @Override
   void close();

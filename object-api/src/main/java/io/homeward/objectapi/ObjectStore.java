@@ -24,6 +24,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ObjectStore {
   /**
+   * Completes when an authenticated request may start, or fails with {@code SLOW_DOWN}. {@code
+   * accessKeyId} is empty for an anonymous request, and the bucket need not exist.
+   */
+  CompletableFuture<RequestPermit> admitRequest(
+      String accessKeyId, String bucketName, RequestKind kind);
+
+  /**
    * Returns the access key, or empty if a linearizable read of the cluster map does not have it.
    * For a known key the future is already complete.
    */

@@ -173,7 +173,11 @@ public final class S3Server implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_PASS))
+                new ServerChannelRecvByteBufAllocator()
+                    // Otherwise Netty waits for a full read buffer, and accepts one connection per
+                    // pass.
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_PASS))
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES)

@@ -172,15 +172,20 @@ class ConnectionTest {
   }
 
   @Test
-  void refusesOnlyLargeDownloadsWhileSlowViewersFillBuffers() throws IOException {
+  void refusesOnlyLargeDownloadsWhileOthersFillBuffers() throws IOException {
     try (var strict =
         new TestServer(new S3Settings(List.of(), 100, 100_000, LONG_TIMEOUT, LONG_TIMEOUT))) {
       strict.store.putObject("large", new byte[LARGE_SIZE]);
       RawRequest rangeRequest =
           strict.createRequest("GET", "/clips/large").setHeader("range", "bytes=0-99999");
-      try (RawConnection stalled = strict.connect()) {
-        stalled.write(strict.createRequest("GET", "/clips/large").encode());
-        stalled.readResponse(true).assertStatus(200);
+      var readiness = new CompletableFuture<Void>();
+      strict.store.largeReadReadiness = readiness;
+      try (RawConnection first = strict.connect();
+          RawConnection second = strict.connect()) {
+        first.write(strict.createRequest("GET", "/clips/large").encode());
+        waitUntil(() -> assertThat(strict.store.openReaderCount).hasValue(1));
+        second.write(strict.createRequest("GET", "/clips/large").encode());
+        waitUntil(() -> assertThat(strict.store.openReaderCount).hasValue(2));
 
         waitUntil(() -> rangeRequest.send().assertStatus(503));
         startPut(strict, 1).setBody("x").send().assertStatus(200);
@@ -191,6 +196,7 @@ class ConnectionTest {
             .assertStatus(200);
         strict.createRequest("GET", "/clips/k").send().assertStatus(200);
       }
+      strict.runOnLoop(() -> readiness.complete(null));
       waitUntil(() -> rangeRequest.send().assertStatus(206));
     }
   }

@@ -12,6 +12,8 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestKind;
+import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -58,6 +61,9 @@ final class InMemoryObjectStore implements ObjectStore {
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   final AtomicInteger openSinkCount = new AtomicInteger();
   final AtomicInteger openReaderCount = new AtomicInteger();
+  volatile CompletableFuture<Void> largeReadReadiness = completedFuture(null);
+  final AtomicInteger permitCount = new AtomicInteger();
+  final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
   final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
   final AtomicLong readByteCount = new AtomicLong();
@@ -133,6 +139,16 @@ final class InMemoryObjectStore implements ObjectStore {
   public CompletableFuture<UploadSink<PartInfo>> beginPart(
       BucketAccess access, String key, String uploadId, int partNumber, long size) {
     return admission.thenApply(_ -> new Sink<>(content -> storePart(partNumber, content)));
+  }
+
+  @Override
+  public CompletableFuture<RequestPermit> admitRequest(
+      String accessKeyId, String bucketName, RequestKind kind) {
+    if (refusedKinds.contains(kind)) {
+      return fail(Reason.SLOW_DOWN);
+    }
+    permitCount.incrementAndGet();
+    return completedFuture(permitCount::decrementAndGet);
   }
 
   @Override
@@ -373,7 +389,14 @@ final class InMemoryObjectStore implements ObjectStore {
       ByteString next = selected.substring(offset, Math.min(selected.size(), offset + READ_BYTES));
       offset += next.size();
       readByteCount.addAndGet(next.size());
-      return completedFuture(Unpooled.wrappedBuffer(next.toByteArray()));
+      CompletableFuture<Void> readiness =
+          selected.size() > 1 << 20 ? largeReadReadiness : completedFuture(null);
+      return readiness.thenApply(_ -> Unpooled.wrappedBuffer(next.toByteArray()));
+    }
+
+    @Override
+    public void suspend(int byteCount) {
+      offset -= byteCount;
     }
 
     @Override

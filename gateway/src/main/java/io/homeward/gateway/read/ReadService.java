@@ -22,7 +22,9 @@ import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ public final class ReadService {
   private final IndexAccess indexAccess;
   private final SourceReader sources;
   private final Cache<CacheKey, FirstBytes> cache;
+
+  /** The keys whose first bytes are on their way. */
+  private final Set<CacheKey> fetchedKeys = new HashSet<>();
 
   public ReadService(
       GatewaySettings settings,
@@ -79,15 +84,29 @@ public final class ReadService {
           boolean isInlined =
               intent == ReadIntent.PREFETCH && !bucket.homeRegion().equals(context.region());
           FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
+          // The readers of a new, popular object would otherwise all fetch the same bytes.
+          boolean isFetcher = isInlined && cached == null && fetchedKeys.add(cacheKey);
           LookupRequest request =
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
-                  .setMaxInlineBytes(isInlined ? MAX_INLINE_BYTES : 0)
+                  .setMaxInlineBytes(isFetcher || cached != null ? MAX_INLINE_BYTES : 0)
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();
           return index
               .lookUpObject(bucket, request)
-              .thenApply(response -> createReader(bucket, cacheKey, cached, response));
+              .whenComplete(
+                  (_, _) -> {
+                    if (isFetcher) {
+                      fetchedKeys.remove(cacheKey);
+                    }
+                  })
+              .thenApply(
+                  response ->
+                      createReader(
+                          bucket,
+                          cacheKey,
+                          isInlined && cached == null ? cache.getIfPresent(cacheKey) : cached,
+                          response));
         });
   }
 

@@ -1,5 +1,6 @@
 package io.homeward.gateway.read;
 
+import com.google.common.math.LongMath;
 import io.homeward.gateway.common.Failures;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a span of one version: first the bytes that came with the lookup, then its fragments. */
 public final class VersionReader implements ObjectReader {
+  private static final long RESUMED_STREAM_BYTES = 128 << 10;
+
   private final SourceReader sources;
   private final LookupResult lookup;
   private final Optional<Span> span;
@@ -26,8 +29,14 @@ public final class VersionReader implements ObjectReader {
   private ByteBuf firstBytes;
   private @Nullable ExtentStream stream;
 
-  /** The bytes of the span that {@link #firstBytes} and all streams so far cover. */
-  private long locatedLength;
+  /** The latest lookup, and the position of its first fragment. Positions count within the span. */
+  private LookupResult page;
+
+  private long pagePosition;
+  private long position;
+
+  /** Bounds the read-ahead of a reader that was suspended, and is likely to be suspended again. */
+  private long maxStreamBytes = Long.MAX_VALUE;
 
   private boolean isClosed;
 
@@ -43,7 +52,7 @@ public final class VersionReader implements ObjectReader {
     this.span = span;
     this.firstBytes = firstBytes;
     this.lookUpSpan = lookUpSpan;
-    locatedLength = firstBytes.readableBytes();
+    page = lookup;
   }
 
   public LookupResult getLookup() {
@@ -67,6 +76,30 @@ public final class VersionReader implements ObjectReader {
 
   @Override
   public CompletableFuture<ByteBuf> read() {
+    return readNextBytes()
+        .thenApply(
+            bytes -> {
+              position += bytes.readableBytes();
+              return bytes;
+            });
+  }
+
+  @Override
+  public void suspend(int byteCount) {
+    position -= byteCount;
+    maxStreamBytes = RESUMED_STREAM_BYTES;
+    closeStream();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    firstBytes.release();
+    firstBytes = Unpooled.EMPTY_BUFFER;
+    closeStream();
+  }
+
+  private CompletableFuture<ByteBuf> readNextBytes() {
     if (firstBytes.isReadable()) {
       ByteBuf bytes = firstBytes;
       firstBytes = Unpooled.EMPTY_BUFFER;
@@ -75,37 +108,36 @@ public final class VersionReader implements ObjectReader {
     if (stream != null && stream.hasNext()) {
       return Failures.translate(stream.readNext());
     }
-    if (stream == null && FragmentCursor.sumLengths(lookup.getFragmentsList()) > locatedLength) {
-      return readFragments(lookup, locatedLength);
+    if (position < pagePosition + FragmentCursor.sumLengths(page.getFragmentsList())) {
+      return readPage();
     }
     Span whole = span.orElseThrow();
     return lookUpSpan
-        .apply(new Span(whole.offset() + locatedLength, whole.length() - locatedLength))
-        .thenCompose(page -> readFragments(page, 0));
+        .apply(new Span(whole.offset() + position, whole.length() - position))
+        .thenCompose(
+            nextPage -> {
+              page = nextPage;
+              pagePosition = position;
+              return readPage();
+            });
   }
 
-  @Override
-  public void close() {
-    isClosed = true;
-    firstBytes.release();
-    firstBytes = Unpooled.EMPTY_BUFFER;
-    if (stream != null) {
-      stream.close();
-    }
-  }
-
-  private CompletableFuture<ByteBuf> readFragments(LookupResult page, long skippedLength) {
+  private CompletableFuture<ByteBuf> readPage() {
     if (isClosed) {
       return CompletableFuture.failedFuture(Failures.createUnavailable("The read was cancelled."));
     }
+    closeStream();
+    var cursor = new FragmentCursor(page.getFragmentsList());
+    cursor.takeBytes(position - pagePosition);
+    stream = sources.openStream(cursor.takeBytes(maxStreamBytes), page.getLocationsList());
+    maxStreamBytes = LongMath.saturatedMultiply(maxStreamBytes, 4);
+    return Failures.translate(stream.readNext());
+  }
+
+  private void closeStream() {
     if (stream != null) {
       stream.close();
+      stream = null;
     }
-    var cursor = new FragmentCursor(page.getFragmentsList());
-    cursor.takeBytes(skippedLength);
-    var fragments = cursor.takeBytes(Long.MAX_VALUE);
-    locatedLength += FragmentCursor.sumLengths(fragments);
-    stream = sources.openStream(fragments, page.getLocationsList());
-    return Failures.translate(stream.readNext());
   }
 }

@@ -1,6 +1,10 @@
 package io.homeward.gateway.session;
 
 import io.homeward.common.Cancellable;
+import io.homeward.common.Deadlines;
+import io.homeward.common.load.DelayMeter;
+import io.homeward.common.load.HedgeBudget;
+import io.homeward.common.load.LatencyEstimator;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -33,10 +37,7 @@ public final class ChunkWriter implements Append.Listener {
   /**
    * How long a chunk waits for an extent or an append before an unreachable home region fails it.
    */
-  private static final long CUT_OFF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** With the 500 ms between checks, gives a 503 within 5 s of the last byte. */
-  private static final Duration MAX_INDEX_SILENCE = Duration.ofMillis(4200);
+  private static final long CUT_OFF_TIMEOUT_NANOS = 2 * Deadlines.CHECK_INTERVAL.toNanos();
 
   /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
@@ -53,9 +54,11 @@ public final class ChunkWriter implements Append.Listener {
   private final IndexClient index;
   private final Session session;
   private final Map<String, RegionExtents> extentsByRegion = new LinkedHashMap<>();
-  private final Map<ChunkKind, HedgeDelay> hedgeDelays = new EnumMap<>(ChunkKind.class);
-  private final HedgeDelay relayedHedgeDelay = new HedgeDelay(MIN_RELAYED_HEDGE_DELAY);
-  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final Map<ChunkKind, LatencyEstimator> latencies = new EnumMap<>(ChunkKind.class);
+  private final LatencyEstimator relayedLatency = createEstimator(MIN_RELAYED_HEDGE_DELAY);
+  private final HedgeBudget hedgeBudget =
+      new HedgeBudget(/* callsPerHedge= */ 10, /* reserveCount= */ 128);
+  private final DelayMeter smallAppendDelay = new DelayMeter();
   private final Set<Chunk> unfinishedChunks = new LinkedHashSet<>();
 
   /** One timer serves all chunks, since a timer per chunk would cost a wake-up per upload. */
@@ -80,6 +83,11 @@ public final class ChunkWriter implements Append.Listener {
     return session;
   }
 
+  /** Returns how long small uploads have just waited for the nodes of this region. */
+  public long getAppendDelayNanos() {
+    return smallAppendDelay.getNanos(context.getNanoTime());
+  }
+
   public RegionExtents getExtents(RegionStatus region) {
     RegionExtents extents = extentsByRegion.get(region.getName());
     if (extents == null) {
@@ -92,7 +100,7 @@ public final class ChunkWriter implements Append.Listener {
 
   public void writeChunk(Chunk chunk) {
     chunk.createdNanos = context.getNanoTime();
-    hedgeBudget.recordChunk();
+    hedgeBudget.recordCall();
     unfinishedChunks.add(chunk);
     if (session.acceptsUploads()) {
       sendChunk(chunk, chunk.createdNanos);
@@ -134,7 +142,12 @@ public final class ChunkWriter implements Append.Listener {
   @Override
   public void onSynced(Append append, StoredRange range) {
     Chunk chunk = append.getChunk();
-    getHedgeDelay(chunk, range.extent()).addSample(context.getNanoTime() - range.sentNanos());
+    long nowNanos = context.getNanoTime();
+    LatencyEstimator latency = getLatency(chunk, range.extent());
+    latency.addSample(nowNanos - range.sentNanos());
+    if (latency != relayedLatency && chunk.kind == ChunkKind.SMALL) {
+      smallAppendDelay.addSample(nowNanos - range.sentNanos(), nowNanos);
+    }
     cancelChunk(chunk);
     chunk.listener.onStored(chunk, range);
   }
@@ -197,7 +210,7 @@ public final class ChunkWriter implements Append.Listener {
     }
     var append = new Append(context, chunk, extent, this, nowNanos);
     chunk.appends.add(append);
-    long delayNanos = getHedgeDelay(chunk, extent).getNanos() * chunk.appends.size();
+    long delayNanos = getLatency(chunk, extent).getHedgeDelayNanos() * chunk.appends.size();
     setDueTime(chunk, nowNanos + delayNanos, nowNanos);
     append.send();
   }
@@ -219,7 +232,7 @@ public final class ChunkWriter implements Append.Listener {
 
   private boolean isCutOff(Chunk chunk, long nowNanos) {
     return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
-        && !index.hasAnsweredWithin(session.getHomeRegion(), MAX_INDEX_SILENCE);
+        && !index.hasAnsweredWithin(session.getHomeRegion(), Deadlines.MAX_HOME_SILENCE);
   }
 
   private void sendWaitingChunks() {
@@ -272,14 +285,18 @@ public final class ChunkWriter implements Append.Listener {
     }
   }
 
-  private HedgeDelay getHedgeDelay(Chunk chunk, OpenExtent extent) {
+  private static LatencyEstimator createEstimator(Duration minHedgeDelay) {
+    return new LatencyEstimator(Duration.ZERO, minHedgeDelay, Duration.ZERO);
+  }
+
+  private LatencyEstimator getLatency(Chunk chunk, OpenExtent extent) {
     if (!extent.getLocation().getRegion().equals(context.region())) {
-      return relayedHedgeDelay;
+      return relayedLatency;
     }
-    return hedgeDelays.computeIfAbsent(
+    return latencies.computeIfAbsent(
         chunk.kind,
         kind ->
-            new HedgeDelay(
+            createEstimator(
                 settings
                     .minHedgeDelay()
                     .multipliedBy(kind == ChunkKind.SMALL ? 1 : LARGE_HEDGE_DELAY_FACTOR)));

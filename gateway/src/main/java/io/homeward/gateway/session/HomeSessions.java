@@ -1,5 +1,6 @@
 package io.homeward.gateway.session;
 
+import io.homeward.common.Deadlines;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.SessionIds;
 import io.homeward.gateway.common.Failures;
@@ -20,7 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class HomeSessions {
   private static final Logger LOG = LoggerFactory.getLogger(HomeSessions.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final GatewayContext context;
   private final ExtentCatalogClient catalog;
@@ -50,10 +50,15 @@ public final class HomeSessions {
     return writer;
   }
 
+  public long getAppendDelayNanos(String homeRegion) {
+    ChunkWriter writer = writersByHome.get(homeRegion);
+    return writer == null ? 0 : writer.getAppendDelayNanos();
+  }
+
   /** Waits a few seconds for a session and for the home region to be reachable. */
   public CompletableFuture<ChunkWriter> awaitWriter(String homeRegion) {
     var result = new CompletableFuture<ChunkWriter>();
-    pollWriter(homeRegion, context.getNanoTime() + MAX_WAIT_NANOS, result);
+    pollWriter(homeRegion, context.getNanoTime() + Deadlines.MAX_START_WAIT.toNanos(), result);
     return result;
   }
 

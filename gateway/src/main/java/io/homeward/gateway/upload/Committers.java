@@ -35,7 +35,8 @@ public final class Committers {
               .setCondition(condition)
               .setVerifyDurability(content.isOld())
               .addAllInspectedReplicas(content.inspectedReplicas())
-              .build());
+              .build(),
+          content.sinceLastByte());
     };
   }
 
@@ -60,7 +61,8 @@ public final class Committers {
               .addAllFragments(content.fragments())
               .setVerifyDurability(content.isOld())
               .addAllInspectedReplicas(content.inspectedReplicas())
-              .build());
+              .build(),
+          content.sinceLastByte());
     };
   }
 

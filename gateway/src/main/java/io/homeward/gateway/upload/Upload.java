@@ -43,7 +43,8 @@ public final class Upload<T> implements UploadSink<T> {
       Checksum checksum,
       List<Fragment> fragments,
       boolean isOld,
-      List<ReplicaInfo> inspectedReplicas) {}
+      List<ReplicaInfo> inspectedReplicas,
+      Duration sinceLastByte) {}
 
   /** Sends the index write that hands over an upload's ranges. */
   @FunctionalInterface
@@ -58,6 +59,8 @@ public final class Upload<T> implements UploadSink<T> {
   private final BucketAccess access;
   private final UploadBody body;
   private final Committer<T> committer;
+
+  private long lastByteNanos;
 
   /** Of the latest write. A write is repeated only after the one before it was rejected. */
   private CompletableFuture<Resolution> resolution =
@@ -91,8 +94,8 @@ public final class Upload<T> implements UploadSink<T> {
 
   @Override
   public CompletableFuture<T> commit(ByteString md5, Checksum checksum) {
-    long lastByteNanos = context.getNanoTime();
-    return body.finish().thenCompose(_ -> commitStoredBody(md5, checksum, lastByteNanos));
+    lastByteNanos = context.getNanoTime();
+    return body.finish().thenCompose(_ -> commitStoredBody(md5, checksum));
   }
 
   @Override
@@ -100,8 +103,7 @@ public final class Upload<T> implements UploadSink<T> {
     body.abort();
   }
 
-  private CompletableFuture<T> commitStoredBody(
-      ByteString md5, Checksum checksum, long lastByteNanos) {
+  private CompletableFuture<T> commitStoredBody(ByteString md5, Checksum checksum) {
     long syncedNanos = context.getNanoTime();
     metrics.syncWait().record(syncedNanos - lastByteNanos, NANOSECONDS);
     return inspectOldReplicas(syncedNanos)
@@ -155,7 +157,8 @@ public final class Upload<T> implements UploadSink<T> {
             checksum,
             body.listFragments(),
             body.hasBytesSentBefore(limitNanos),
-            inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of());
+            inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
+            Duration.ofNanos(context.getNanoTime() - lastByteNanos));
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {
       LOG.debug("Sent the commit of an upload with size={}", content.size());

@@ -114,6 +114,13 @@ public final class UploadService {
                     session -> session.watchForExpiry(write.apply(session.getId(), bucket))));
   }
 
+  /**
+   * Returns how long the small uploads for {@code homeRegion} have just waited for nearby nodes.
+   */
+  public long getAppendDelayNanos(String homeRegion) {
+    return sessions.getAppendDelayNanos(homeRegion);
+  }
+
   /** Does the periodic work, and returns the homes for which an upload would start at once. */
   public List<String> maintainSessions(ClusterSnapshot snapshot, List<String> homeRegions) {
     isInService =

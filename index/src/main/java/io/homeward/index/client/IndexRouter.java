@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.ShardControl;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
 import io.homeward.index.IndexException;
@@ -35,9 +36,6 @@ import java.util.function.Supplier;
  * client's scheduler. Futures fail with an {@link IndexException}.
  */
 public final class IndexRouter implements ShardRouter, AutoCloseable {
-  /** Leaves room for a leader election, and for a 503 within 5 s of an upload's last byte. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(3500);
-
   private final RpcClient rpcClient;
   private final ClusterView clusterView;
   private final RouteTable routes;
@@ -103,6 +101,12 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return runQueryWithPayload(shardId, query).thenApply(Envelope::message);
   }
 
+  /** Like {@link #runQuery(int, Query.Builder)}, on behalf of a request with a deadline. */
+  public CompletableFuture<QueryResult> runQuery(
+      int shardId, Query.Builder query, long deadlineNanos) {
+    return runQueryWithPayload(shardId, query, deadlineNanos).thenApply(Envelope::message);
+  }
+
   /** Samples the clock of a new leader, whose deadlines this node may have to translate. */
   public void sampleLeader(int nodeId) {
     routes.pollNode(nodeId);
@@ -120,6 +124,11 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   }
 
   CompletableFuture<Envelope<QueryResult>> runQueryWithPayload(int shardId, Query.Builder query) {
+    return runQueryWithPayload(shardId, query, createDeadlineNanos());
+  }
+
+  private CompletableFuture<Envelope<QueryResult>> runQueryWithPayload(
+      int shardId, Query.Builder query, long deadlineNanos) {
     Supplier<ShardRequest> createRequest =
         () -> {
           var request =
@@ -131,7 +140,7 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
           }
           return request;
         };
-    return callShard(shardId, createRequest, createDeadlineNanos())
+    return callShard(shardId, createRequest, deadlineNanos)
         .thenApply(
             response -> {
               QueryResult result = response.message().getQueryResult();
@@ -158,11 +167,15 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   }
 
   long createDeadlineNanos() {
-    return getScheduler().getNanoTime() + REQUEST_TIMEOUT.toNanos();
+    return getScheduler().getNanoTime() + Deadlines.INDEX_REQUEST.toNanos();
   }
 
   Optional<LogPosition> findLastCommit(int shardId) {
     return Optional.ofNullable(routes.findRoute(shardId)).flatMap(ShardRoute::findLastCommit);
+  }
+
+  QueueDelays getQueueDelays(String homeRegion) {
+    return routes.getQueueDelays(homeRegion);
   }
 
   Optional<ShardClock> findClock(int shardId) {

@@ -36,6 +36,7 @@ final class RouteTable implements Cancellable {
   private final ClusterHealth health;
   private final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
   private final Map<String, DuplicationPolicy> duplicationByRegion = new TreeMap<>();
+  private final Map<String, QueueDelays> queueDelaysByRegion = new TreeMap<>();
   private final Set<Integer> polledNodeIds = new HashSet<>();
   private final Cancellable timer;
   private long mapVersion = -1;
@@ -52,6 +53,10 @@ final class RouteTable implements Cancellable {
   @Nullable ShardRoute findRoute(int shardId) {
     followMap();
     return routesByShardId.get(shardId);
+  }
+
+  QueueDelays getQueueDelays(String homeRegion) {
+    return queueDelaysByRegion.computeIfAbsent(homeRegion, _ -> new QueueDelays());
   }
 
   /** Asks {@code nodeId} for the leaders that it knows, and for its clocks. */
@@ -116,7 +121,10 @@ final class RouteTable implements Cancellable {
               shard.getHomeRegion(), _ -> new DuplicationPolicy(scheduler.getNanoTime()));
       ShardRoute route =
           routesByShardId.computeIfAbsent(
-              shard.getId(), _ -> new ShardRoute(shard, health, duplication));
+              shard.getId(),
+              _ ->
+                  new ShardRoute(
+                      shard, health, duplication, getQueueDelays(shard.getHomeRegion())));
       route.updatePlacement(shard);
       route.getHostNodeIds().forEach(id -> rpcClient.keepConnected(id, TrafficClass.CONTROL));
     }

@@ -10,7 +10,6 @@ import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -56,7 +55,7 @@ final class ShardCall {
 
   /** The result fails with {@code UNAVAILABLE}, and never before the deadline. */
   CompletableFuture<Envelope<ShardResponse>> start() {
-    route.getHedgeBudget().observeCall();
+    route.observeCall();
     sendAttempt();
     return result;
   }
@@ -72,7 +71,11 @@ final class ShardCall {
                   .formatted(route.getShardId())));
       return;
     }
-    ShardRequest request = createRequest.get();
+    long timeoutNanos = deadlineNanos - sentNanos;
+    ShardRequest request =
+        createRequest.get().toBuilder()
+            .setTimeoutMillis((int) Math.max(1, timeoutNanos / 1_000_000))
+            .build();
     RequestClass requestClass = RequestClass.classify(request);
     var options =
         new CallOptions(
@@ -88,28 +91,40 @@ final class ShardCall {
           attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
       int attempt = ++attemptCount;
       int nodeId = lastNodeId;
-      if (attempt == 1 && requestClass.getTrafficClass() == TrafficClass.CONTROL) {
+      // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
+      if (attempt == 1 && (requestClass == RequestClass.SMALL || !request.getQuery().hasLookup())) {
         holderNodeId = nodeId;
       }
       rpcClient
           .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
           .whenComplete(
-              (response, _) -> finishAttempt(attempt, nodeId, requestClass, sentNanos, response));
+              (response, _) -> finishAttempt(attempt, nodeId, request, sentNanos, response));
     }
   }
 
   private void finishAttempt(
       int attempt,
       int nodeId,
-      RequestClass requestClass,
+      ShardRequest request,
       long sentNanos,
       @Nullable Envelope<ShardResponse> response) {
     if (response != null) {
       long nowNanos = scheduler.getNanoTime();
       route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
+        RequestClass requestClass = RequestClass.classify(request);
         if (attempt == 1) {
-          route.getHedgeBudget().observeAnswer(nodeId, nowNanos);
+          route.observeAnswer(nodeId, nowNanos);
+          if (response.message().getLeader().getNodeId() == nodeId) {
+            long lateNanos =
+                nowNanos
+                    - sentNanos
+                    - route.getHedgeDelayNanos()
+                    - requestClass.getExtraDelayNanos();
+            route
+                .getQueueDelays()
+                .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
+          }
         }
         if (requestClass == RequestClass.SMALL && attempt == 1) {
           route.observeLatency(sentNanos, nowNanos);
@@ -152,7 +167,7 @@ final class ShardCall {
 
   private void handleTimer() {
     long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - deadlineNanos >= 0 || route.getHedgeBudget().tryHedge(holderNodeId, nowNanos)) {
+    if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, nowNanos)) {
       timedAttemptCount++;
       sendAttempt();
     } else {

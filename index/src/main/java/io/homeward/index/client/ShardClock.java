@@ -35,6 +35,10 @@ final class ShardClock {
     return lastSample != null && lastSample.receivedNanos() - nanos >= 0;
   }
 
+  long getSilenceNanos(long nowNanos) {
+    return lastSample == null ? Long.MAX_VALUE : nowNanos - lastSample.receivedNanos();
+  }
+
   /** Returns a time that the leader's clock has passed by the local instant {@code nanos}. */
   Optional<ShardTime> findTimePassedBy(long nanos) {
     Sample sample = lastSample;

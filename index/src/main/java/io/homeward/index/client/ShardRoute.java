@@ -2,6 +2,8 @@ package io.homeward.index.client;
 
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.load.HedgeBudget;
+import io.homeward.common.load.LatencyEstimator;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.ShardLeader;
@@ -12,22 +14,31 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router knows about one shard: its replicas, its leader, its clock and its latency. */
 final class ShardRoute {
-  private static final long MIN_HEDGE_MARGIN_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long INITIAL_LATENCY_NANOS = Duration.ofMillis(300).toNanos();
+  private static final Duration MIN_HEDGE_MARGIN = Duration.ofMillis(50);
+  private static final Duration INITIAL_LATENCY = Duration.ofMillis(300);
+
+  /** A node that has answered within this time is slow rather than dead. */
+  private static final long SILENCE_NANOS = Duration.ofMillis(200).toNanos();
 
   private final int shardId;
   private final ClusterHealth health;
   private final DuplicationPolicy duplication;
-  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final QueueDelays queueDelays;
+  private final HedgeBudget hedgeBudget =
+      new HedgeBudget(/* callsPerHedge= */ 10, /* reserveCount= */ 20);
+  private final LatencyEstimator latency =
+      new LatencyEstimator(INITIAL_LATENCY, Duration.ZERO, MIN_HEDGE_MARGIN);
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
   private @Nullable LogPosition lastCommit;
-  private long minLatencyNanos;
-  private long meanLatencyNanos;
-  private long latencyDeviationNanos;
+  private long minLatencyNanos = Long.MAX_VALUE;
+  private int answeringNodeId;
+  private long answeredNanos;
 
-  ShardRoute(Shard shard, ClusterHealth health, DuplicationPolicy duplication) {
+  ShardRoute(
+      Shard shard, ClusterHealth health, DuplicationPolicy duplication, QueueDelays queueDelays) {
+    this.queueDelays = queueDelays;
     this.duplication = duplication;
     this.health = health;
     shardId = shard.getId();
@@ -95,36 +106,53 @@ final class ShardRoute {
   /** Nothing is duplicated within a region, where resending is quick, or to an overloaded shard. */
   boolean shouldDuplicate(long nowNanos) {
     return minLatencyNanos > DuplicationPolicy.STALL_NANOS
-        && meanLatencyNanos < 2 * minLatencyNanos
+        && latency.getMeanNanos() / 2 < minLatencyNanos
         && duplication.shouldDuplicate(nowNanos);
   }
 
-  HedgeBudget getHedgeBudget() {
-    return hedgeBudget;
+  QueueDelays getQueueDelays() {
+    return queueDelays;
+  }
+
+  void observeCall() {
+    hedgeBudget.recordCall();
+  }
+
+  void observeAnswer(int nodeId, long nowNanos) {
+    answeringNodeId = nodeId;
+    answeredNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether a request that {@code nodeId} has not answered may be sent again now. Hedges
+   * add to a slow node's load, so they have a budget. Requests to a silent node are always hedged.
+   */
+  boolean tryHedge(int nodeId, long nowNanos) {
+    if (nodeId != answeringNodeId || nowNanos - answeredNanos > SILENCE_NANOS) {
+      return true;
+    }
+    if (!hedgeBudget.allowsHedge()) {
+      return false;
+    }
+    hedgeBudget.recordHedge();
+    return true;
   }
 
   DuplicationPolicy getDuplication() {
     return duplication;
   }
 
-  /** Smooths the latency as TCP does its round trip time. One long stall counts only in part. */
   void observeLatency(long sentNanos, long receivedNanos) {
-    long nanos = Math.min(receivedNanos - sentNanos, 2 * getHedgeDelayNanos());
-    if (meanLatencyNanos == 0) {
-      meanLatencyNanos = nanos;
-      minLatencyNanos = nanos;
-    }
+    long nanos = receivedNanos - sentNanos;
+    latency.addSample(nanos);
     minLatencyNanos = Math.min(minLatencyNanos, nanos);
-    if (nanos - meanLatencyNanos > DuplicationPolicy.STALL_NANOS) {
+    if (nanos - latency.getMeanNanos() > DuplicationPolicy.STALL_NANOS) {
       duplication.observeLateResponse(receivedNanos);
     }
-    latencyDeviationNanos += (Math.abs(nanos - meanLatencyNanos) - latencyDeviationNanos) / 8;
-    meanLatencyNanos += (nanos - meanLatencyNanos) / 16;
   }
 
   /** Returns how long a small request takes at most, unless something is wrong. */
   long getHedgeDelayNanos() {
-    return (meanLatencyNanos == 0 ? INITIAL_LATENCY_NANOS : meanLatencyNanos)
-        + Math.max(MIN_HEDGE_MARGIN_NANOS, 4 * latencyDeviationNanos);
+    return latency.getHedgeDelayNanos();
   }
 }

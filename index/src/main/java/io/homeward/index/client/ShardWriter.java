@@ -1,5 +1,8 @@
 package io.homeward.index.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.index.IndexException;
 import io.homeward.index.PendingWrite;
@@ -10,6 +13,7 @@ import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.Write;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -33,6 +37,7 @@ final class ShardWriter {
   private final IndexRouter router;
   private final int shardId;
   private final Counter unavailableWriteCounter;
+  private final Timer linkWait;
   private final BitSet usedSlots = new BitSet();
 
   /** Writes with ranges that were answered as unavailable, and have no abort in flight. */
@@ -41,14 +46,15 @@ final class ShardWriter {
   private long nextSequence = 1;
   private int abortCount;
 
-  ShardWriter(IndexRouter router, int shardId, Counter unavailableWriteCounter) {
+  ShardWriter(IndexRouter router, int shardId, Counter unavailableWriteCounter, Timer linkWait) {
+    this.linkWait = linkWait;
     this.unavailableWriteCounter = unavailableWriteCounter;
     this.router = router;
     this.shardId = shardId;
   }
 
   /** Completes the identity and the deadline of {@code write}, and sends it. */
-  PendingWrite<CommandResult> submitWrite(Write.Builder write) {
+  PendingWrite<CommandResult> submitWrite(Write.Builder write, Duration elapsed) {
     var outcome =
         new PendingWrite<CommandResult>(new CompletableFuture<>(), new CompletableFuture<>());
     int slot = usedSlots.nextClearBit(0);
@@ -62,7 +68,7 @@ final class ShardWriter {
                   "%d writes wait for index shard %d".formatted(MAX_SLOT_COUNT, shardId)));
     } else {
       usedSlots.set(slot);
-      sendWrite(new ActiveWrite(write.setRequestSlot(slot), router.createDeadlineNanos(), outcome));
+      sendWrite(new ActiveWrite(write.setRequestSlot(slot), createDeadlineNanos(elapsed), outcome));
     }
     return outcome;
   }
@@ -74,13 +80,26 @@ final class ShardWriter {
     ended.forEach(each -> resolveWrite(each, Resolution.UNKNOWN));
   }
 
+  /** The time that the client has already waited counts only as far as the shard was silent. */
+  private long createDeadlineNanos(Duration elapsed) {
+    long nowNanos = router.getScheduler().getNanoTime();
+    long silenceNanos =
+        router.findClock(shardId).map(clock -> clock.getSilenceNanos(nowNanos)).orElse(0L);
+    long remainingNanos = Deadlines.GIVE_UP.toNanos() - Math.min(elapsed.toNanos(), silenceNanos);
+    return nowNanos + Math.min(Deadlines.INDEX_REQUEST.toNanos(), remainingNanos);
+  }
+
   private void sendWrite(ActiveWrite active) {
     active.write().setSequence(nextSequence++);
+    long sentNanos = router.getScheduler().getNanoTime();
     router
         .callShard(shardId, () -> createRequest(active), active.deadlineNanos())
         .whenComplete(
             (response, failure) -> {
               if (response != null) {
+                long serviceNanos = 1000L * response.message().getServiceMicros();
+                linkWait.record(
+                    router.getScheduler().getNanoTime() - sentNanos - serviceNanos, NANOSECONDS);
                 finishWrite(active, response.message().getCommandResult());
               } else {
                 abandonWrite(active);

@@ -3,9 +3,11 @@ package io.homeward.index.client;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
+import io.homeward.common.WaitStage;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexClient;
 import io.homeward.index.IndexException;
+import io.homeward.index.IndexQueue;
 import io.homeward.index.KeyHash;
 import io.homeward.index.PendingWrite;
 import io.homeward.protocol.cluster.Shard;
@@ -35,6 +37,7 @@ import io.homeward.rpc.Envelope;
 import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,21 +51,25 @@ import java.util.function.Function;
 public final class ShardedIndexClient implements IndexClient {
   private final IndexRouter router;
   private final Counter unavailableWriteCounter;
+  private final Timer linkWait;
   private final Map<Integer, ShardWriter> writersByShardId = new TreeMap<>();
   private int listingCount;
 
   public ShardedIndexClient(IndexRouter router, MeterRegistry meters) {
     this.router = router;
+    linkWait = WaitStage.LINK.register(meters);
     unavailableWriteCounter = meters.counter("homeward.index.writes.unavailable");
     router.getClusterView().addListener(router.getScheduler(), this::openReadConnections);
     router.getScheduler().execute(() -> openReadConnections(getSnapshot()));
   }
 
   @Override
-  public PendingWrite<ObjectInfo> putObject(long sessionId, BucketRef bucket, PutObject put) {
+  public PendingWrite<ObjectInfo> putObject(
+      long sessionId, BucketRef bucket, PutObject put, Duration elapsed) {
     checkFragments(put.getFragmentsList(), put.getInfo().getSize());
     return mapAnswer(
-        submitWrite(bucket, put.getKey(), createWrite(sessionId, bucket).setPutObject(put)),
+        submitWrite(
+            bucket, put.getKey(), createWrite(sessionId, bucket).setPutObject(put), elapsed),
         result ->
             put.getInfo().toBuilder()
                 .setVersion(result.getVersion())
@@ -116,10 +123,11 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
-  public PendingWrite<PartInfo> putPart(long sessionId, BucketRef bucket, PutPart put) {
+  public PendingWrite<PartInfo> putPart(
+      long sessionId, BucketRef bucket, PutPart put, Duration elapsed) {
     checkFragments(put.getFragmentsList(), put.getPart().getSize());
     return mapAnswer(
-        submitWrite(bucket, put.getKey(), createWrite(sessionId, bucket).setPutPart(put)),
+        submitWrite(bucket, put.getKey(), createWrite(sessionId, bucket).setPutPart(put), elapsed),
         result ->
             put.getPart().toBuilder().setLastModifiedMillis(result.getModifiedMillis()).build());
   }
@@ -180,6 +188,14 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
+  public long getQueueDelayNanos(String homeRegion, IndexQueue queue) {
+    return router
+        .getQueueDelays(homeRegion)
+        .getMeter(queue)
+        .getNanos(router.getScheduler().getNanoTime());
+  }
+
+  @Override
   public boolean hasAnsweredWithin(String homeRegion, Duration age) {
     for (Shard shard : getSnapshot().getShards(homeRegion)) {
       if (!router.hasAnsweredWithin(shard.getId(), age)) {
@@ -204,11 +220,16 @@ public final class ShardedIndexClient implements IndexClient {
 
   private PendingWrite<CommandResult> submitWrite(
       BucketRef bucket, String key, Write.Builder write) {
+    return submitWrite(bucket, key, write, Duration.ZERO);
+  }
+
+  private PendingWrite<CommandResult> submitWrite(
+      BucketRef bucket, String key, Write.Builder write, Duration elapsed) {
     return writersByShardId
         .computeIfAbsent(
             KeyHash.getShardId(getSnapshot(), bucket, key),
-            shardId -> new ShardWriter(router, shardId, unavailableWriteCounter))
-        .submitWrite(write);
+            shardId -> new ShardWriter(router, shardId, unavailableWriteCounter, linkWait))
+        .submitWrite(write, elapsed);
   }
 
   private void openReadConnections(ClusterSnapshot snapshot) {

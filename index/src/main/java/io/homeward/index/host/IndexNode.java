@@ -1,11 +1,13 @@
 package io.homeward.index.host;
 
+import com.google.common.primitives.Ints;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.GroupRegistry;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.load.LoopDelayProbe;
 import io.homeward.consensus.GroupHost;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Shard;
@@ -45,6 +47,7 @@ public final class IndexNode {
   private final List<ShardLoop> loops;
   private final IndexSettings settings;
   private final Scheduler scheduler;
+  private final List<LoopDelayProbe> loopDelays;
   private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
   private CompletableFuture<?> removals = CompletableFuture.completedFuture(null);
   private Cancellable mapSubscription = () -> {};
@@ -63,6 +66,10 @@ public final class IndexNode {
     this.loops = List.copyOf(loops);
     this.settings = settings;
     scheduler = loops.getFirst().router().getScheduler();
+    loopDelays =
+        loops.stream()
+            .map(loop -> new LoopDelayProbe(loop.router().getScheduler(), _ -> {}))
+            .toList();
   }
 
   /** Returns at once. Requests wait, briefly, until their shard has a leader. */
@@ -95,9 +102,35 @@ public final class IndexNode {
 
   private CompletableFuture<Envelope<ShardResponse>> callShard(ShardRequest request) {
     HostedShard shard = shardsById.get(request.getShardId());
-    return shard == null
-        ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()))
-        : shard.call(replica -> replica.handleRequest(request));
+    if (shard == null) {
+      return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
+    }
+    long arrivalNanos = scheduler.getNanoTime();
+    long loopDelayNanos = pollLoopDelayNanos(arrivalNanos);
+    return shard
+        .call(replica -> replica.handleRequest(request))
+        .thenApply(response -> addDelays(response, arrivalNanos, loopDelayNanos));
+  }
+
+  /** A request has passed the loop of its connection and the first loop before it is seen here. */
+  private long pollLoopDelayNanos(long nowNanos) {
+    long maxNanos = 0;
+    for (LoopDelayProbe probe : loopDelays) {
+      maxNanos = Math.max(maxNanos, probe.pollNanos(nowNanos));
+    }
+    return maxNanos;
+  }
+
+  private Envelope<ShardResponse> addDelays(
+      Envelope<ShardResponse> response, long arrivalNanos, long loopDelayNanos) {
+    ShardResponse message = response.message();
+    long serviceNanos = scheduler.getNanoTime() - arrivalNanos;
+    return new Envelope<>(
+        message.toBuilder()
+            .setServiceMicros(Ints.saturatedCast(serviceNanos / 1000))
+            .setQueueMicros(Ints.saturatedCast(message.getQueueMicros() + loopDelayNanos / 1000))
+            .build(),
+        response.payload());
   }
 
   private CompletableFuture<GetLeadersResponse> getLeaders() {

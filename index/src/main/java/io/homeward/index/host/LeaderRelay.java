@@ -1,10 +1,13 @@
 package io.homeward.index.host;
 
+import com.google.common.collect.Comparators;
 import io.homeward.common.Cancellable;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.Leadership;
 import io.homeward.index.IndexMethods;
+import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderRelay {
   private static final int MAX_WAITING_COUNT = 65_536;
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Deadlines.MAX_START_WAIT;
   private static final CallOptions FORWARD_OPTIONS = new CallOptions(TrafficClass.CONTROL, TIMEOUT);
   private static final Envelope<ShardResponse> NO_ANSWER =
       Envelope.of(ShardResponse.getDefaultInstance());
@@ -59,15 +62,33 @@ final class LeaderRelay {
               if (!(Futures.unwrap(failure) instanceof ConsensusException refusal)) {
                 return CompletableFuture.failedFuture(failure);
               }
-              return refusal.getReason() == ConsensusException.Reason.OVERLOADED
-                  ? CompletableFuture.completedFuture(NO_ANSWER)
-                  : awaitLeader(request);
+              if (refusal.getReason() != ConsensusException.Reason.OVERLOADED) {
+                return awaitLeader(request);
+              }
+              // Only a logged result settles a write, since another copy of it may be on its way.
+              boolean isClientRead = request.getQuery().getBucketId() != 0;
+              return CompletableFuture.completedFuture(
+                  isClientRead ? createOverloadRefusal() : NO_ANSWER);
             });
+  }
+
+  /** Returns how long the caller waits for an answer, but at most {@link #TIMEOUT}. */
+  static Duration getTimeout(ShardRequest request) {
+    Duration callerTimeout = Duration.ofMillis(request.getTimeoutMillis());
+    return callerTimeout.isPositive() ? Comparators.min(callerTimeout, TIMEOUT) : TIMEOUT;
   }
 
   /** Sends every waiting request to the new leader, even if the old one may still answer. */
   void handleLeadershipChange() {
     List.copyOf(waitingRequests).forEach(WaitingRequest::sendToLeader);
+  }
+
+  private Envelope<ShardResponse> createOverloadRefusal() {
+    return Envelope.of(
+        ShardResponse.newBuilder()
+            .setQueryResult(ListingQueue.OVERLOADED)
+            .setLeader(ShardLeader.newBuilder().setNodeId(nodeId))
+            .build());
   }
 
   private CompletableFuture<Envelope<ShardResponse>> awaitLeader(ShardRequest request) {
@@ -90,7 +111,7 @@ final class LeaderRelay {
 
     WaitingRequest(ShardRequest request) {
       this.request = request;
-      timer = rpcClient.getScheduler().schedule(TIMEOUT, () -> finish(NO_ANSWER));
+      timer = rpcClient.getScheduler().schedule(getTimeout(request), () -> finish(NO_ANSWER));
     }
 
     void sendToLeader() {

@@ -46,6 +46,7 @@ final class LeaderService implements AutoCloseable {
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
   private final UploadExpiry uploadExpiry;
+  private final ListingQueue listings;
   private boolean isClosed;
 
   LeaderService(
@@ -55,6 +56,7 @@ final class LeaderService implements AutoCloseable {
       IndexSettings settings) {
     this.loop = loop;
     this.group = group;
+    listings = new ListingQueue(loop.router().getScheduler());
     homeRegion = shard.getHomeRegion();
     recovery = new ResumeRecovery(shard, loop, group);
     sessions =
@@ -79,6 +81,13 @@ final class LeaderService implements AutoCloseable {
   CompletableFuture<Envelope<ShardResponse.Builder>> serveRequest(ShardRequest request) {
     if (recovery.defersRequest(request)) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()));
+    }
+    if (request.getQuery().hasList()) {
+      return listings
+          .submitListing(
+              LeaderRelay.getTimeout(request),
+              deadlineNanos -> listPage(request.getQuery(), deadlineNanos))
+          .thenApply(Envelope::of);
     }
     if (request.hasQuery()) {
       return serveQuery(request.getQuery())
@@ -149,7 +158,7 @@ final class LeaderService implements AutoCloseable {
           new DanglingKeyFinder(loop, group)
               .scanPage(query.getDanglingKeysCursor())
               .thenApply(keys -> Envelope.of(QueryResult.newBuilder().setFoundKeys(keys).build()));
-      case LIST -> listPage(query).thenApply(Envelope::of);
+
       case LIST_PARTS -> new PartLister(loop, group).listParts(query).thenApply(Envelope::of);
       default ->
           group
@@ -174,8 +183,8 @@ final class LeaderService implements AutoCloseable {
                     lookup.payload()));
   }
 
-  private CompletableFuture<QueryResult> listPage(Query query) {
-    return new ListingMerge(loop.router(), query)
+  private CompletableFuture<QueryResult> listPage(Query query, long deadlineNanos) {
+    return new ListingMerge(loop.router(), query, deadlineNanos)
         .mergeShards(getRegionShards())
         .thenApply(page -> QueryResult.newBuilder().setPage(page).build())
         .exceptionally(

@@ -35,13 +35,16 @@ final class ListingMerge {
 
   private final IndexRouter router;
   private final Query query;
+  private final long deadlineNanos;
   private final int maxEntryCount;
   private final NavigableMap<Position, ScanEntry> entries = new TreeMap<>(ORDER);
 
   /** The last entry received from each shard that has more. */
   private final Map<Integer, Position> lastPositionsByShardId = new TreeMap<>();
 
-  ListingMerge(IndexRouter router, Query query) {
+  /** All scans, in all rounds, share {@code deadlineNanos}. */
+  ListingMerge(IndexRouter router, Query query, long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
     this.router = router;
     this.query = query;
     maxEntryCount = Math.clamp(query.getList().getQuery().getMaxEntryCount(), 0, MAX_ENTRY_COUNT);
@@ -83,7 +86,7 @@ final class ListingMerge {
   private CompletableFuture<Void> scanShard(int shardId, ScanRequest.Builder scan, int entryCount) {
     scan.getQueryBuilder().setMaxEntryCount(entryCount);
     return router
-        .runQuery(shardId, query.toBuilder().setScan(scan))
+        .runQuery(shardId, query.toBuilder().setScan(scan), deadlineNanos)
         .thenAccept(result -> addEntries(shardId, result.getScan()));
   }
 

@@ -1,5 +1,6 @@
 package io.homeward.index.host;
 
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
@@ -32,7 +33,7 @@ final class WriteProposer {
   private static final Duration REPAIR_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** How long before its deadline a write stops waiting for repair, so that the refusal arrives. */
-  private static final long REFUSAL_MARGIN_MILLIS = 700;
+  private static final long REFUSAL_MARGIN_MILLIS = Deadlines.INDEX_REQUEST.toMillis() / 5;
 
   private record WriteId(long sessionId, long sequence) {}
 

@@ -24,6 +24,10 @@ final class BufferBudget {
     return usedBytes < maxBytes / 4 * 3;
   }
 
+  double getUsedRatio() {
+    return (double) usedBytes / maxBytes;
+  }
+
   boolean isExceeded() {
     return usedBytes > maxBytes;
   }

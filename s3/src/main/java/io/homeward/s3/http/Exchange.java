@@ -34,6 +34,11 @@ final class Exchange implements RequestBody {
   /** Reserved for a download until its first bytes have arrived and are counted themselves. */
   private static final long FIRST_READ_BYTES = 64 * 1024;
 
+  /** Above this share of the response budget, stalled downloads are closed to admit new ones. */
+  private static final double EVICTION_RATIO = 0.625;
+
+  private static final int MIN_EVICTION_SECONDS = 1;
+
   private final Channel channel;
   private final HttpConnection connection;
   private final ConnectionGroup group;
@@ -165,7 +170,8 @@ final class Exchange implements RequestBody {
       }
     } else if (sender != null) {
       waitedSeconds = sender.pollIsStalled() ? waitedSeconds + 1 : 0;
-      if (waitedSeconds > stallSeconds) {
+      boolean isMemoryScarce = group.getResponseBudget().getUsedRatio() > EVICTION_RATIO;
+      if (waitedSeconds > (isMemoryScarce ? MIN_EVICTION_SECONDS : stallSeconds)) {
         connection.close();
       }
     } else if (consumer != null && !isConsumerBusy && ++waitedSeconds > stallSeconds) {

@@ -24,17 +24,35 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends one response. It reads the next bytes only when the socket has taken the previous ones. */
+/**
+ * Sends one response. It reads the next bytes only when the socket has taken the previous ones.
+ *
+ * <p>Bytes that Netty has accepted cannot be taken back. When memory becomes scarce, Netty
+ * therefore gets only small pieces, and a viewer that stalls returns the rest to its reader.
+ */
 final class ResponseSender {
   private static final Logger LOG = LoggerFactory.getLogger(ResponseSender.class);
   private static final long MEMORY_RETRY_MILLIS = 100;
+  private static final int PIECE_BYTES = 16 << 10;
+
+  /** Above this share of the budget, objects are sent in pieces, which costs a copy. */
+  private static final double PIECES_RATIO = 0.25;
+
+  /** Above this share, a full socket counts as a stall at once. */
+  private static final double EAGER_SUSPENSION_RATIO = 0.5;
 
   private final Channel channel;
   private final BufferBudget budget;
   private final S3Response response;
   private final Runnable sentCallback;
   private @Nullable ObjectReader reader;
+
+  /** Read from the object, and not yet written. It counts against the budget. */
+  private ByteBuf heldBytes = Unpooled.EMPTY_BUFFER;
+
+  /** The bytes of the body that have not been written, including the held ones. */
   private long remainingLength;
+
   private boolean isWriting;
 
   /** The unsent bytes at the last {@link #pollIsStalled}, or -1 if a write has started since. */
@@ -64,18 +82,20 @@ final class ResponseSender {
       content.release();
       content = Unpooled.EMPTY_BUFFER;
     }
-    if (remainingLength == 0) {
+    if (remainingLength == 0 && (reader == null || content.readableBytes() <= PIECE_BYTES)) {
       write(
           new DefaultFullHttpResponse(
               HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE));
     } else {
       channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers));
-      write(new DefaultHttpContent(content));
+      remainingLength += content.readableBytes();
+      holdAndWrite(content);
     }
   }
 
   /** Stops reading the object. */
   void cancel() {
+    dropHeldBytes();
     if (reader != null) {
       ObjectReader closing = reader;
       reader = null;
@@ -91,7 +111,51 @@ final class ResponseSender {
     }
     long previousUnsentBytes = polledUnsentBytes;
     polledUnsentBytes = outbound.totalPendingWriteBytes() - outbound.currentProgress();
-    return polledUnsentBytes == previousUnsentBytes;
+    boolean isStalled = polledUnsentBytes == previousUnsentBytes;
+    if (isStalled) {
+      suspendReader();
+    }
+    return isStalled;
+  }
+
+  private void suspendReader() {
+    if (reader != null) {
+      reader.suspend(heldBytes.readableBytes());
+      dropHeldBytes();
+    }
+  }
+
+  private void dropHeldBytes() {
+    budget.remove(heldBytes.readableBytes());
+    heldBytes.release();
+    heldBytes = Unpooled.EMPTY_BUFFER;
+  }
+
+  private void holdAndWrite(ByteBuf bytes) {
+    heldBytes = bytes;
+    budget.add(bytes.readableBytes());
+    writeHeldBytes();
+  }
+
+  private void writeHeldBytes() {
+    ByteBuf piece;
+    if (budget.getUsedRatio() > PIECES_RATIO) {
+      // A slice would keep the whole buffer in memory.
+      int length = Math.min(PIECE_BYTES, heldBytes.readableBytes());
+      piece = channel.alloc().directBuffer(length).writeBytes(heldBytes, length);
+      if (!heldBytes.isReadable()) {
+        dropHeldBytes();
+      }
+    } else {
+      piece = heldBytes;
+      heldBytes = Unpooled.EMPTY_BUFFER;
+    }
+    budget.remove(piece.readableBytes());
+    remainingLength -= piece.readableBytes();
+    write(remainingLength == 0 ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece));
+    if (isWriting && budget.getUsedRatio() > EAGER_SUSPENSION_RATIO) {
+      suspendReader();
+    }
   }
 
   private void write(HttpContent message) {
@@ -122,7 +186,9 @@ final class ResponseSender {
     if (reader == null) {
       return;
     }
-    if (budget.isExceeded()) {
+    if (heldBytes.isReadable()) {
+      writeHeldBytes();
+    } else if (budget.isExceeded()) {
       channel.eventLoop().schedule(this::readNext, MEMORY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
     } else {
       reader.read().whenComplete(this::handleRead);
@@ -131,9 +197,7 @@ final class ResponseSender {
 
   private void handleRead(@Nullable ByteBuf bytes, @Nullable Throwable failure) {
     if (bytes != null) {
-      remainingLength -= bytes.readableBytes();
-      write(
-          remainingLength == 0 ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes));
+      holdAndWrite(bytes);
     } else if (failure != null && channel.isActive()) {
       // The status has been sent. A body shorter than its Content-Length tells the client.
       LOG.atWarn()

@@ -84,7 +84,8 @@ public final class RequestDispatcher implements RequestHandler {
           }
           UnsupportedHeaders.check(operation, request.headers());
           Account.checkExpectedOwner(request.headers());
-          return run(operation, new RequestContext(request, body, caller, store, accessControl));
+          var context = new RequestContext(request, body, caller, store, accessControl);
+          return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
         });
   }
 

@@ -31,8 +31,7 @@ final class FragmentStream implements ExtentStream {
   private final RelocatingReads reads;
   private final Scheduler scheduler;
   private final ReadAheadBudget budget;
-  private final AdaptiveWindow window =
-      new AdaptiveWindow(2 * CHUNK_BYTES, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  private final AdaptiveWindow window;
   private final Deque<Chunk> chunks = new ArrayDeque<>();
   private int fragmentIndex;
   private long requestedFragmentBytes;
@@ -53,6 +52,9 @@ final class FragmentStream implements ExtentStream {
     this.reads = reads;
     this.scheduler = scheduler;
     this.budget = budget;
+    window =
+        new AdaptiveWindow(
+            2 * CHUNK_BYTES, budget.isContended() ? 0 : INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 
   @Override

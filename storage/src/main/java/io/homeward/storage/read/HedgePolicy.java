@@ -1,6 +1,8 @@
 package io.homeward.storage.read;
 
 import io.homeward.common.Scheduler;
+import io.homeward.common.load.HedgeBudget;
+import io.homeward.common.load.LatencyEstimator;
 import java.time.Duration;
 
 /**
@@ -31,20 +33,17 @@ final class HedgePolicy {
 
   private static final int LATENCY_FACTOR = 3;
 
-  /** Each answered call earns one unit of budget. */
-  private static final int HEDGE_COST = 20;
-
-  private static final int MAX_BUDGET = 8 * HEDGE_COST;
-
   private final CallKind kind;
   private final SourceHealth health;
-  private long smoothedLatencyNanos;
+  private final LatencyEstimator latency;
+  private final HedgeBudget budget =
+      new HedgeBudget(/* callsPerHedge= */ 20, /* reserveCount= */ 8);
   private long latestAnsweredStartNanos;
-  private int budget = MAX_BUDGET;
 
   HedgePolicy(CallKind kind, SourceHealth health) {
     this.kind = kind;
     this.health = health;
+    latency = new LatencyEstimator(Duration.ZERO, kind.minHedgeDelay, Duration.ZERO);
     latestAnsweredStartNanos = getScheduler().getNanoTime() - 1;
   }
 
@@ -57,19 +56,17 @@ final class HedgePolicy {
   }
 
   void recordSuccess(long startNanos) {
-    long latencyNanos = getScheduler().getNanoTime() - startNanos;
-    smoothedLatencyNanos +=
-        (latencyNanos - smoothedLatencyNanos) / (smoothedLatencyNanos == 0 ? 1 : 8);
+    latency.addSample(getScheduler().getNanoTime() - startNanos);
     if (startNanos - latestAnsweredStartNanos > 0) {
       latestAnsweredStartNanos = startNanos;
     }
-    budget = Math.min(MAX_BUDGET, budget + 1);
+    budget.recordCall();
   }
 
   /** A hedge has overtaken the call to {@code nodeId}, so it was worth its cost. */
   void recordLostHedge(int nodeId) {
     health.penalizeNode(nodeId);
-    budget = Math.min(MAX_BUDGET, budget + HEDGE_COST);
+    budget.refundHedge();
   }
 
   /** Returns whether to repeat an unanswered call now. {@code nodeId} is 0 for several nodes. */
@@ -84,12 +81,12 @@ final class HedgePolicy {
     boolean isOvertaken = latestAnsweredStartNanos - startNanos >= 0;
     // A cache node hedges its own reads, so what matters is only whether it runs.
     if (kind == CallKind.CACHE
-        || budget < HEDGE_COST
-        || elapsedNanos < LATENCY_FACTOR * smoothedLatencyNanos
+        || !budget.allowsHedge()
+        || elapsedNanos < LATENCY_FACTOR * latency.getMeanNanos()
         || (!isOvertaken && elapsedNanos < kind.overdueDelay.toNanos())) {
       return false;
     }
-    budget -= HEDGE_COST;
+    budget.recordHedge();
     return true;
   }
 }

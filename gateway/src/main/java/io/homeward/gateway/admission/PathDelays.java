@@ -1,0 +1,27 @@
+package io.homeward.gateway.admission;
+
+import io.homeward.gateway.upload.UploadService;
+import io.homeward.index.IndexClient;
+import io.homeward.index.IndexQueue;
+import io.homeward.objectapi.RequestKind;
+
+/**
+ * The queues that each kind of request passes after it has left the gateway's event loop. Reads
+ * also answer for the delay of uploads, since they compete for the same cores in ways that no
+ * single queue shows.
+ */
+public record PathDelays(IndexClient index, UploadService uploads)
+    implements RequestAdmission.PathDelay {
+  @Override
+  public long getNanos(String homeRegion, RequestKind kind) {
+    long writeNanos =
+        uploads.getAppendDelayNanos(homeRegion)
+            + index.getQueueDelayNanos(homeRegion, IndexQueue.WRITES);
+    return switch (kind) {
+      case WRITE, BULK_WRITE -> writeNanos;
+      case READ -> Math.max(writeNanos, index.getQueueDelayNanos(homeRegion, IndexQueue.LOOKUPS));
+      case LISTING ->
+          Math.max(writeNanos, index.getQueueDelayNanos(homeRegion, IndexQueue.LISTINGS));
+    };
+  }
+}

@@ -1,0 +1,167 @@
+package io.homeward.gateway.admission;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.homeward.common.Scheduler;
+import io.homeward.common.WaitStage;
+import io.homeward.common.load.DecayingSum;
+import io.homeward.common.load.LoopDelayProbe;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.RequestKind;
+import io.homeward.objectapi.RequestPermit;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides whether a request starts on this event loop, before anything is spent on its body. It
+ * keeps a {@link Flow} for each access key, kind of request and home region, and tells each the
+ * delay on its path: this loop, the nearby disks and the home index.
+ */
+public final class RequestAdmission {
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(50);
+
+  /** A pause of the process counts as at most this, since the flows have not been observed. */
+  private static final double MAX_ELAPSED_SECONDS = 0.2;
+
+  // Fewer requests than these, in about 1 s and 10 s, show a slow machine and not an overload.
+  private static final int MIN_BURST_COST = 200;
+  private static final int MIN_SUSTAINED_COST = 600;
+
+  /** This many flows have a full share. With more, their sum stays the same. */
+  private static final int FULL_SHARE_COUNT = 2;
+
+  /** Already wrapped, because a future would record a stack trace for each new wrapper. */
+  private final CompletionException refusal =
+      new CompletionException(
+          new ObjectStoreException(
+              Reason.SLOW_DOWN,
+              "The store is overloaded, and this access key is above its share."));
+
+  /** The queueing delay beyond this event loop. */
+  @FunctionalInterface
+  public interface PathDelay {
+    long getNanos(String homeRegion, RequestKind kind);
+  }
+
+  private record FlowKey(String accessKeyId, String homeRegion, RequestKind kind) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final PathDelay pathDelay;
+  private final LoopDelayProbe loopDelay;
+  private final Map<RequestKind, Counter> refusalCounters = new EnumMap<>(RequestKind.class);
+  private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
+  private final DecayingSum burstCost = new DecayingSum(Duration.ofSeconds(1));
+  private final DecayingSum sustainedCost = new DecayingSum(Duration.ofSeconds(10));
+  private long updatedNanos;
+  private boolean isTimerRunning;
+
+  public RequestAdmission(
+      Scheduler scheduler, RandomGenerator random, MeterRegistry meters, PathDelay pathDelay) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.pathDelay = pathDelay;
+    Timer loopWait = WaitStage.EVENT_LOOP.register(meters);
+    loopDelay = new LoopDelayProbe(scheduler, nanos -> loopWait.record(nanos, NANOSECONDS));
+    updatedNanos = scheduler.getNanoTime();
+    for (RequestKind kind : RequestKind.values()) {
+      refusalCounters.put(
+          kind,
+          Counter.builder("homeward.gateway.shed.requests")
+              .description("Requests that got SlowDown because of queueing delay")
+              .tag("kind", kind.name().toLowerCase(Locale.ROOT))
+              .register(meters));
+    }
+  }
+
+  /** Completes when the request may start, or fails with SlowDown. Both usually happen at once. */
+  public CompletableFuture<RequestPermit> admitRequest(
+      String accessKeyId, String homeRegion, RequestKind kind) {
+    // On an overloaded loop the timer is late, so arrivals drive the updates too.
+    updateLimitsIfDue();
+    long nowNanos = scheduler.getNanoTime();
+    Flow flow =
+        flows.computeIfAbsent(
+            new FlowKey(accessKeyId, homeRegion, kind),
+            _ -> new Flow(scheduler, random, kind, () -> countRefusal(kind)));
+    burstCost.add(flow.getCost(), nowNanos);
+    sustainedCost.add(flow.getCost(), nowNanos);
+    CompletableFuture<RequestPermit> permit = flow.admitRequest(nowNanos);
+
+    if (!permit.isDone() && !isTimerRunning) {
+      isTimerRunning = true;
+      scheduler.schedule(UPDATE_INTERVAL, this::handleTimer);
+    }
+    return permit;
+  }
+
+  private Throwable countRefusal(RequestKind kind) {
+    Objects.requireNonNull(refusalCounters.get(kind)).increment();
+    return refusal;
+  }
+
+  /** Runs only while requests wait, since nothing else may wake them. */
+  private void handleTimer() {
+    updateLimitsIfDue();
+    isTimerRunning = flows.values().stream().anyMatch(Flow::hasWaitingRequests);
+    if (isTimerRunning) {
+      scheduler.schedule(UPDATE_INTERVAL, this::handleTimer);
+    }
+  }
+
+  private void updateLimitsIfDue() {
+    long nowNanos = scheduler.getNanoTime();
+    long loopDelayNanos = loopDelay.pollNanos(nowNanos);
+    if (nowNanos - updatedNanos < UPDATE_INTERVAL.toNanos()) {
+      return;
+    }
+    double elapsedSeconds = Math.min(MAX_ELAPSED_SECONDS, (nowNanos - updatedNanos) / 1e9);
+    updatedNanos = nowNanos;
+    flows.values().removeIf(flow -> flow.isIdle(nowNanos));
+    Flow.LoopLoad load = measureLoad(nowNanos);
+    // An admitted request may end at once, and its connection may then start the next one.
+    for (FlowKey key : List.copyOf(flows.keySet())) {
+      Flow flow = flows.get(key);
+      if (flow != null) {
+        long delayNanos = loopDelayNanos + pathDelay.getNanos(key.homeRegion(), key.kind());
+        flow.updateLimit(delayNanos, load, elapsedSeconds, scheduler.getNanoTime());
+      }
+    }
+  }
+
+  private Flow.LoopLoad measureLoad(long nowNanos) {
+    double sum = 0;
+    double sumOfSquares = 0;
+    double maxCostRate = 0;
+    double usualWriteDelaySeconds = Double.POSITIVE_INFINITY;
+    for (Flow flow : flows.values()) {
+      double costRate = flow.getAdmittedCostRate(nowNanos);
+      sum += costRate;
+      sumOfSquares += costRate * costRate;
+      maxCostRate = Math.max(maxCostRate, costRate);
+      usualWriteDelaySeconds =
+          Math.min(usualWriteDelaySeconds, flow.getUsualWriteDelaySeconds(nowNanos));
+    }
+    // The number of equal flows with the same sums, to which a light flow adds almost nothing.
+    double effectiveFlowCount = sumOfSquares == 0 ? 1 : sum * sum / sumOfSquares;
+    return new Flow.LoopLoad(
+        Math.min(1, FULL_SHARE_COUNT / effectiveFlowCount),
+        maxCostRate,
+        burstCost.getValue(nowNanos) > MIN_BURST_COST
+            || sustainedCost.getValue(nowNanos) > MIN_SUSTAINED_COST,
+        flows.values().stream().anyMatch(Flow::isLimited),
+        usualWriteDelaySeconds);
+  }
+}

@@ -1,0 +1,130 @@
+package io.homeward.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.objectapi.RequestKind;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class OverloadTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
+  private static final byte[] CONTENT = TestServer.createBytes(8 << 20);
+
+  /** Holds 160 reads of the store, and far more of the pieces that a stalled viewer keeps. */
+  @RegisterExtension
+  final TestServer server =
+      new TestServer(
+          new S3Settings(
+              List.of(), 2000, 160 * InMemoryObjectStore.READ_BYTES, LONG_TIMEOUT, LONG_TIMEOUT));
+
+  private final List<RawConnection> connections = new ArrayList<>();
+
+  @AfterEach
+  void closeConnections() throws IOException {
+    for (RawConnection connection : connections) {
+      connection.close();
+    }
+  }
+
+  @Test
+  void servesDownloadBesideStalledViewersWhoseBytesStayCorrect() throws IOException {
+    server.store.putObject("large", CONTENT);
+    startStalledViewers(200);
+
+    RawResponse download = server.createRequest("GET", "/clips/large").send();
+    download.assertStatus(200);
+    assertThat(Arrays.equals(download.body(), CONTENT)).isTrue();
+    for (int i = 0; i < connections.size(); i += 20) {
+      assertThat(Arrays.equals(connections.get(i).readResponse().body(), CONTENT))
+          .as("viewer %d", i)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void closesStalledViewersWhenEvenTheirPiecesFillTheBuffers() throws IOException {
+    server.store.putObject("large", CONTENT);
+    startStalledViewers(800);
+
+    TestServer.waitUntil(
+        () -> server.createRequest("GET", "/clips/large").send().assertStatus(200));
+  }
+
+  @Test
+  void refusesOnlyTheOverloadedKindOfRequestAndReleasesEveryPermit() throws IOException {
+    server.store.refusedKinds.addAll(List.of(RequestKind.LISTING, RequestKind.BULK_WRITE));
+
+    server.createRequest("GET", "/clips?list-type=2").send().assertError(503, "SlowDown");
+    server
+        .createRequest("PUT", "/clips/k")
+        .setBody("x".repeat(1_100_000))
+        .send()
+        .assertError(503, "SlowDown");
+    server.createRequest("PUT", "/clips/k").setBody("x").send().assertStatus(200);
+    server.createRequest("GET", "/clips/missing").send().assertStatus(404);
+    server.createRequest("GET", "/clips/k?partNumber=x").send().assertStatus(400);
+
+    assertThat(server.store.permitCount).hasValue(0);
+  }
+
+  @Test
+  void acceptsWaitingConnectionsInFewPassesOfTheEventLoop() throws Exception {
+    var eventLoop = server.loops.getScheduler(0).eventLoop();
+    var meters = new SimpleMeterRegistry();
+    try (var busyServer =
+        new S3Server(S3Settings.DEFAULTS, server.loops, List.of(server.store), meters)) {
+      int port = busyServer.bind(TestServer.ANY_PORT).getPort();
+      var connected = new CompletableFuture<Void>();
+      eventLoop.execute(connected::join);
+      for (int i = 0; i < 100; i++) {
+        connections.add(new RawConnection(port));
+      }
+      Gauge gauge = meters.get("homeward.s3.connections").gauge();
+      var firstCount = new CompletableFuture<Double>();
+      // A timer runs after each pass over the sockets.
+      var sampler =
+          eventLoop.scheduleWithFixedDelay(
+              () -> {
+                if (gauge.value() > 0) {
+                  firstCount.complete(gauge.value());
+                }
+              },
+              0,
+              1,
+              TimeUnit.NANOSECONDS);
+      connected.complete(null);
+
+      assertThat(firstCount.get(1, TimeUnit.MINUTES)).isGreaterThan(50);
+      sampler.cancel(false);
+    }
+  }
+
+  /** Starts them in groups, since a viewer holds a whole read until its socket is full. */
+  private void startStalledViewers(int count) throws IOException {
+    for (int i = 1; i <= count; i++) {
+      connections.add(server.connect());
+      connections.getLast().write(server.createRequest("GET", "/clips/large").encode());
+      if (i % 20 == 0) {
+        var lastByteCount = new AtomicLong(-1);
+        TestServer.waitUntil(
+            () -> {
+              IntStream.range(0, 100).forEach(_ -> server.runOnLoop(() -> {}));
+              long byteCount = server.store.readByteCount.get();
+              assertThat(lastByteCount.getAndSet(byteCount)).isEqualTo(byteCount);
+            });
+      }
+    }
+  }
+}
