@@ -141,6 +141,19 @@ class AdminIT {
   }
 
   @Test
+  void givesEveryMetricAHelpText() throws Exception {
+    CLUSTER.putObject("usw", "measured", new byte[1000]);
+    CLUSTER.waitForDrain();
+
+    for (String path : new String[] {"/metrics", "/metrics/cluster"}) {
+      assertThat(send(createAdminRequest(path)).body().lines())
+          .filteredOn(line -> line.startsWith("# HELP "))
+          .isNotEmpty()
+          .allSatisfy(line -> assertThat(line).matches("# HELP \\S+ +\\S.*"));
+    }
+  }
+
+  @Test
   void refusesMalformedAndCrossOriginChanges() throws Exception {
     String newAdminKey = "{\"is_admin\": true, \"scopes\": [], \"description\": \"\"}";
 
