@@ -3,15 +3,24 @@
 #
 # Measures another store as main-job.sh measures Homeward, but in one region and without TLS. Both
 # are set to survive two disk losses and to sync each write. Needs "minio" or "weed" on the PATH
-# (conda-forge: minio-server, seaweedfs), curl, and for SeaweedFS a file system with chattr +S.
-# In a container MinIO refuses loopback addresses: set BIND_ADDRESS to another local address.
+# (conda-forge: minio-server, seaweedfs), curl, ip, unshare, and for SeaweedFS a file system with
+# chattr +S. The servers and the load run in a network namespace of their own.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
 print_help_if_requested "${1:---help}"
 
+# In a container, MinIO waits forever for its endpoints to resolve to a non-loopback address.
+host=10.0.0.1
+if [[ -z ${IS_IN_NAMESPACE:-} ]]; then
+  # A build needs the network, which the namespace lacks.
+  "$homeward" --version >/dev/null
+  IS_IN_NAMESPACE=1 exec unshare --net --map-root-user "$0" "$@"
+fi
+ip link set lo up
+ip address add "$host/32" dev lo
+
 export AWS_ACCESS_KEY_ID=benchmark AWS_SECRET_ACCESS_KEY=benchmark-secret
-host=${BIND_ADDRESS:-127.0.0.1}
 port=${BASE_PORT:-9100}
 directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/peer-benchmark.XXXXXX")
 server_pids=()
@@ -56,19 +65,28 @@ start_seaweedfs() {
   endpoints=("http://$host:$((port + 5))")
 }
 
-put_until_accepted() {
-  curl --silent --fail --retry 30 --retry-delay 1 --retry-all-errors --request PUT \
-    --aws-sigv4 aws:amz:us-east-1:s3 --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
-    --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@" >/dev/null || {
-    tail "$directory/servers.log" >&2
-    return 1
-  }
+send_put() {
+  curl --silent --fail --max-time 5 --request PUT --aws-sigv4 aws:amz:us-east-1:s3 \
+    --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
+    --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@" >/dev/null
+}
+
+# curl's own retries would obey the Retry-After of a minute that MinIO sends while it starts.
+wait_until_writable() {
+  local deadline=$((SECONDS + 60))
+  until send_put "$1/clips/ready" --data-binary ready; do
+    ((SECONDS < deadline)) || {
+      echo "endpoint=$1 accepted no upload within 60 s" >&2
+      tail "$directory/servers.log" >&2
+      return 1
+    }
+    send_put "$1/clips" || sleep 1
+  done
 }
 
 "start_$1"
 shift
-put_until_accepted "${endpoints[0]}/clips"
 for endpoint in "${endpoints[@]}"; do
-  put_until_accepted "$endpoint/clips/ready" --data-binary ready
+  wait_until_writable "$endpoint"
 done
 measure_uploads "$directory" true "${endpoints[@]/#/--endpoint=}" "$@"
