@@ -9,6 +9,7 @@ import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.Disk.FileWriter;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Holds cached bytes in a few append-only files, and deletes the oldest file first. They are never
@@ -96,9 +98,13 @@ public final class CacheFiles {
     usedBytes += size;
     unwrittenBytes += size;
     entryCount++;
-    ByteBuf blocks = file.blocks.format().encodeBlocks(blockIndex, data, 0);
+    ByteBuffer[] sources = data.retain().nioBuffers();
+    Consumer<ByteBuffer> encoder =
+        blocks -> file.blocks.format().encodeBlocks(blockIndex, sources, 0, blocks);
     CompletableFuture<Void> written =
-        file.lastOperation.thenCompose(_ -> file.writer.write(position, blocks));
+        file.lastOperation
+            .thenCompose(_ -> file.writer.write(position, (int) size, encoder))
+            .whenComplete((_, _) -> data.release());
     file.lastOperation = written.handle((_, _) -> unwrittenBytes -= size);
     return written.thenApply(_ -> new Address(file.blocks, blockIndex * BlockFormat.PAYLOAD_SIZE));
   }

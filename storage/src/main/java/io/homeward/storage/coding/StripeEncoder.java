@@ -25,20 +25,32 @@ public final class StripeEncoder {
     int length = (int) Placements.getReplicaLength(layout, data.readableBytes());
     List<ByteBuf> buffers = new ArrayList<>();
     for (int i = 0; i < dataCount; i++) {
-      buffers.add(Buffers.allocate(length));
-    }
-    for (int cell = 0; data.isReadable(); cell++) {
-      int cellLength = Math.min(layout.getCellSize(), data.readableBytes());
-      buffers.get(cell % dataCount).writeBytes(data, cellLength);
+      buffers.add(extractCells(layout, data, i, length));
     }
     data.release();
-    buffers.forEach(buffer -> buffer.writeZero(length - buffer.writerIndex()));
     int[] dataIndexes = IntStream.range(0, dataCount).toArray();
     List<ByteBuf> dataBuffers = List.copyOf(buffers);
     for (int i = 0; i < layout.getParityCount(); i++) {
       buffers.add(computeBuffer(layout, dataIndexes, dataBuffers, dataCount + i));
     }
     return buffers;
+  }
+
+  /** Returns the {@code length} bytes of a data replica. One contiguous cell is not copied. */
+  private static ByteBuf extractCells(Layout layout, ByteBuf data, int codeIndex, int length) {
+    int cellSize = layout.getCellSize();
+    int startIndex = data.readerIndex() + codeIndex * cellSize;
+    if (length == cellSize
+        && startIndex + length <= data.writerIndex()
+        && data.nioBuffers(startIndex, length).length == 1) {
+      return data.retainedSlice(startIndex, length);
+    }
+    ByteBuf cells = Buffers.allocate(length);
+    int stripeSize = layout.getDataCount() * cellSize;
+    for (int index = startIndex; index < data.writerIndex(); index += stripeSize) {
+      cells.writeBytes(data, index, Math.min(cellSize, data.writerIndex() - index));
+    }
+    return cells.writeZero(cells.writableBytes());
   }
 
   /**

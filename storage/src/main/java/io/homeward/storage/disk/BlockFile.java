@@ -1,17 +1,17 @@
 package io.homeward.storage.disk;
 
 import static io.homeward.storage.disk.BlockFormat.BLOCK_SIZE;
-import static io.homeward.storage.disk.BlockFormat.HEADER_SIZE;
 import static io.homeward.storage.disk.BlockFormat.PAYLOAD_SIZE;
 
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads verified bytes from a file in the {@link BlockFormat}. */
 public record BlockFile(Disk disk, String name, BlockFormat format) {
@@ -23,19 +23,33 @@ public record BlockFile(Disk disk, String name, BlockFormat format) {
   /** Returns the bytes of ascending {@code ranges}, back to back. Fails on any bad block. */
   public CompletableFuture<ByteBuf> readRanges(List<ByteRange> ranges, boolean usesPageCache) {
     ByteBuf output = Buffers.allocate((int) Placements.sumLengths(ranges));
-    var result = new CompletableFuture<ByteBuf>();
-    readSpans(ranges, 0, usesPageCache, output, result);
-    return result;
+    ByteBuffer view = output.nioBuffer(0, output.capacity());
+    var done = new CompletableFuture<Void>();
+    readSpans(ranges, 0, usesPageCache, view, done);
+    return done.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                output.release();
+              }
+            })
+        .thenApply(_ -> output.writerIndex(output.capacity()));
+  }
+
+  /** Reads {@code range} from the device, and fails on any bad block. */
+  public CompletableFuture<Void> verifyRange(ByteRange range) {
+    var done = new CompletableFuture<Void>();
+    readSpans(List.of(range), 0, /* usesPageCache= */ false, null, done);
+    return done;
   }
 
   private void readSpans(
       List<ByteRange> ranges,
       int startIndex,
       boolean usesPageCache,
-      ByteBuf output,
-      CompletableFuture<ByteBuf> result) {
+      @Nullable ByteBuffer output,
+      CompletableFuture<Void> done) {
     if (startIndex == ranges.size()) {
-      result.complete(output);
+      done.complete(null);
       return;
     }
     int endIndex = findSpanEnd(ranges, startIndex);
@@ -43,22 +57,23 @@ public record BlockFile(Disk disk, String name, BlockFormat format) {
     long firstBlockIndex = span.getFirst().getOffset() / PAYLOAD_SIZE;
     long position = firstBlockIndex * BLOCK_SIZE;
     long endPosition = BlockFormat.getFileSize(Placements.getEndOffset(span.getLast()));
-    disk.read(name, position, (int) (endPosition - position), usesPageCache)
-        .thenAccept(
-            blocks -> {
-              try {
-                span.forEach(range -> copyRange(blocks, firstBlockIndex, range, output));
-              } finally {
-                blocks.release();
-              }
-            })
+    disk.read(
+            name,
+            position,
+            (int) (endPosition - position),
+            usesPageCache,
+            blocks -> decodeSpan(blocks, firstBlockIndex, span, output))
         .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                readSpans(ranges, endIndex, usesPageCache, output, result);
+            (badBlockIndex, failure) -> {
+              if (failure != null) {
+                done.completeExceptionally(failure);
+              } else if (badBlockIndex.isPresent()) {
+                done.completeExceptionally(
+                    new IOException(
+                        "Bad checksum in file=%s at block=%d"
+                            .formatted(name, badBlockIndex.getAsLong())));
               } else {
-                output.release();
-                result.completeExceptionally(failure);
+                readSpans(ranges, endIndex, usesPageCache, output, done);
               }
             });
   }
@@ -75,20 +90,14 @@ public record BlockFile(Disk disk, String name, BlockFormat format) {
     return index;
   }
 
-  private void copyRange(ByteBuf blocks, long firstBlockIndex, ByteRange range, ByteBuf output) {
-    ByteBuffer view = blocks.nioBuffer();
-    long endOffset = Placements.getEndOffset(range);
-    for (long offset = range.getOffset(); offset < endOffset; ) {
-      long blockIndex = offset / PAYLOAD_SIZE;
-      int position = (int) (blockIndex - firstBlockIndex) * BLOCK_SIZE;
-      int start = (int) (offset % PAYLOAD_SIZE);
-      int length = (int) Math.min(PAYLOAD_SIZE - start, endOffset - offset);
-      if (format.verifyBlock(view, position, blockIndex) < start + length) {
-        throw new UncheckedIOException(
-            new IOException("Bad checksum in file=%s at block=%d".formatted(name, blockIndex)));
+  private OptionalLong decodeSpan(
+      ByteBuffer blocks, long firstBlockIndex, List<ByteRange> span, @Nullable ByteBuffer output) {
+    for (ByteRange range : span) {
+      OptionalLong badBlockIndex = format.decodeRange(blocks, firstBlockIndex, range, output);
+      if (badBlockIndex.isPresent()) {
+        return badBlockIndex;
       }
-      output.writeBytes(blocks, blocks.readerIndex() + position + HEADER_SIZE + start, length);
-      offset += length;
     }
+    return OptionalLong.empty();
   }
 }

@@ -1,29 +1,54 @@
 package io.homeward.storage.disk;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Pooled direct buffers. Netty's default allocator does not pool those above 1 MiB. */
+/** Pooled direct buffers. */
 public final class Buffers {
+  /** Netty's default allocator does not pool larger buffers. */
+  private static final int MAX_DEFAULT_POOL_BYTES = 1 << 20;
+
   private Buffers() {}
 
   public static ByteBuf allocate(int capacity) {
-    return PooledByteBufAllocator.DEFAULT.directBuffer(capacity, capacity);
+    ByteBufAllocator allocator =
+        capacity <= MAX_DEFAULT_POOL_BYTES
+            ? ByteBufAllocator.DEFAULT
+            : PooledByteBufAllocator.DEFAULT;
+    return allocator.directBuffer(capacity, capacity);
   }
 
-  /** Returns an empty buffer whose index 0 is at a multiple of {@link Disk#ALIGNMENT}. */
-  public static ByteBuf allocateAligned(int capacity) {
-    ByteBuf buffer = allocate(capacity + Disk.ALIGNMENT);
-    int misalignment = buffer.nioBuffer(0, 1).alignmentOffset(0, Disk.ALIGNMENT);
-    return buffer.slice(Disk.ALIGNMENT - misalignment, capacity).clear();
+  /** Returns a buffer with the remaining bytes of {@code source}, which it consumes. */
+  public static ByteBuf copyOf(ByteBuffer source) {
+    return allocate(source.remaining()).writeBytes(source);
+  }
+
+  /**
+   * Returns the bytes of {@code data}, which it then owns, in one contiguous buffer that keeps
+   * little other memory allocated. It copies only a composite, or a slice of a far larger buffer.
+   */
+  public static ByteBuf compact(ByteBuf data) {
+    ByteBuf root = data;
+    while (root.unwrap() != null) {
+      root = root.unwrap();
+    }
+    int length = data.readableBytes();
+    if (!(root instanceof CompositeByteBuf) && root.capacity() <= length + length / 2) {
+      return data;
+    }
+    ByteBuf copy = allocate(length).writeBytes(data);
+    data.release();
+    return copy;
   }
 
   /** Returns an empty buffer that grows by components and never copies them. */
   public static CompositeByteBuf createComposite() {
-    return PooledByteBufAllocator.DEFAULT.compositeDirectBuffer(Integer.MAX_VALUE);
+    return ByteBufAllocator.DEFAULT.compositeDirectBuffer(Integer.MAX_VALUE);
   }
 
   /** Returns {@code parts} back to back, and takes ownership of them. */

@@ -1,8 +1,10 @@
 package io.homeward.storage.disk;
 
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One flat directory. Calls come from one scheduler, and futures complete on it, after the call has
@@ -26,8 +28,12 @@ public interface Disk {
 
   /** A file that is open for writing, with one operation in flight at most. */
   interface FileWriter {
-    /** Takes ownership of {@code data}. */
-    CompletableFuture<Void> write(long position, ByteBuf data);
+    /**
+     * Writes the {@code length} bytes that {@code encoder} puts into a buffer of that size, whose
+     * old contents are arbitrary. The encoder may run on another thread, so what it reads must stay
+     * unchanged until the future completes.
+     */
+    CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder);
 
     /** Truncates the file to {@code size}, closes it and renames it to {@code finalName}. */
     CompletableFuture<Void> finish(long size, String finalName);
@@ -49,8 +55,16 @@ public interface Disk {
   /** Returns a writer that opens or creates the file on its first operation. */
   FileWriter openWriter(String name, WriteMode mode);
 
-  /** Returns {@code length} bytes, or fewer at the end of the file. The caller releases them. */
-  CompletableFuture<ByteBuf> read(String name, long position, int length, boolean usesPageCache);
+  /**
+   * Returns what {@code decoder} makes of {@code length} bytes, or of fewer at the end of the file.
+   * The decoder may run on another thread, and must not keep its buffer.
+   */
+  <T> CompletableFuture<T> read(
+      String name,
+      long position,
+      int length,
+      boolean usesPageCache,
+      Function<ByteBuffer, T> decoder);
 
   /** Renames a file that no writer has open. */
   CompletableFuture<Void> rename(String name, String newName);

@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.homeward.common.DurableFiles;
 import io.homeward.common.Scheduler;
-import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +25,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A directory of the local file system. Blocking calls run on threads that end when idle; callers
- * bound how many operations wait for them.
+ * A directory of the local file system. Blocking calls, encoders and decoders run on threads that
+ * end when idle; callers bound how many operations wait for them.
  */
 public final class FileSystemDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemDisk.class);
@@ -144,24 +145,24 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(
-      String name, long position, int length, boolean usesPageCache) {
-    ByteBuf buffer = Buffers.allocateAligned(length);
+  public <T> CompletableFuture<T> read(
+      String name,
+      long position,
+      int length,
+      boolean usesPageCache,
+      Function<ByteBuffer, T> decoder) {
     Set<OpenOption> options = usesDirectIo && !usesPageCache ? Set.of(READ, DIRECT) : Set.of(READ);
     return submit(
         readExecutor,
         () -> {
+          ByteBuffer target = AlignedBuffer.acquire(length);
           try (FileChannel channel = FileChannel.open(directory.resolve(name), options)) {
-            ByteBuffer target = buffer.nioBuffer(0, length);
             int byteCount;
             do {
               byteCount = channel.read(target, position + target.position());
             } while (byteCount > 0 && byteCount % ALIGNMENT == 0 && target.hasRemaining());
-            return buffer.writerIndex(target.position());
-          } catch (IOException | RuntimeException e) {
-            buffer.release();
-            throw e;
           }
+          return decoder.apply(target.flip());
         });
   }
 
@@ -190,6 +191,8 @@ public final class FileSystemDisk implements Disk {
             scheduler.execute(() -> result.complete(value));
           } catch (Exception | OutOfMemoryError e) {
             scheduler.execute(() -> result.completeExceptionally(e));
+          } finally {
+            AlignedBuffer.trim();
           }
         });
     return result;
@@ -208,16 +211,15 @@ public final class FileSystemDisk implements Disk {
     }
 
     @Override
-    public CompletableFuture<Void> write(long position, ByteBuf data) {
-      ByteBuffer source = data.nioBuffer();
-      CompletableFuture<Void> written =
-          submit(
-              mode == WriteMode.SYNCED_URGENT ? urgentExecutor : writeExecutor,
-              () -> {
-                writeFully(position, source);
-                return null;
-              });
-      return written.whenComplete((_, _) -> data.release());
+    public CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder) {
+      return submit(
+          mode == WriteMode.SYNCED_URGENT ? urgentExecutor : writeExecutor,
+          () -> {
+            ByteBuffer source = AlignedBuffer.acquire(length);
+            encoder.accept(source);
+            writeFully(position, source.clear());
+            return null;
+          });
     }
 
     private void writeFully(long position, ByteBuffer source) throws IOException {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +101,9 @@ final class DirectoryLoader {
   private CompletableFuture<Void> readSegment(FileName.JournalSegment segment) {
     String name = segment.toString();
     return disk.getFileSize(name)
-        .thenCompose(size -> disk.read(name, 0, (int) Math.min(size, MAX_SEGMENT_BYTES), true))
+        .thenCompose(
+            size ->
+                disk.read(name, 0, (int) Math.min(size, MAX_SEGMENT_BYTES), true, Buffers::copyOf))
         .thenAccept(
             bytes -> {
               segmentBuffers.add(bytes);
@@ -151,53 +154,58 @@ final class DirectoryLoader {
   /** Returns the end of the last valid block. A reused file continues with old contents. */
   private CompletableFuture<Long> findWrittenBlockCount(ReplicaId id, long maxBlockCount) {
     long firstIndex = Math.max(0, maxBlockCount - ReplicaWriter.MAX_FLUSH_BLOCKS);
-    return readBlocks(id, firstIndex, maxBlockCount)
-        .thenCompose(
+    return readBlocks(
+            id,
+            firstIndex,
+            maxBlockCount,
             blocks -> {
-              ByteBuffer view = blocks.nioBuffer();
               int count = (int) (maxBlockCount - firstIndex);
               while (count > 0
                   && id.getFormat()
-                          .verifyBlock(view, (count - 1) * BLOCK_SIZE, firstIndex + count - 1)
+                          .verifyBlock(blocks, (count - 1) * BLOCK_SIZE, firstIndex + count - 1)
                       == 0) {
                 count--;
               }
-              blocks.release();
-              return count > 0 || firstIndex == 0
-                  ? CompletableFuture.completedFuture(firstIndex + count)
-                  : findWrittenBlockCount(id, firstIndex);
-            });
+              return count;
+            })
+        .thenCompose(
+            count ->
+                count > 0 || firstIndex == 0
+                    ? CompletableFuture.completedFuture(firstIndex + count)
+                    : findWrittenBlockCount(id, firstIndex));
   }
 
-  private CompletableFuture<ByteBuf> readBlocks(ReplicaId id, long firstIndex, long endIndex) {
+  private <T> CompletableFuture<T> readBlocks(
+      ReplicaId id, long firstIndex, long endIndex, Function<ByteBuffer, T> decoder) {
     return disk.read(
         new FileName.OpenReplica(id).toString(),
         firstIndex * BLOCK_SIZE,
         (int) (endIndex - firstIndex) * BLOCK_SIZE,
-        /* usesPageCache= */ false);
+        /* usesPageCache= */ false,
+        decoder);
   }
 
   /** Only the last write can be torn. Damage before it is left to the scrubber. */
   private CompletableFuture<VerifiedPrefix> verifyTail(ReplicaId id, long blockCount) {
     long firstIndex = Math.max(0, blockCount - ReplicaWriter.MAX_FLUSH_BLOCKS);
-    return readBlocks(id, firstIndex, blockCount)
-        .thenApply(
-            blocks -> {
-              ByteBuffer view = blocks.nioBuffer();
-              long blockIndex = firstIndex;
-              int position = 0;
-              int length = id.getFormat().verifyBlock(view, position, blockIndex);
-              while (length == PAYLOAD_SIZE) {
-                position += BLOCK_SIZE;
-                length = id.getFormat().verifyBlock(view, position, ++blockIndex);
-              }
-              ByteBuf lastBlock =
-                  length == 0
-                      ? Unpooled.EMPTY_BUFFER
-                      : copyBytes(blocks, position + HEADER_SIZE, length);
-              blocks.release();
-              return new VerifiedPrefix(blockIndex * PAYLOAD_SIZE + length, lastBlock);
-            });
+    return readBlocks(
+        id,
+        firstIndex,
+        blockCount,
+        blocks -> {
+          long blockIndex = firstIndex;
+          int position = 0;
+          int length = id.getFormat().verifyBlock(blocks, position, blockIndex);
+          while (length == PAYLOAD_SIZE) {
+            position += BLOCK_SIZE;
+            length = id.getFormat().verifyBlock(blocks, position, ++blockIndex);
+          }
+          ByteBuf lastBlock =
+              length == 0
+                  ? Unpooled.EMPTY_BUFFER
+                  : Buffers.copyOf(blocks.slice(position + HEADER_SIZE, length));
+          return new VerifiedPrefix(blockIndex * PAYLOAD_SIZE + length, lastBlock);
+        });
   }
 
   private void replayJournal(ReplicaId id, FileWriter file, VerifiedPrefix prefix) {
@@ -206,16 +214,13 @@ final class DirectoryLoader {
       long presentLength = writer.getLength() - entry.offset();
       long newLength = entry.data().readableBytes() - presentLength;
       if (presentLength >= 0 && newLength > 0) {
-        writer.appendReplayed(copyBytes(entry.data(), (int) presentLength, (int) newLength));
+        writer.appendReplayed(
+            Buffers.copyOf(entry.data().nioBuffer((int) presentLength, (int) newLength)));
       }
     }
     replayFlushes.add(writer.flush());
     writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
     replicas.computeIfAbsent(id, StoredReplica::new).writer = writer;
-  }
-
-  private static ByteBuf copyBytes(ByteBuf source, int index, int length) {
-    return Buffers.allocate(length).writeBytes(source, index, length);
   }
 
   private NavigableMap<ReplicaId, StoredReplica> finishLoading() {

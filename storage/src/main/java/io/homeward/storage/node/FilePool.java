@@ -3,11 +3,12 @@ package io.homeward.storage.node;
 import io.homeward.common.Scheduler;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.Disk.FileWriter;
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Turns the files of deleted replicas into those of new ones. Freeing and allocating blocks stalls
@@ -76,17 +77,17 @@ final class FilePool {
       private boolean isCreated;
 
       @Override
-      public CompletableFuture<Void> write(long position, ByteBuf data) {
-        boolean isReusing =
-            !isCreated && !files.isEmpty() && data.readableBytes() >= MIN_FIRST_WRITE_BYTES;
+      public CompletableFuture<Void> write(
+          long position, int length, Consumer<ByteBuffer> encoder) {
+        boolean isReusing = !isCreated && !files.isEmpty() && length >= MIN_FIRST_WRITE_BYTES;
         isCreated = true;
         if (!isReusing) {
-          return writer.write(position, data);
+          return writer.write(position, length, encoder);
         }
         String freeName = takeOldestFile().name();
         return disk.rename(freeName, name)
             .exceptionallyCompose(_ -> disk.delete(freeName).exceptionally(_ -> null))
-            .thenCompose(_ -> writer.write(position, data));
+            .thenCompose(_ -> writer.write(position, length, encoder));
       }
 
       @Override

@@ -20,7 +20,6 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,11 +132,12 @@ final class Journal {
     group.forEach(submission -> segment.writers.add(submission.writer()));
     int position = segment.position;
     segment.position += groupSize;
-    int encodedLength = bodyLength;
-    // As a stage, a failure to allocate the buffer is handled like a failed write.
-    CompletableFuture.completedFuture(entries)
-        .thenApply(all -> JournalFormat.encodeGroup(segment.nonce, all, encodedLength))
-        .thenCompose(encoded -> segment.file.write(position, encoded))
+    segment
+        .file
+        .write(
+            position,
+            groupSize,
+            buffer -> JournalFormat.encodeGroup(segment.nonce, entries, buffer))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {

@@ -1,8 +1,8 @@
 package io.homeward.storage.node;
 
-import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.disk.Disk;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -27,6 +27,7 @@ final class JournalFormat {
   private static final int LENGTH_POSITION = 16;
   private static final int GROUP_HEADER_SIZE = 20;
   private static final int ENTRY_HEADER_SIZE = 28;
+  private static final byte[] ZEROS = new byte[Disk.ALIGNMENT];
 
   private JournalFormat() {}
 
@@ -34,23 +35,24 @@ final class JournalFormat {
     return Math.ceilDiv(GROUP_HEADER_SIZE + bodyLength, Disk.ALIGNMENT) * Disk.ALIGNMENT;
   }
 
-  /** {@code bodyLength} is the sum of the entries' encoded sizes. */
-  static ByteBuf encodeGroup(long nonce, List<Entry> entries, int bodyLength) {
-    ByteBuf group = Buffers.allocateAligned(getGroupSize(bodyLength));
-    group.writeLong(nonce).writeInt(FORMAT_VERSION).writeInt(0).writeInt(bodyLength);
+  /** Fills {@code group}, whose size is {@link #getGroupSize} of the entries' encoded sizes. */
+  static void encodeGroup(long nonce, List<Entry> entries, ByteBuffer group) {
+    group.putLong(nonce).putInt(FORMAT_VERSION).position(GROUP_HEADER_SIZE);
     for (Entry entry : entries) {
-      ByteBuf data = entry.data();
-      group.writeLong(entry.id().extentId()).writeLong(entry.id().replicaId());
-      group.writeLong(entry.offset()).writeInt(data.readableBytes());
-      group.writeBytes(data, data.readerIndex(), data.readableBytes());
+      ByteBuffer data = entry.data().nioBuffer();
+      group.putLong(entry.id().extentId()).putLong(entry.id().replicaId());
+      group.putLong(entry.offset()).putInt(data.remaining()).put(data);
     }
-    group.setInt(CHECKSUM_POSITION, computeChecksum(group, 0, bodyLength));
-    return group.writeZero(group.writableBytes());
+    int bodyLength = group.position() - GROUP_HEADER_SIZE;
+    group.putInt(LENGTH_POSITION, bodyLength);
+    group.putInt(CHECKSUM_POSITION, computeChecksum(group, 0, bodyLength));
+    group.put(ZEROS, 0, group.remaining());
   }
 
   /** Returns the entries of every intact group. Their data are slices of {@code segment}. */
   static List<Entry> decodeSegment(long nonce, ByteBuf segment) {
     List<Entry> entries = new ArrayList<>();
+    ByteBuffer view = segment.nioBuffer(0, segment.writerIndex());
     int position = 0;
     while (segment.writerIndex() - position >= GROUP_HEADER_SIZE) {
       int bodyLength = segment.getInt(position + LENGTH_POSITION);
@@ -59,7 +61,7 @@ final class JournalFormat {
           && bodyLength >= 0
           && bodyLength <= segment.writerIndex() - position - GROUP_HEADER_SIZE
           && segment.getInt(position + CHECKSUM_POSITION)
-              == computeChecksum(segment, position, bodyLength)) {
+              == computeChecksum(view, position, bodyLength)) {
         decodeBody(segment.slice(position + GROUP_HEADER_SIZE, bodyLength), entries);
         position += getGroupSize(bodyLength);
       } else {
@@ -76,9 +78,9 @@ final class JournalFormat {
     }
   }
 
-  private static int computeChecksum(ByteBuf buffer, int groupPosition, int bodyLength) {
+  private static int computeChecksum(ByteBuffer buffer, int groupPosition, int bodyLength) {
     var checksum = new CRC32C();
-    checksum.update(buffer.nioBuffer(groupPosition + LENGTH_POSITION, Integer.BYTES + bodyLength));
+    checksum.update(buffer.slice(groupPosition + LENGTH_POSITION, Integer.BYTES + bodyLength));
     return (int) checksum.getValue();
   }
 }

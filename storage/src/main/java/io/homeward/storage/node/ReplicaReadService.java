@@ -76,16 +76,18 @@ final class ReplicaReadService {
 
   /** Returns whether {@code range} could be read and verified. */
   CompletableFuture<Boolean> verifyRange(StoredReplica replica, ByteRange range) {
-    return readRanges(replica, List.of(range), /* usesPageCache= */ false)
-        .handle(
-            (data, failure) -> {
-              if (failure == null) {
-                data.release();
-              } else {
-                reportFailure(replica, failure);
-              }
-              return failure == null;
-            });
+    CompletableFuture<Void> verified =
+        replica.writer == null
+            ? replica.getFile(disk).verifyRange(range)
+            : readRanges(replica, List.of(range), /* usesPageCache= */ false)
+                .thenAccept(ByteBuf::release);
+    return verified.handle(
+        (_, failure) -> {
+          if (failure != null) {
+            reportFailure(replica, failure);
+          }
+          return failure == null;
+        });
   }
 
   private CompletableFuture<ByteBuf> readRanges(

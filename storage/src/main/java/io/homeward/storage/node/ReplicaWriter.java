@@ -14,6 +14,7 @@ import io.homeward.storage.disk.Disk.FileWriter;
 import io.homeward.storage.disk.DiskFullException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -130,12 +131,11 @@ final class ReplicaWriter {
   CompletableFuture<AppendStatus> appendToJournal(ByteBuf data, Journal journal) {
     long offset = length;
     // A slice of a network buffer would keep all of that buffer allocated until the flush.
-    ByteBuf copy = Buffers.allocate(data.readableBytes()).writeBytes(data);
-    data.release();
-    PendingAppend append = addToBuffer(copy.retain());
+    ByteBuf bytes = Buffers.compact(data);
+    PendingAppend append = addToBuffer(bytes.retain());
     journal.submit(
         this,
-        new JournalFormat.Entry(id, offset, copy),
+        new JournalFormat.Entry(id, offset, bytes),
         () -> {
           append.isJournaled = true;
           acknowledgeAppends();
@@ -222,13 +222,14 @@ final class ReplicaWriter {
     long offset = getBufferOffset();
     int byteCount = (int) Math.min(length - offset, (long) MAX_FLUSH_BLOCKS * PAYLOAD_SIZE);
     long blockIndex = offset / PAYLOAD_SIZE;
-    ByteBuf data = buffer.slice(buffer.readerIndex(), byteCount);
+    // The buffer keeps these bytes until the write has ended.
+    ByteBuffer[] sources = buffer.nioBuffers(buffer.readerIndex(), byteCount);
     int durableBytes = (int) (flushedLength - offset);
-    // As a stage, a failure to allocate the buffer is handled like a failed write.
     runFileOperation(
-        CompletableFuture.completedFuture(data)
-            .thenApply(bytes -> id.getFormat().encodeBlocks(blockIndex, bytes, durableBytes))
-            .thenCompose(blocks -> file.write(blockIndex * BLOCK_SIZE, blocks)),
+        file.write(
+            blockIndex * BLOCK_SIZE,
+            (int) BlockFormat.getFileSize(byteCount),
+            blocks -> id.getFormat().encodeBlocks(blockIndex, sources, durableBytes, blocks)),
         () -> {
           flushedLength = offset + byteCount;
           buffer.skipBytes((int) (getBufferOffset() - offset)).discardReadComponents();

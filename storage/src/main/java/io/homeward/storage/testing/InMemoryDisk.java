@@ -3,10 +3,8 @@ package io.homeward.storage.testing;
 import io.homeward.common.Scheduler;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.DiskFullException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,10 +14,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A disk for tests and simulations. It can lose power, fill up, fail syncs and flip bits. */
+@SuppressWarnings("ByteBufferBackingArray") // Each write wraps a whole array.
 public final class InMemoryDisk implements Disk {
   private static final Duration LATENCY = Duration.ofMillis(1);
 
@@ -44,7 +45,7 @@ public final class InMemoryDisk implements Disk {
     }
   }
 
-  private record PendingWrite(String name, int position, ByteBuf data) {}
+  private record PendingWrite(String name, int position, ByteBuffer data) {}
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -72,8 +73,7 @@ public final class InMemoryDisk implements Disk {
     hasPower = false;
     for (PendingWrite write : pendingWrites) {
       StoredFile file = files.computeIfAbsent(write.name(), _ -> new StoredFile());
-      byte[] data = ByteBufUtil.getBytes(write.data());
-      write.data().release();
+      byte[] data = write.data().array();
       for (int offset = 0; offset < data.length; offset += SECTOR_SIZE) {
         if (random.nextBoolean()) {
           int length = Math.min(SECTOR_SIZE, data.length - offset);
@@ -144,7 +144,12 @@ public final class InMemoryDisk implements Disk {
   public FileWriter openWriter(String name, WriteMode mode) {
     return new FileWriter() {
       @Override
-      public CompletableFuture<Void> write(long position, ByteBuf data) {
+      public CompletableFuture<Void> write(
+          long position, int length, Consumer<ByteBuffer> encoder) {
+        byte[] oldContents = new byte[length];
+        Arrays.fill(oldContents, (byte) 0x5a);
+        ByteBuffer data = ByteBuffer.wrap(oldContents);
+        encoder.accept(data);
         var write = new PendingWrite(name, Math.toIntExact(position), data);
         pendingWrites.add(write);
         return runLater(() -> applyWrite(write, mode));
@@ -164,7 +169,7 @@ public final class InMemoryDisk implements Disk {
 
       @Override
       public CompletableFuture<Void> sync() {
-        return write(0, Unpooled.EMPTY_BUFFER);
+        return write(0, 0, _ -> {});
       }
 
       @Override
@@ -177,8 +182,7 @@ public final class InMemoryDisk implements Disk {
   @SuppressWarnings("ReferenceEquality") // Equal writes may be pending at once.
   private @Nullable Void applyWrite(PendingWrite write, WriteMode mode) throws IOException {
     pendingWrites.removeIf(pending -> pending == write);
-    byte[] data = ByteBufUtil.getBytes(write.data());
-    write.data().release();
+    byte[] data = write.data().array();
     if (isFailingWrites) {
       throw new IOException("Input/output error on file=" + write.name());
     }
@@ -199,14 +203,18 @@ public final class InMemoryDisk implements Disk {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(
-      String name, long position, int length, boolean usesPageCache) {
+  public <T> CompletableFuture<T> read(
+      String name,
+      long position,
+      int length,
+      boolean usesPageCache,
+      Function<ByteBuffer, T> decoder) {
     return runLater(
         () -> {
           StoredFile file = getFile(name);
           int start = (int) Math.min(position, file.size);
           int end = (int) Math.min(position + length, file.size);
-          return Unpooled.wrappedBuffer(Arrays.copyOfRange(file.bytes, start, end));
+          return decoder.apply(ByteBuffer.wrap(file.bytes).slice(start, end - start));
         });
   }
 

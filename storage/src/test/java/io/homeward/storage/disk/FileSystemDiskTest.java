@@ -7,7 +7,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -31,7 +31,9 @@ class FileSystemDiskTest {
     new Random(1).nextBytes(data);
     Disk.FileWriter writer = disk.openWriter("open", mode);
 
-    writer.write(0, format.encodeBlocks(0, Unpooled.wrappedBuffer(data), 0)).join();
+    ByteBuffer[] sources = {ByteBuffer.wrap(data)};
+    int fileSize = (int) BlockFormat.getFileSize(data.length);
+    writer.write(0, fileSize, blocks -> format.encodeBlocks(0, sources, 0, blocks)).join();
     writer.finish(BlockFormat.getFileSize(50_000), "sealed").join();
 
     assertThat(disk.listFiles().join()).containsExactly("sealed");
@@ -47,7 +49,7 @@ class FileSystemDiskTest {
           .hasMessageContaining("Bad checksum");
     }
     disk.delete("sealed").join();
-    assertThatThrownBy(disk.read("sealed", 0, 4096, true)::join)
+    assertThatThrownBy(disk.read("sealed", 0, 4096, true, ByteBuffer::remaining)::join)
         .hasCauseInstanceOf(NoSuchFileException.class);
   }
 }

@@ -38,6 +38,13 @@ class FileFormatFuzzTest {
     return bytes;
   }
 
+  private static byte[] encodeBlock(byte[] data, int durableLength) {
+    byte[] block = new byte[BlockFormat.BLOCK_SIZE];
+    ByteBuffer[] sources = {ByteBuffer.wrap(data)};
+    ID.getFormat().encodeBlocks(3, sources, durableLength, ByteBuffer.wrap(block));
+    return block;
+  }
+
   /** Flips a bit, often in a header, or overwrites, moves or cuts off a range. */
   private byte[] mutate(byte[] original) {
     byte[] bytes = original.clone();
@@ -57,9 +64,7 @@ class FileFormatFuzzTest {
   void blockVerifiesOnlyOriginalBytes() {
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       byte[] data = createBytes(1 + random.nextInt(BlockFormat.PAYLOAD_SIZE));
-      ByteBuf encoded =
-          ID.getFormat().encodeBlocks(3, Unpooled.wrappedBuffer(data), random.nextInt(data.length));
-      byte[] block = mutate(consumeBytes(encoded));
+      byte[] block = mutate(encodeBlock(data, random.nextInt(data.length)));
 
       int length = ID.getFormat().verifyBlock(ByteBuffer.wrap(block), 0, 3);
 
@@ -72,15 +77,28 @@ class FileFormatFuzzTest {
 
   @Test
   void blockIsBoundToExtentReplicaAndOffset() {
-    ByteBuffer block =
-        ByteBuffer.wrap(
-            consumeBytes(
-                ID.getFormat().encodeBlocks(3, Unpooled.wrappedBuffer(createBytes(99)), 0)));
+    ByteBuffer block = ByteBuffer.wrap(encodeBlock(createBytes(99), 0));
 
     assertThat(new BlockFormat(7, 9).verifyBlock(block, 0, 3)).isEqualTo(99);
     assertThat(new BlockFormat(7, 9).verifyBlock(block, 0, 4)).isZero();
     assertThat(new BlockFormat(8, 9).verifyBlock(block, 0, 3)).isZero();
     assertThat(new BlockFormat(7, 8).verifyBlock(block, 0, 3)).isZero();
+  }
+
+  @Test
+  void encodersLeaveNoOldBytesInAReusedBuffer() {
+    byte[] data = createBytes(99);
+    byte[] reused = createBytes(BlockFormat.BLOCK_SIZE);
+    ByteBuffer[] sources = {ByteBuffer.wrap(data, 0, 40), ByteBuffer.wrap(data, 40, 59)};
+    ID.getFormat().encodeBlocks(3, sources, 0, ByteBuffer.wrap(reused));
+    assertThat(reused).isEqualTo(encodeBlock(data, 0));
+
+    List<Entry> entries = List.of(new Entry(ID, 0, Unpooled.wrappedBuffer(data)));
+    byte[] fresh = new byte[BlockFormat.BLOCK_SIZE];
+    reused = createBytes(fresh.length);
+    JournalFormat.encodeGroup(42, entries, ByteBuffer.wrap(fresh));
+    JournalFormat.encodeGroup(42, entries, ByteBuffer.wrap(reused));
+    assertThat(reused).isEqualTo(fresh);
   }
 
   @Test
@@ -90,8 +108,9 @@ class FileFormatFuzzTest {
     for (int i = 0; i < 4; i++) {
       var entry = new Entry(ID, i * 10_000L, Unpooled.wrappedBuffer(createBytes(1 + i * 3000)));
       entries.add(entry);
-      segment.writeBytes(
-          consumeBytes(JournalFormat.encodeGroup(42, List.of(entry), entry.getEncodedSize())));
+      byte[] group = new byte[JournalFormat.getGroupSize(entry.getEncodedSize())];
+      JournalFormat.encodeGroup(42, List.of(entry), ByteBuffer.wrap(group));
+      segment.writeBytes(group);
     }
     assertThat(JournalFormat.decodeSegment(42, segment)).isEqualTo(entries);
     assertThat(JournalFormat.decodeSegment(43, segment)).isEmpty();
