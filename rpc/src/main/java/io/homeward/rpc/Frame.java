@@ -6,7 +6,6 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
@@ -39,20 +38,35 @@ record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf paylo
       int methodId,
       long callId,
       Envelope<? extends MessageLite> content) {
+    ByteBuf prefix = allocator.directBuffer(getPrefixSize(content));
+    writePrefix(prefix, type, methodId, callId, content);
+    return prefix;
+  }
+
+  /** Appends everything that precedes the payload to {@code output}, which has room for it. */
+  static void writePrefix(
+      ByteBuf output,
+      Type type,
+      int methodId,
+      long callId,
+      Envelope<? extends MessageLite> content) {
     int messageSize = content.message().getSerializedSize();
-    ByteBuf prefix = allocator.directBuffer(HEADER_SIZE + messageSize);
-    prefix.writeByte(type.ordinal()).writeShort(methodId).writeLong(callId);
-    prefix.writeInt(messageSize).writeInt(content.payload().readableBytes());
     try {
-      CodedOutputStream output =
-          CodedOutputStream.newInstance(prefix.nioBuffer(HEADER_SIZE, messageSize));
-      content.message().writeTo(output);
-      output.flush();
+      CodedOutputStream stream =
+          CodedOutputStream.newInstance(
+              output.nioBuffer(output.writerIndex() + HEADER_SIZE, messageSize));
+      content.message().writeTo(stream);
+      stream.flush();
     } catch (IOException e) {
-      prefix.release();
       throw new UncheckedIOException(e);
     }
-    return prefix.writerIndex(HEADER_SIZE + messageSize);
+    output.writeByte(type.ordinal()).writeShort(methodId).writeLong(callId);
+    output.writeInt(messageSize).writeInt(content.payload().readableBytes());
+    output.writerIndex(output.writerIndex() + messageSize);
+  }
+
+  static int getPrefixSize(Envelope<? extends MessageLite> content) {
+    return HEADER_SIZE + content.message().getSerializedSize();
   }
 
   static long getContentSize(Envelope<? extends MessageLite> content) {
@@ -75,15 +89,35 @@ record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf paylo
 
   /** Reads a whole frame whose header has passed {@link #peekSize}. */
   static Frame read(ByteBuf input) {
+    int payloadSize = input.getInt(input.readerIndex() + PAYLOAD_SIZE_OFFSET);
+    int payloadIndex = input.readerIndex() + peekSize(input) - payloadSize;
+    Frame frame =
+        readHeader(
+            input,
+            payloadSize == 0
+                ? Unpooled.EMPTY_BUFFER
+                : input.retainedSlice(payloadIndex, payloadSize));
+    input.readBytes(frame.message).skipBytes(payloadSize);
+    return frame;
+  }
+
+  /** Reads a header. The caller fills the frame's message, and its payload to the capacity. */
+  static Frame allocate(ByteBuf header, ByteBufAllocator allocator) {
+    peekSize(header);
+    int payloadSize = header.getInt(header.readerIndex() + PAYLOAD_SIZE_OFFSET);
+    return readHeader(
+        header,
+        payloadSize == 0
+            ? Unpooled.EMPTY_BUFFER
+            : allocator.directBuffer(payloadSize, payloadSize));
+  }
+
+  private static Frame readHeader(ByteBuf input, ByteBuf payload) {
     Type type = TYPES[input.readByte()];
     int methodId = input.readUnsignedShort();
     long callId = input.readLong();
-    int messageSize = input.readInt();
-    int payloadSize = input.readInt();
-    byte[] message = ByteBufUtil.getBytes(input, input.readerIndex(), messageSize);
-    input.skipBytes(messageSize);
-    ByteBuf payload =
-        payloadSize == 0 ? Unpooled.EMPTY_BUFFER : input.readRetainedSlice(payloadSize);
+    byte[] message = new byte[input.readInt()];
+    input.skipBytes(Integer.BYTES);
     return new Frame(type, methodId, callId, message, payload);
   }
 

@@ -1,17 +1,24 @@
 package io.homeward.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a byte stream into frames. A frame within one read is not copied; any other is copied
- * once, into a buffer of its exact size, where a cumulating decoder would copy it on each growth.
+ * Splits a byte stream into frames. A payload within one read is not copied; any other is copied
+ * once, into a buffer of its exact size. A chunk of 1 MiB thus still fits Netty's pool.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
-  private @Nullable ByteBuf partialFrame;
-  private boolean isHeaderComplete;
+  private final ByteBuf partialHeader = Unpooled.wrappedBuffer(new byte[Frame.HEADER_SIZE]).clear();
+  private @Nullable Frame partialFrame;
+  private int messageLength;
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    SocketTuning.configureReads(context.channel());
+  }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
@@ -19,6 +26,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     try {
       while (input.isReadable() && context.channel().isOpen()) {
         if (partialFrame == null
+            && !partialHeader.isReadable()
             && input.readableBytes() >= Frame.HEADER_SIZE
             && input.readableBytes() >= Frame.peekSize(input)) {
           context.fireChannelRead(Frame.read(input));
@@ -33,30 +41,35 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   private void accumulate(ChannelHandlerContext context, ByteBuf input) {
     if (partialFrame == null) {
-      partialFrame = context.alloc().directBuffer(Frame.HEADER_SIZE, Frame.HEADER_SIZE);
-      isHeaderComplete = false;
+      fillBuffer(partialHeader, input);
+      if (partialHeader.isWritable()) {
+        return;
+      }
+      partialFrame = Frame.allocate(partialHeader, context.alloc());
+      partialHeader.clear();
+      messageLength = 0;
     }
-    ByteBuf frame = partialFrame;
-    frame.writeBytes(input, Math.min(frame.maxWritableBytes(), input.readableBytes()));
-    if (!isHeaderComplete && frame.maxWritableBytes() == 0) {
-      int size = Frame.peekSize(frame);
-      partialFrame = context.alloc().directBuffer(size, size).writeBytes(frame);
-      frame.release();
-      frame = partialFrame;
-      isHeaderComplete = true;
-    }
-    if (frame.maxWritableBytes() == 0) {
+    Frame frame = partialFrame;
+    int byteCount = Math.min(frame.message().length - messageLength, input.readableBytes());
+    input.readBytes(frame.message(), messageLength, byteCount);
+    messageLength += byteCount;
+    fillBuffer(frame.payload(), input);
+    if (messageLength == frame.message().length && !frame.payload().isWritable()) {
       partialFrame = null;
-      Frame complete = Frame.read(frame);
-      frame.release();
-      context.fireChannelRead(complete);
+      context.fireChannelRead(frame);
+    }
+  }
+
+  private static void fillBuffer(ByteBuf target, ByteBuf input) {
+    if (target.isWritable()) {
+      target.writeBytes(input, Math.min(target.writableBytes(), input.readableBytes()));
     }
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     if (partialFrame != null) {
-      partialFrame.release();
+      partialFrame.payload().release();
       partialFrame = null;
     }
   }

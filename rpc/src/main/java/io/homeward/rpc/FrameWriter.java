@@ -5,11 +5,13 @@ import com.google.protobuf.MessageLite;
 import io.homeward.rpc.pacing.SendBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one connection's frames, with one flush per pass of its event loop. On a paced connection
+ * Writes one connection's frames, with one flush per pass of its event loop. Small frames share a
+ * buffer and a TLS record, and large payloads are encrypted without a copy. On a paced connection
  * it holds bytes back until the link's coordinator grants them. Used only on that event loop.
  */
 final class FrameWriter {
@@ -18,10 +20,17 @@ final class FrameWriter {
 
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
 
+  /** The size of one TLS record. */
+  private static final int BATCH_BYTES = 16 << 10;
+
+  /** TLS allocates one buffer for each write, which must fit Netty's pool. */
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+
   private final Channel channel;
   private final @Nullable SendBudget budget;
   private final ArrayDeque<ByteBuf> heldBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
+  private @Nullable ByteBuf batch;
   private long heldBytes;
   private long requestedBytes;
   private int grantRequestCount;
@@ -31,6 +40,11 @@ final class FrameWriter {
   FrameWriter(Channel channel, @Nullable SendBudget budget) {
     this.channel = channel;
     this.budget = budget;
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      // This class joins small writes, so the handler need not copy and cut them into records.
+      tls.setWrapDataSize(0);
+    }
     channel.closeFuture().addListener(_ -> discardHeldBuffers());
   }
 
@@ -49,15 +63,24 @@ final class FrameWriter {
       content.payload().release();
       return;
     }
-    ByteBuf prefix = Frame.encodePrefix(channel.alloc(), type, methodId, callId, content);
-    int size = prefix.readableBytes() + content.payload().readableBytes();
+    ByteBuf payload = content.payload();
+    int prefixSize = Frame.getPrefixSize(content);
+    int size = prefixSize + payload.readableBytes();
     if (budget == null || (heldBytes == 0 && budget.trySendNow(size))) {
-      send(prefix);
-      send(content.payload());
+      boolean isBatched = size <= BATCH_BYTES;
+      ByteBuf output = reserveBatch(isBatched ? size : prefixSize);
+      Frame.writePrefix(output, type, methodId, callId, content);
+      if (isBatched) {
+        output.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+        payload.release();
+      } else {
+        send(payload);
+      }
+      scheduleFlush();
       return;
     }
-    heldBuffers.add(prefix);
-    heldBuffers.add(content.payload());
+    heldBuffers.add(Frame.encodePrefix(channel.alloc(), type, methodId, callId, content));
+    heldBuffers.add(payload);
     heldBytes += size;
     requestGrants();
   }
@@ -99,13 +122,36 @@ final class FrameWriter {
     requestGrants();
   }
 
-  private void send(ByteBuf buffer) {
-    if (!buffer.isReadable()) {
-      buffer.release();
-      return;
+  /** Returns the buffer of small frames, with room for {@code size} more bytes. */
+  private ByteBuf reserveBatch(int size) {
+    if (batch != null && batch.writableBytes() < size) {
+      sendBatch();
     }
-    // The TLS handler advances the reader index, and may append to a buffer that has room.
-    channel.write(buffer.slice(), channel.voidPromise());
+    if (batch == null) {
+      batch = channel.alloc().directBuffer(Math.max(BATCH_BYTES, size));
+    }
+    return batch;
+  }
+
+  private void sendBatch() {
+    ByteBuf frames = batch;
+    if (frames != null) {
+      batch = null;
+      channel.write(frames, channel.voidPromise());
+    }
+  }
+
+  private void send(ByteBuf buffer) {
+    sendBatch();
+    // Slices, because the TLS handler advances the reader index.
+    for (int index = buffer.readerIndex(); index < buffer.writerIndex(); index += MAX_WRITE_BYTES) {
+      int length = Math.min(MAX_WRITE_BYTES, buffer.writerIndex() - index);
+      channel.write(buffer.retainedSlice(index, length), channel.voidPromise());
+    }
+    buffer.release();
+  }
+
+  private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       channel.eventLoop().execute(flushTask);
@@ -114,10 +160,15 @@ final class FrameWriter {
 
   private void flush() {
     isFlushScheduled = false;
+    sendBatch();
     channel.flush();
   }
 
   private void discardHeldBuffers() {
+    if (batch != null) {
+      batch.release();
+      batch = null;
+    }
     heldBuffers.forEach(ByteBuf::release);
     heldBuffers.clear();
     heldBytes = 0;

@@ -2,6 +2,7 @@ package io.homeward.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -19,8 +20,20 @@ final class SocketTuning {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final int MAX_UNSENT_BYTES = 64 << 10;
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_READS_PER_PASS = 4;
 
   private SocketTuning() {}
+
+  /** Lets a bulk transfer take fewer, larger reads. It has no effect after the first read. */
+  static void configureReads(Channel channel) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(MAX_READS_PER_PASS));
+  }
 
   static void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
     boolean isDistantBulk = isDistant && trafficClass != TrafficClass.CONTROL;
@@ -31,8 +44,8 @@ final class SocketTuning {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) MAX_UNSENT_BYTES);
     }
     // Bulk transfers need BBR: loss-based control carries a twentieth as much at 0.1% loss on a
-    // long
-    // link. Everything else avoids it, because it spreads bursts over time and regularly shrinks
+    // long link. Everything else avoids it, because it spreads bursts over time and regularly
+    // shrinks
     // its window to four packets. Reno is available to every user.
     if (channel instanceof EpollSocketChannel) {
       selectCongestionControl(channel, isDistantBulk ? "bbr" : "reno");
