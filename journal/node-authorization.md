@@ -49,6 +49,12 @@ Existing admin keys are too short, but they have been on every disk and need a r
 symmetric scheme keeps a gateway from forging the S3 signatures that it verifies, so after a theft
 the keys must be rotated. The thief can no longer interfere with that.
 
+## Roles of new nodes
+
+A node states its roles when it joins, so the files of a nearby node that had never started were
+worth an index node. Certificates now name the roles, as alternative names, since 0.1.0 compares
+the whole subject. For members the map still decides, because their certificates may be from 0.1.0.
+
 ## Replaced certificates
 
 A list of revoked fingerprints needs an operator's command and grows. The map instead holds the issue

@@ -53,10 +53,7 @@ public final class ClusterMethods {
       new RpcMethod<>(
           203,
           "cluster.announceNode",
-          (Caller caller, Node node) ->
-              caller
-                  .identity()
-                  .equals(new PeerIdentity(node.getId(), node.getCertificateIssuedSeconds())),
+          ClusterMethods::isOwnEntry,
           Node.parser(),
           AnnouncementResponse.parser());
 
@@ -89,4 +86,12 @@ public final class ClusterMethods {
       Set.of(GET_MAP_COPY.id(), GET_HISTORY.id(), PREPARE_FOUNDING.id());
 
   private ClusterMethods() {}
+
+  /** The roles of a node that is already in the map are ignored. */
+  private static boolean isOwnEntry(Caller caller, Node node) {
+    PeerIdentity identity = caller.identity();
+    return node.getId() == identity.nodeId()
+        && node.getCertificateIssuedSeconds() == identity.certificateIssuedSeconds()
+        && (Callers.MEMBERS.includes(caller) || identity.mayJoinWith(node.getRolesList()));
+  }
 }

@@ -91,13 +91,7 @@ public final class ClusterNode implements AutoCloseable {
     gossip = new MapGossip(self, copy, environment, health, client, server);
     topology = new Topology(view, updater, health);
     announcer =
-        new NodeAnnouncer(
-            self,
-            environment.signer().getIdentity().certificateIssuedSeconds(),
-            view,
-            topology,
-            client,
-            server);
+        new NodeAnnouncer(self, environment.signer().getIdentity(), view, topology, client, server);
     IntConsumer raiseFormatVersion = environment.raiseFormatVersion();
     upgrade = new FeatureUpgrade(client, server, updater, raiseFormatVersion);
     // A new or restored data directory has not taken part in the upgrade.

@@ -9,6 +9,7 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.PeerIdentity;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +23,20 @@ final class NodeAnnouncer {
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(10));
 
   private final Node self;
-  private final long certificateIssuedSeconds;
+  private final PeerIdentity identity;
   private final MapGroupClient view;
   private final Topology topology;
   private final RpcClient client;
 
   NodeAnnouncer(
       Node self,
-      long certificateIssuedSeconds,
+      PeerIdentity identity,
       MapGroupClient view,
       Topology topology,
       RpcClient client,
       RpcServer server) {
     this.self = self;
-    this.certificateIssuedSeconds = certificateIssuedSeconds;
+    this.identity = identity;
     this.view = view;
     this.topology = topology;
     this.client = client;
@@ -70,6 +71,12 @@ final class NodeAnnouncer {
   }
 
   private CompletableFuture<ClusterSnapshot> askLeader(Node node) {
+    MapEntries.require(
+        view.getSnapshot().findNode(node.getId()).isPresent()
+            || identity.mayJoinWith(node.getRolesList()),
+        Reason.INVALID_ARGUMENT,
+        "node=%s has roles=%s, but its certificate permits only %s; delete its node.crt and generate again"
+            .formatted(node.getName(), node.getRolesList(), identity.certifiedRoles()));
     return client
         .call(view.getLeaderNodeId(), ClusterMethods.ANNOUNCE_NODE, node, OPTIONS)
         .exceptionally(NodeAnnouncer::createResponse)
@@ -86,7 +93,7 @@ final class NodeAnnouncer {
   private Node describeSelf(ClusterSnapshot snapshot) {
     return snapshot.featureVersion() < FeatureVersion.V2
         ? self
-        : self.toBuilder().setCertificateIssuedSeconds(certificateIssuedSeconds).build();
+        : self.toBuilder().setCertificateIssuedSeconds(identity.certificateIssuedSeconds()).build();
   }
 
   private static AnnouncementResponse createResponse(@Nullable Throwable failure) {

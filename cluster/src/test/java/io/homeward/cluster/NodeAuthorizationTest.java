@@ -26,9 +26,12 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.PeerAuthorizer;
+import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -223,6 +226,23 @@ class NodeAuthorizationTest {
     Node promoted = self.toBuilder().addRoles(Role.ROLE_INDEX).build();
     cluster.scheduler.await(gateway.call(1, ClusterMethods.ANNOUNCE_NODE, promoted, OPTIONS));
     assertThat(cluster.getSnapshot(1).getNode(EDGE)).isEqualTo(self);
+  }
+
+  @Test
+  void newNodeJoinsOnlyWithTheRolesOfItsCertificate() {
+    var identity = new PeerIdentity(11, 0, Set.of(Role.ROLE_GATEWAY, Role.ROLE_STORAGE));
+    SimulatedNetwork.Endpoint newNode = cluster.network.addNode(11, cluster.scheduler);
+    newNode.setAuthorization(identity, PeerAuthorizer.CERTIFICATE_ONLY);
+
+    assertThat(
+            getRefusal(
+                newNode, 1, ClusterMethods.ANNOUNCE_NODE, TestMaps.createNode(11, "usw", 6, true)))
+        .isEqualTo(Refusal.REFUSAL_NOT_PERMITTED);
+    assertThat(
+            getRefusal(
+                newNode, 1, ClusterMethods.ANNOUNCE_NODE, TestMaps.createNode(11, "usw", 6, false)))
+        .isEqualTo(Refusal.REFUSAL_NONE);
+    assertThat(cluster.getSnapshot(1).hasRole(11, Role.ROLE_GATEWAY)).isTrue();
   }
 
   @Test

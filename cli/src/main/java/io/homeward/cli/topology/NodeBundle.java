@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,7 +84,9 @@ record NodeBundle(
     YamlFiles.write(config.cluster().peersFile(), "Generated from the topology file.", peers);
     if (!Files.exists(config.tls().certificateFile())) {
       CertificateStore.write(
-          config.tls(), authority.issueNodeCertificate(config.node().id(), List.of()));
+          config.tls(),
+          authority.issueNodeCertificate(
+              config.node().id(), config.toMapEntry().getRolesList(), Instant.now()));
     }
     if (httpsNames.isPresent()) {
       // Issued on every run, because the names may have changed.

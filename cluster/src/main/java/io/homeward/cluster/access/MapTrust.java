@@ -38,7 +38,10 @@ public final class MapTrust {
     return environment
         .signer()
         .verifySignature(getSignedBytes(map), map.getSignature())
-        .filter(signer -> isAuthor(own, received, signer.nodeId()) && !isReplaced(own, signer))
+        .filter(
+            signer ->
+                (isAuthor(own, received, signer.nodeId()) || isLaterIndexNode(own, signer))
+                    && !isReplaced(own, signer))
         .isPresent();
   }
 
@@ -46,6 +49,11 @@ public final class MapTrust {
     return own.findNode(nodeId).isPresent()
         ? own.hasRole(nodeId, Role.ROLE_INDEX)
         : environment.homePeerIds().contains(nodeId) && received.hasRole(nodeId, Role.ROLE_INDEX);
+  }
+
+  private static boolean isLaterIndexNode(ClusterSnapshot own, PeerIdentity signer) {
+    return own.findNode(signer.nodeId()).isEmpty()
+        && signer.certifiedRoles().contains(Role.ROLE_INDEX);
   }
 
   private static boolean isReplaced(ClusterSnapshot own, PeerIdentity signer) {

@@ -2,6 +2,7 @@ package io.homeward.rpc.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.protocol.cluster.Role;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
@@ -57,7 +58,7 @@ public final class CertificateAuthority {
       KeyPair keys = generateKeyPair();
       var name = new X500Name("CN=Homeward CA " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
       X509v3CertificateBuilder certificate =
-          startCertificate(name, name, keys)
+          startCertificate(name, name, keys, Instant.now())
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       return new CertificateAuthority(sign(certificate, keys, keys.getPrivate()));
@@ -72,12 +73,25 @@ public final class CertificateAuthority {
 
   /** Issues the certificate of one node. It is also valid for HTTPS on {@code hosts}. */
   public PemCredentials issueNodeCertificate(int nodeId, List<String> hosts) {
-    return issue(NodeTls.getSubject(nodeId), hosts, KeyPurposeId.id_kp_clientAuth);
+    return issue(
+        NodeTls.getSubject(nodeId), toNames(hosts), Instant.now(), KeyPurposeId.id_kp_clientAuth);
+  }
+
+  /** Issues a certificate with which a new node can join only in {@code roles}. */
+  public PemCredentials issueNodeCertificate(int nodeId, List<Role> roles, Instant issueTime) {
+    List<GeneralName> names =
+        roles.stream()
+            .map(
+                role ->
+                    new GeneralName(
+                        GeneralName.uniformResourceIdentifier, NodeTls.getRoleUri(role)))
+            .toList();
+    return issue(NodeTls.getSubject(nodeId), names, issueTime, KeyPurposeId.id_kp_clientAuth);
   }
 
   /** Issues an HTTPS certificate for names or addresses. It cannot authenticate a node. */
   public PemCredentials issueServerCertificate(List<String> hosts) {
-    return issue("CN=Homeward endpoint", hosts);
+    return issue("CN=Homeward endpoint", toNames(hosts), Instant.now());
   }
 
   /** Signs {@code statement}, which proves that its author holds the authority's key. */
@@ -104,7 +118,8 @@ public final class CertificateAuthority {
     }
   }
 
-  private PemCredentials issue(String subject, List<String> hosts, KeyPurposeId... morePurposes) {
+  private PemCredentials issue(
+      String subject, List<GeneralName> names, Instant issueTime, KeyPurposeId... morePurposes) {
     try {
       var issuer = new X509CertificateHolder(decodePem(credentials.certificate()));
       PrivateKey issuerKey = credentials.parsePrivateKey();
@@ -113,7 +128,7 @@ public final class CertificateAuthority {
       purposes[0] = KeyPurposeId.id_kp_serverAuth;
       System.arraycopy(morePurposes, 0, purposes, 1, morePurposes.length);
       X509v3CertificateBuilder certificate =
-          startCertificate(issuer.getSubject(), new X500Name(subject), keys)
+          startCertificate(issuer.getSubject(), new X500Name(subject), keys, issueTime)
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(
@@ -121,17 +136,20 @@ public final class CertificateAuthority {
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
-      if (!hosts.isEmpty()) {
+      if (!names.isEmpty()) {
         certificate.addExtension(
             Extension.subjectAlternativeName,
             false,
-            new GeneralNames(
-                hosts.stream().map(CertificateAuthority::toName).toArray(GeneralName[]::new)));
+            new GeneralNames(names.toArray(GeneralName[]::new)));
       }
       return sign(certificate, keys, issuerKey);
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalArgumentException("Cannot issue a certificate for " + subject, e);
     }
+  }
+
+  private static List<GeneralName> toNames(List<String> hosts) {
+    return hosts.stream().map(CertificateAuthority::toName).toList();
   }
 
   private static GeneralName toName(String host) {
@@ -140,14 +158,13 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder startCertificate(
-      X500Name issuer, X500Name subject, KeyPair keys)
+      X500Name issuer, X500Name subject, KeyPair keys, Instant issueTime)
       throws GeneralSecurityException, IOException {
-    Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, RANDOM),
-            Date.from(now.minus(TOLERATED_CLOCK_SKEW)),
-            Date.from(now.plus(VALIDITY)),
+            Date.from(issueTime.minus(TOLERATED_CLOCK_SKEW)),
+            Date.from(issueTime.plus(VALIDITY)),
             subject,
             keys.getPublic())
         .addExtension(

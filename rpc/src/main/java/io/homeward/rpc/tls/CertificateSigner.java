@@ -35,7 +35,7 @@ final class CertificateSigner implements NodeSigner {
 
   @Override
   public PeerIdentity getIdentity() {
-    return PeerIdentity.of(nodeId, certificate);
+    return NodeTls.readIdentity(certificate, nodeId);
   }
 
   @Override

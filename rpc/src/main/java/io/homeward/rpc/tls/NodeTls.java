@@ -2,6 +2,7 @@ package io.homeward.rpc.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.auth.NodeSigner;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.netty.buffer.ByteBufAllocator;
@@ -13,8 +14,13 @@ import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -81,8 +87,34 @@ public final class NodeTls {
 
   static Optional<PeerIdentity> identifyNode(X509Certificate verifiedCertificate, int nodeId) {
     return verifiedCertificate.getSubjectX500Principal().getName().equals(getSubject(nodeId))
-        ? Optional.of(PeerIdentity.of(nodeId, verifiedCertificate))
+        ? Optional.of(readIdentity(verifiedCertificate, nodeId))
         : Optional.empty();
+  }
+
+  static PeerIdentity readIdentity(X509Certificate nodeCertificate, int nodeId) {
+    try {
+      List<?> names =
+          Objects.requireNonNullElse(
+                  nodeCertificate.getSubjectAlternativeNames(), List.<List<?>>of())
+              .stream()
+              .map(typeAndName -> typeAndName.get(1))
+              .toList();
+      return new PeerIdentity(
+          nodeId,
+          nodeCertificate.getNotBefore().toInstant().getEpochSecond(),
+          Stream.of(Role.values())
+              .filter(role -> names.contains(getRoleUri(role)))
+              .collect(Collectors.toUnmodifiableSet()));
+    } catch (CertificateParsingException e) {
+      throw new IllegalArgumentException("Cannot parse the certificate of nodeId=" + nodeId, e);
+    }
+  }
+
+  /**
+   * Returns the alternative name that grants {@code role}. Release 0.1.0 needs the bare subject.
+   */
+  static String getRoleUri(Role role) {
+    return "urn:homeward:" + role.name();
   }
 
   static String getSubject(int nodeId) {
