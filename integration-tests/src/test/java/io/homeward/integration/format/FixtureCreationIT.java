@@ -4,11 +4,19 @@ import static io.homeward.integration.format.FixtureObjects.createContent;
 import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cli.ClusterFile;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.integration.harness.TestFiles;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.PemCredentials;
+import io.homeward.server.config.CertificateFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,8 +48,10 @@ class FixtureCreationIT {
 
   @Test
   void archivesACrashedCluster() throws Exception {
-    Path archive = TestFiles.PROJECT_DIRECTORY.resolve(FixtureObjects.ARCHIVE_PATH);
+    Path archive =
+        TestFiles.PROJECT_DIRECTORY.resolve(FixtureObjects.getArchivePath(FeatureVersion.LATEST));
     assertThat(archive).doesNotExist();
+    foundAgainWithOldCertificates();
     FixtureObjects.HOME_SIZES.keySet().forEach(key -> CLUSTER.putObject("usw", key, new byte[99]));
     FixtureObjects.HOME_SIZES.forEach(FixtureCreationIT::putObject);
     putObject(FixtureObjects.DELETED_KEY, 5000);
@@ -60,8 +70,30 @@ class FixtureCreationIT {
     Shell.run(
             CLUSTER.getDirectory(),
             "tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json data > \"$CHECKOUT\"/"
-                + FixtureObjects.ARCHIVE_PATH)
+                + FixtureObjects.getArchivePath(FeatureVersion.LATEST))
         .assertSuccess();
+  }
+
+  /**
+   * The map records when the certificates were issued, and refuses older ones. The fixture must
+   * also accept new certificates on a machine whose clock is behind this one's.
+   */
+  private static void foundAgainWithOldCertificates() throws IOException {
+    Path directory = CLUSTER.getDirectory();
+    CLUSTER.killAll();
+    TestFiles.deleteTree(directory.resolve("data"));
+    Files.delete(directory.resolve("founded"));
+    var authority =
+        new CertificateAuthority(
+            new CertificateFiles(directory.resolve("ca.crt"), directory.resolve("ca.key")).read());
+    Instant issueTime = Instant.now().minus(Duration.ofDays(3000));
+    for (ClusterFile.Node node : CLUSTER.readClusterFile().nodes()) {
+      PemCredentials credentials = authority.issueNodeCertificate(node.id(), List.of(), issueTime);
+      Path bundle = directory.resolve("nodes").resolve(node.name());
+      Files.writeString(bundle.resolve("node.crt"), credentials.certificate());
+      Files.writeString(bundle.resolve("node.key"), credentials.privateKey());
+    }
+    CLUSTER.startAll();
   }
 
   private static void putObject(String key, int size) {

@@ -6,8 +6,6 @@ import java.util.Random;
 
 /** What the committed fixture holds. Changing anything here invalidates it. */
 final class FixtureObjects {
-  static final String ARCHIVE_PATH = "integration-tests/fixtures/format-1.tar.gz";
-
   /** Seven home nodes are enough for erasure coding. */
   static final String[] DEV_OPTIONS = {
     "--regions", "sin,usw", "--shards", "2", "--home-nodes", "7", "--index-nodes", "5"
@@ -27,6 +25,11 @@ final class FixtureObjects {
   private static final int BLOCK_SIZE = 4096;
 
   private FixtureObjects() {}
+
+  /** Returns the path of a fixture in the checkout. */
+  static String getArchivePath(int formatVersion) {
+    return "integration-tests/fixtures/format-%d.tar.gz".formatted(formatVersion);
+  }
 
   /** Returns mostly zeros, which compress, with a different value in each block of each key. */
   static byte[] createContent(String key, int size) {

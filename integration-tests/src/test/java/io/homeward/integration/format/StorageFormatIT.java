@@ -12,34 +12,62 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/** Opens the data directories that release 0.1.0 left after a crash. Every release must pass. */
+/**
+ * Opens the data directories that each format version left after a crash. Every release must pass.
+ */
 class StorageFormatIT {
-  @RegisterExtension
-  static final TestCluster CLUSTER =
-      new TestCluster(FixtureObjects.DEV_OPTIONS) {
-        // The fixture has no certificates, which would expire.
-        @Override
-        protected void prepareDirectory(Path directory) throws IOException, InterruptedException {
-          Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + FixtureObjects.ARCHIVE_PATH)
-              .assertSuccess();
-          PemCredentials authority = CertificateAuthority.create().getCredentials();
-          Files.writeString(directory.resolve("ca.crt"), authority.certificate());
-          Files.writeString(directory.resolve("ca.key"), authority.privateKey());
-        }
-      };
+  @Nested
+  class Format1 extends FormatTest {
+    Format1() {
+      super(1);
+    }
+  }
 
-  @Test
-  void readsEveryObjectAndResumesTheBacklog() {
-    assertAllObjects(CLUSTER.getClient("usw"));
+  @Nested
+  class Format2 extends FormatTest {
+    Format2() {
+      super(2);
+    }
+  }
 
-    CLUSTER.waitForDrain();
+  abstract static class FormatTest {
+    @RegisterExtension final TestCluster cluster;
 
-    assertAllObjects(CLUSTER.getClient("sin"));
+    FormatTest(int formatVersion) {
+      cluster =
+          new TestCluster(FixtureObjects.DEV_OPTIONS) {
+            @Override
+            protected void prepareDirectory(Path directory)
+                throws IOException, InterruptedException {
+              unpackFixture(formatVersion, directory);
+            }
+          };
+    }
+
+    @Test
+    void readsEveryObjectAndResumesTheBacklog() {
+      assertAllObjects(cluster.getClient("usw"));
+
+      cluster.waitForDrain();
+
+      assertAllObjects(cluster.getClient("sin"));
+    }
+  }
+
+  /** A fixture has no certificates, which would expire. */
+  private static void unpackFixture(int formatVersion, Path directory)
+      throws IOException, InterruptedException {
+    Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + FixtureObjects.getArchivePath(formatVersion))
+        .assertSuccess();
+    PemCredentials authority = CertificateAuthority.create().getCredentials();
+    Files.writeString(directory.resolve("ca.crt"), authority.certificate());
+    Files.writeString(directory.resolve("ca.key"), authority.privateKey());
   }
 
   private static void assertAllObjects(S3Client client) {
