@@ -6,6 +6,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.raft.RaftHost;
@@ -17,6 +18,7 @@ import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.index.host.IndexNode;
 import io.homeward.index.host.IndexSettings;
 import io.homeward.index.host.ShardLoop;
+import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.rpc.RpcNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
@@ -78,6 +80,16 @@ final class BenchmarkNode implements AutoCloseable {
             nodeId,
             host,
             (shardId, scheduler, group) -> {
+              GroupPlacement placement = view.getSnapshot().findPlacement(shardId).orElseThrow();
+              group.updateOptions(
+                  new GroupOptions(
+                      shardId, placement.getVoterNodeIdsList(), !placement.getIsEstablished()));
+              group.addLeadershipListener(
+                  leadership -> {
+                    if (leadership.isLeader()) {
+                      System.err.println("elected shardId=" + shardId);
+                    }
+                  });
               replicasByShardId.put(shardId, new Replica(scheduler, group));
               return () -> {};
             },
@@ -99,6 +111,14 @@ final class BenchmarkNode implements AutoCloseable {
                 .join()
                 .state()
             == state;
+  }
+
+  /** Does nothing unless this node leads the shard. */
+  void transferLeadership(int shardId, int nodeId) {
+    Replica replica = replicasByShardId.get(shardId);
+    if (replica != null) {
+      replica.scheduler().execute(() -> replica.group().transferLeadership(nodeId));
+    }
   }
 
   void setVoters(int shardId, List<Integer> nodeIds) {
