@@ -17,6 +17,14 @@ public interface Scheduler extends Executor {
   /** Returns whether the caller runs on this scheduler's thread. */
   boolean isCurrentThread();
 
+  /** Fails unless the caller runs on this scheduler's thread, which owns {@code subject}. */
+  default void checkOwnership(String subject) {
+    if (!isCurrentThread()) {
+      throw new IllegalStateException(
+          "thread=%s does not own %s".formatted(Thread.currentThread().getName(), subject));
+    }
+  }
+
   /** Runs {@code task} once after {@code delay}. */
   Cancellable schedule(Duration delay, Runnable task);
 

@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A node's end of all calls between nodes, over TCP and mutual TLS. */
 public final class RpcNode implements RpcServer, AutoCloseable {
@@ -34,6 +35,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final ChannelGroup serverChannels;
   private final LinkPacer pacer;
   private volatile int port;
+  private volatile @Nullable EventLoopScheduler consensusLoop;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
 
   /**
@@ -100,6 +102,13 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     return address;
   }
 
+  /**
+   * Serves the {@link TrafficClass#CONSENSUS} connections that other nodes open on {@code loop}.
+   */
+  public void setConsensusLoop(EventLoopScheduler loop) {
+    consensusLoop = loop;
+  }
+
   /** Returns the client whose connections and futures belong to {@code scheduler}. */
   public RpcClient getClient(EventLoopScheduler scheduler) {
     return clients.computeIfAbsent(scheduler, _ -> new NettyRpcClient(this, scheduler));
@@ -145,6 +154,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   /** Prepares an authenticated connection, opened by either end, for its traffic. */
   FrameWriter createWriter(
       Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
+    EventLoopScheduler loop = consensusLoop;
+    if (trafficClass == TrafficClass.CONSENSUS && loop != null && channel.parent() != null) {
+      ConnectionMover.moveChannel(channel, loop.eventLoop());
+    }
     boolean isDistant = !peerRegion.equals(options.region());
     boolean isPaced = isDistant && trafficClass.isPaced();
     SocketTuning.configure(channel, isDistant, trafficClass);

@@ -77,7 +77,7 @@ final class NodeRoles {
             config.node().id(),
             services.groupHost(),
             services.cluster().getGroups(),
-            services.loops().stream().map(this::createShardLoop).toList(),
+            services.shardLoops().stream().map(this::createShardLoop).toList(),
             config.index());
     index.start(services.rpcServer());
     services.cluster().publishSettings(config.toSharedSettings());

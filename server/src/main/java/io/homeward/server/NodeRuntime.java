@@ -154,11 +154,11 @@ public final class NodeRuntime implements AutoCloseable {
     var mapCopy =
         new MapCopy(
             new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME)), initialMap);
-    EventLoops eventLoops =
-        shutdown.add(
-            "event loops",
-            new EventLoops(
-                "loop", config.network().getEventLoopCount(), config.simulation().clockOffset()));
+    int loopCount = config.network().getEventLoopCount();
+    EventLoops eventLoops = startLoops("loop", loopCount);
+    // Their threads start with their first task, so a node without the index role has none of them.
+    EventLoops shardLoops = startLoops("shard", config.hasRole(NodeRole.INDEX) ? loopCount : 1);
+    EventLoopScheduler consensusLoop = startLoops("consensus", 1).getScheduler(0);
     PeerDirectory allPeers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
     // A node that can list no neighbors coordinates its own links.
     @SuppressWarnings("UnnecessaryMethodReference") // The reference drops listPeers.
@@ -168,6 +168,9 @@ public final class NodeRuntime implements AutoCloseable {
     RpcNode rpc =
         shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
+    if (config.hasRole(NodeRole.INDEX)) {
+      rpc.setConsensusLoop(consensusLoop);
+    }
     rpc.start();
 
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
@@ -179,7 +182,7 @@ public final class NodeRuntime implements AutoCloseable {
                     nodeId,
                     directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
                     config.consensus(),
-                    controlClient,
+                    rpc.getClient(consensusLoop),
                     rpc,
                     meters,
                     onFatalError))
@@ -203,6 +206,27 @@ public final class NodeRuntime implements AutoCloseable {
     cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
 
     var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
+    return new NodeServices(
+        directory,
+        eventLoops,
+        createNodeLoops(eventLoops, rpc, cluster, topology),
+        config.hasRole(NodeRole.INDEX)
+            ? createNodeLoops(shardLoops, rpc, cluster, topology)
+            : List.of(),
+        rpc,
+        groupHost,
+        cluster,
+        topology,
+        meters);
+  }
+
+  private EventLoops startLoops(String name, int count) {
+    return shutdown.add(
+        name + " threads", new EventLoops(name, count, config.simulation().clockOffset()));
+  }
+
+  private List<NodeLoop> createNodeLoops(
+      EventLoops eventLoops, RpcNode rpc, ClusterNode cluster, ClusterStorageTopology topology) {
     List<NodeLoop> loops = new ArrayList<>();
     for (EventLoopScheduler scheduler : eventLoops.getSchedulers()) {
       RpcClient client = rpc.getClient(scheduler);
@@ -219,8 +243,7 @@ public final class NodeRuntime implements AutoCloseable {
               new ExtentCatalogClient(router, cluster.getView(), random),
               new ClusterExtentReader(client, topology)));
     }
-    return new NodeServices(
-        directory, eventLoops, loops, rpc, groupHost, cluster, topology, meters);
+    return loops;
   }
 
   private Set<Integer> readPeerIds(String region) throws IOException {

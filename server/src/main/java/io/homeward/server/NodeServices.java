@@ -8,11 +8,16 @@ import io.homeward.storage.StorageTopology;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 
-/** What every node has, whatever its roles. */
+/**
+ * What every node has, whatever its roles.
+ *
+ * @param shardLoops run only index shards, and are empty without the index role
+ */
 record NodeServices(
     DataDirectory directory,
     EventLoops eventLoops,
     List<NodeLoop> loops,
+    List<NodeLoop> shardLoops,
     RpcServer rpcServer,
     GroupHost groupHost,
     ClusterNode cluster,
@@ -23,7 +28,7 @@ record NodeServices(
     return loops.getFirst();
   }
 
-  /** Returns the loop of heartbeats and consensus messages, away from bulk copies if possible. */
+  /** Returns the loop of heartbeats and the cluster map, away from bulk copies if possible. */
   NodeLoop getControlLoop() {
     return loops.getLast();
   }

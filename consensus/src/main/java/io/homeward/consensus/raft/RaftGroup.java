@@ -136,6 +136,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   /** Runs on the network scheduler. */
   CompletableFuture<RaftResponse> handleRaftRequest(RaftRequest request) {
+    host.runtime().getNetworkScheduler().checkOwnership("the Raft messages");
     Incarnation<C, R> incarnation = getLifecycle().findRunning();
     if (incarnation == null
         || incarnation.getNode().getMember().getIncarnation() != request.getTargetIncarnation()) {
@@ -234,6 +235,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   private <T> CompletableFuture<T> callAsLeader(
       Function<Incarnation<C, R>, CompletableFuture<T>> operation) {
+    scheduler.checkOwnership("the replica");
     Incarnation<C, R> incarnation = getLifecycle().findRunning();
     return incarnation != null && getLeadership().isLeader()
         ? operation.apply(incarnation)
@@ -247,6 +249,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public KeyValueReader getLocalState() {
+    scheduler.checkOwnership("the rows");
     return supervisor.getApplier().getRows();
   }
 
@@ -267,6 +270,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public GroupStatus getStatus() {
+    scheduler.checkOwnership("the replica");
     List<Integer> targetNodeIds = getAppliedState().getTargetVoterNodeIdsList();
     Incarnation<C, R> incarnation = getLifecycle().findRunning();
     VoterState voterState = incarnation == null ? null : incarnation.findVoterState();

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 /** Connects hosts in this process through real sockets, and can partition them. */
 final class LoopbackNetwork {
   /** A host with two event loops, of which the first carries its messages. */
-  record Node(int nodeId, EventLoops loops, RpcNode rpc, RaftHost host) {}
+  record Node(int nodeId, EventLoops loops, EventLoops consensusLoop, RpcNode rpc, RaftHost host) {}
 
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
 
@@ -54,11 +54,13 @@ final class LoopbackNetwork {
             id -> Optional.ofNullable(peers.get(id)),
             loops,
             meters);
+    var consensusLoop = new EventLoops("consensus" + nodeId, 1);
+    rpc.setConsensusLoop(consensusLoop.getScheduler(0));
     InetSocketAddress address = rpc.start();
     peers.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
-    var client = new PartitionedClient(nodeId, rpc.getClient(loops.getScheduler(0)));
+    var client = new PartitionedClient(nodeId, rpc.getClient(consensusLoop.getScheduler(0)));
     var host = new RaftHost(nodeId, directory, settings, client, rpc, meters, onFatalError);
-    return new Node(nodeId, loops, rpc, host);
+    return new Node(nodeId, loops, consensusLoop, rpc, host);
   }
 
   /** Closes the network first, so that the node cannot hand over its leadership. */
@@ -67,6 +69,7 @@ final class LoopbackNetwork {
     node.rpc().close();
     node.host().close();
     node.loops().close();
+    node.consensusLoop().close();
   }
 
   /** Cuts {@code nodeIds} off from all other nodes, in place of any earlier partition. */

@@ -5,6 +5,7 @@ import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
@@ -14,6 +15,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +116,17 @@ class RaftGroupTest {
       assertThat(children.map(child -> child.getFileName().toString()))
           .containsExactlyInAnyOrder("log", "spare");
     }
+  }
+
+  @Test
+  void keepsItsLeaderWhileClientWorkBlocksTheOtherLoops() {
+    long term = cluster.getStatus(cluster.awaitLeader()).leadership().term();
+    cluster.startWrites(100);
+
+    cluster.occupyLoops(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3)));
+
+    cluster.assertConsistent(FIVE_NODES);
+    assertThat(cluster.getStatus(cluster.awaitLeader()).leadership().term()).isEqualTo(term);
   }
 
   @Test

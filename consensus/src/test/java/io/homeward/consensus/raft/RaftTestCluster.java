@@ -74,7 +74,7 @@ final class RaftTestCluster implements AutoCloseable {
     LoopbackNetwork.Node process =
         network.startNode(
             nodeId, getDirectory(nodeId), SETTINGS, failure -> fatalErrors.put(nodeId, failure));
-    // Odd nodes run the group on another thread than the network, and even nodes on the same.
+
     var group =
         process
             .host()
@@ -96,6 +96,14 @@ final class RaftTestCluster implements AutoCloseable {
 
   void stopNode(int nodeId) {
     network.stopNode(nodes.remove(nodeId).process());
+  }
+
+  /** Runs {@code task} on every node's event loops, except that of the Raft messages. */
+  void occupyLoops(Runnable task) {
+    nodes
+        .values()
+        .forEach(
+            node -> node.process().loops().getSchedulers().forEach(loop -> loop.execute(task)));
   }
 
   Path getDirectory(int nodeId) {

@@ -31,13 +31,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** An index node on real disks and sockets, with one event loop per shard and one for a client. */
+/** An index node on real disks and sockets, with a server's event loops and one for a client. */
 final class BenchmarkNode implements AutoCloseable {
   static final int SHARD_COUNT = 4;
 
   private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
 
-  private final EventLoops loops = new EventLoops("index", SHARD_COUNT + 1);
+  private final EventLoops loops = new EventLoops("shard", SHARD_COUNT + 1);
+  private final EventLoops networkLoops = new EventLoops("loop", SHARD_COUNT);
+  private final EventLoops consensusLoop = new EventLoops("consensus", 1);
   private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
   private final RpcNode rpc;
   private final RaftHost host;
@@ -47,13 +49,14 @@ final class BenchmarkNode implements AutoCloseable {
   BenchmarkNode(int nodeId, Path directory, BenchmarkNetwork network, ClusterView view) {
     var meters = new SimpleMeterRegistry();
     var health = new InMemoryClusterHealth();
-    rpc = network.startNode(nodeId, "sin", network.host(), loops);
+    rpc = network.startNode(nodeId, "sin", network.host(), networkLoops);
+    rpc.setConsensusLoop(consensusLoop.getScheduler(0));
     host =
         new RaftHost(
             nodeId,
             directory.resolve("node" + nodeId),
             ConsensusSettings.DEFAULTS,
-            rpc.getClient(loops.getScheduler(0)),
+            rpc.getClient(consensusLoop.getScheduler(0)),
             rpc,
             meters,
             _ -> System.exit(1));
@@ -132,5 +135,7 @@ final class BenchmarkNode implements AutoCloseable {
     host.close();
     rpc.close();
     loops.close();
+    networkLoops.close();
+    consensusLoop.close();
   }
 }
