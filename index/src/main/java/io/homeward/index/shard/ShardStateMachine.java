@@ -6,7 +6,6 @@ import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
-import io.homeward.extents.SessionIds;
 import io.homeward.extents.catalog.ExtentCatalog;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.consensus.LogPosition;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardStateMachine implements StateMachine<Command, CommandResult> {
   private final NumberAllocator numbers = new NumberAllocator();
   private final Fences fences = new Fences();
+  private final WriteResults results = new WriteResults();
   private final ExtentCatalog catalog;
   private final ObjectTable objects;
   private final UploadTable uploads;
@@ -45,6 +45,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   public void reloadState(KeyValueReader store) {
     fences.reloadState(store);
     numbers.reloadState(store);
+    results.clearCache();
     lastEntry = null;
   }
 
@@ -95,25 +96,15 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
 
   /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
   private CommandResult applyWriteOnce(KeyValueBatch batch, EntryContext context, Write write) {
-    int incarnation = SessionIds.getIncarnation(write.getSessionId());
-    long slots =
-        (long) SessionIds.getSlot(write.getSessionId()) << Integer.SIZE | write.getRequestSlot();
-    byte[] rowKey = RowKeys.createKey(RowKeys.RESULT, slots);
-    ResultRow last = Rows.findRow(batch, ResultRow.parser(), rowKey);
+    ResultRow last = results.findRowNotBefore(batch, write);
     if (last != null) {
-      int order =
-          incarnation != last.getIncarnation()
-              ? Integer.compare(incarnation, last.getIncarnation())
-              : Long.compare(write.getSequence(), last.getSequence());
-      if (order == 0) {
+      if (WriteResults.compareWrite(write, last.getIncarnation(), last.getSequence()) == 0) {
         return last.getResult();
       }
-      if (order < 0) {
-        // This copy has no effect, but an earlier one may have had: its result is overwritten.
-        return createRefusal(
-            new IndexException(
-                IndexStatus.INDEX_STATUS_UNAVAILABLE, "A later write has superseded this one"));
-      }
+      // This copy has no effect, but an earlier one may have had: its result is overwritten.
+      return createRefusal(
+          new IndexException(
+              IndexStatus.INDEX_STATUS_UNAVAILABLE, "A later write has superseded this one"));
     }
     CommandResult result;
     try {
@@ -121,8 +112,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     } catch (IndexException refusal) {
       result = createRefusal(refusal);
     }
-    var row = ResultRow.newBuilder().setIncarnation(incarnation).setSequence(write.getSequence());
-    batch.put(rowKey, row.setResult(result).build().toByteArray());
+    results.putResult(batch, write, result);
     return result;
   }
 
