@@ -31,7 +31,7 @@ final class RaftReceiver {
   /** Shorter than the heartbeat interval, so that an idle group's next heartbeat commits. */
   private static final Duration MAX_DEFERRAL = Duration.ofMillis(80);
 
-  private static final int MAX_DEFERRED_BYTES = 16 << 10;
+  private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
   private final NodeImpl node;
   private final GroupDisk disk;

@@ -30,6 +30,12 @@ import java.util.concurrent.CompletableFuture;
 final class ProposalQueue<C extends MessageLite, R> {
   static final int FORMAT_VERSION = 1;
 
+  /**
+   * An entry costs as much CPU as dozens of commands, so a group that receives this many per batch
+   * interval proposes only in every second one. See journal/raft-batching.md.
+   */
+  private static final int BUSY_COMMAND_COUNT = 8;
+
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final int MAX_WAITING_ENTRY_COUNT = 128;
@@ -82,6 +88,7 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Timer applyWait;
   private final Deque<Proposal> waiting = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
+  private long lastEntryNanos;
   private long nextEntryNanos;
   private boolean isFlushScheduled;
 
@@ -94,6 +101,7 @@ final class ProposalQueue<C extends MessageLite, R> {
     replicationWait = WaitStage.REPLICATION.register(host.meters());
     applyWait = WaitStage.APPLY.register(host.meters());
     nextEntryNanos = scheduler.getNanoTime();
+    lastEntryNanos = nextEntryNanos;
   }
 
   CompletableFuture<R> addCommand(C command) {
@@ -180,8 +188,8 @@ final class ProposalQueue<C extends MessageLite, R> {
     proposal.proposedNanos = nowNanos;
     queueWait.record(nowNanos - proposal.openedNanos, NANOSECONDS);
     // The intervals of all groups begin together, so that their entries share packets and fsyncs.
-    nextEntryNanos =
-        nowNanos + batchIntervalNanos - Math.floorMod(nowNanos, Math.max(1, batchIntervalNanos));
+    long intervalNanos = chooseInterval(proposal.commands.size(), nowNanos);
+    nextEntryNanos = nowNanos + intervalNanos - Math.floorMod(nowNanos, Math.max(1, intervalNanos));
     LogBatch.Builder batch =
         LogBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
@@ -191,5 +199,12 @@ final class ProposalQueue<C extends MessageLite, R> {
             .addAllCommands(proposal.encodedCommands);
     node.propose(clock.term(), batch.build().toByteArray(), proposal);
     scheduleFlush();
+  }
+
+  private long chooseInterval(int commandCount, long nowNanos) {
+    long elapsedNanos = Math.max(batchIntervalNanos, nowNanos - lastEntryNanos);
+    lastEntryNanos = nowNanos;
+    boolean isBusy = commandCount * batchIntervalNanos >= BUSY_COMMAND_COUNT * elapsedNanos;
+    return isBusy ? 2 * batchIntervalNanos : batchIntervalNanos;
   }
 }
