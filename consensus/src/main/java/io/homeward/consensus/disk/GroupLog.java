@@ -50,7 +50,7 @@ public final class GroupLog {
     T run(RocksIterator iterator) throws RocksDBException;
   }
 
-  private static final int PREFIX_LENGTH = Integer.BYTES + 1;
+  static final int PREFIX_LENGTH = Integer.BYTES + 1;
 
   /** JRaft forgets an entry once it is applied, but asks for its term with every message. */
   private static final int RECENT_ENTRY_COUNT = 16;

@@ -12,6 +12,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** The RocksDB options and block cache of one node. */
@@ -20,12 +22,14 @@ final class RocksResources implements AutoCloseable {
   private static final long WRITE_BACK_BYTES = 512 << 10;
 
   private static final long LOG_WRITE_BUFFER_BYTES = 4 << 20;
+  private static final long LOG_BASE_LEVEL_BYTES = 16 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int DELETION_WINDOW_KEY_COUNT = 10_000;
   private static final int DELETION_TRIGGER_KEY_COUNT = 5_000;
 
   private final Cache blockCache;
   private final Filter bloomFilter;
+  private final SstPartitionerFactory logPartitioner;
   private final Options logOptions;
   private final Options rowOptions;
 
@@ -33,10 +37,17 @@ final class RocksResources implements AutoCloseable {
     RocksDB.loadLibrary();
     blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.5);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    logPartitioner = new SstPartitionerFixedPrefixFactory(GroupLog.PREFIX_LENGTH);
     logOptions =
         createCommonOptions()
             .setWriteBufferSize(LOG_WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(8)
+            // Every flush spans all groups, so its compaction rewrites the whole next level. With
+            // that level small and its files cut between groups, deeper ones receive files as they
+            // are.
+            .setMaxBytesForLevelBase(LOG_BASE_LEVEL_BYTES)
+            .setTargetFileSizeBase(LOG_BASE_LEVEL_BYTES / 2)
+            .setSstPartitionerFactory(logPartitioner)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             // Overwriting an old file syncs without a file system journal commit.
             .setRecycleLogFileNum(4)
@@ -94,6 +105,7 @@ final class RocksResources implements AutoCloseable {
   public void close() {
     logOptions.close();
     rowOptions.close();
+    logPartitioner.close();
     bloomFilter.close();
     blockCache.close();
   }
