@@ -1,6 +1,8 @@
 package io.homeward.consensus;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The tunables of a node's replicated groups.
@@ -14,16 +16,24 @@ import java.time.Duration;
  *     replay after a restart.
  * @param blockCacheBytes the cache of index blocks, outside the heap, shared by all groups
  * @param writeBufferBytes the size of each group's in-memory table, outside the heap
+ * @param logDirectory a directory on another device for the Raft log, whose syncs then never wait
+ *     for copies and compactions
  */
 public record ConsensusSettings(
     Duration electionTimeout,
     Duration batchInterval,
     long snapshotIntervalBytes,
     long blockCacheBytes,
-    long writeBufferBytes) {
+    long writeBufferBytes,
+    Optional<Path> logDirectory) {
   public static final ConsensusSettings DEFAULTS =
       new ConsensusSettings(
-          Duration.ofMillis(500), Duration.ofMillis(4), 32 << 20, 256 << 20, 16 << 20);
+          Duration.ofMillis(500),
+          Duration.ofMillis(4),
+          32 << 20,
+          256 << 20,
+          16 << 20,
+          Optional.empty());
 
   public ConsensusSettings {
     if (electionTimeout.toMillis() < 100) {

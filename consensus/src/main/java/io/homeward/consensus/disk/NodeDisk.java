@@ -5,6 +5,7 @@ import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.DiskSpace;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +30,8 @@ public final class NodeDisk implements AutoCloseable {
   private final SpareFile spareFile;
   private final Path directory;
   private final RocksResources resources;
-  private final LogSalvage salvage;
+  private final LogLocation logLocation;
+  private @Nullable LogSalvage salvage;
   private volatile @Nullable SharedLog log;
 
   /** The damage that has closed the log, until it is repaired. */
@@ -40,7 +42,7 @@ public final class NodeDisk implements AutoCloseable {
     this.directory = directory;
     resources = new RocksResources(settings);
     spareFile = new SpareFile(directory.resolve("spare"));
-    salvage = new LogSalvage(resources.getLogOptions(), directory.resolve("log"));
+    logLocation = new LogLocation(directory, settings.logDirectory());
   }
 
   /**
@@ -84,26 +86,32 @@ public final class NodeDisk implements AutoCloseable {
             : sharedLog.listTables(_ -> true).stream()
                 .mapToLong(table -> table.toFile().length())
                 .sum();
-    File device = directory.toFile();
-    long baseBytes =
-        Math.min(
-            MAX_BASE_RESERVE_BYTES, device.getTotalSpace() / DEVICE_BYTES_PER_BASE_RESERVE_BYTE);
-    var space =
-        new DiskSpace(
-            device.getUsableSpace(),
-            baseBytes + largestBytes + bufferedBytes + Math.min(logBytes, MAX_LOG_COMPACTION_BYTES),
-            baseBytes);
+    long logReserveBytes = Math.min(logBytes, MAX_LOG_COMPACTION_BYTES);
+    DiskSpace space = measureDevice(directory, largestBytes + bufferedBytes + logReserveBytes);
     try {
       spareFile.adjustTo(space);
     } catch (IOException e) {
       LOG.debug("Cannot adjust {}", spareFile.file(), e);
     }
-    return space;
+    return logLocation
+        .configuredDirectory()
+        .map(device -> measureDevice(device, logReserveBytes))
+        .filter(DiskSpace::isFull)
+        .orElse(space);
+  }
+
+  private static DiskSpace measureDevice(Path path, long neededBytes) {
+    File device = path.toFile();
+    long baseBytes =
+        Math.min(
+            MAX_BASE_RESERVE_BYTES, device.getTotalSpace() / DEVICE_BYTES_PER_BASE_RESERVE_BYTE);
+    return new DiskSpace(device.getUsableSpace(), baseBytes + neededBytes, baseBytes);
   }
 
   /** Deletes the remains of damaged logs, unless a group is not rebuilt yet. */
   synchronized void deleteDamagedLogs() throws IOException {
-    if (Directories.listChildren(directory).stream().noneMatch(Quarantine::isRecordOfDamage)) {
+    if (salvage != null
+        && Directories.listChildren(directory).stream().noneMatch(Quarantine::isRecordOfDamage)) {
       salvage.deleteDamagedLogs();
     }
   }
@@ -120,8 +128,7 @@ public final class NodeDisk implements AutoCloseable {
       logDamage = failure.getKind() == DiskException.Kind.DAMAGED ? failure : null;
     }
     try {
-      repairLog();
-      var opened = new SharedLog(resources.getLogOptions(), salvage.directory());
+      var opened = new SharedLog(resources.getLogOptions(), prepareLog());
       log = opened;
       return opened;
     } catch (DiskException e) {
@@ -132,16 +139,24 @@ public final class NodeDisk implements AutoCloseable {
     }
   }
 
-  private void repairLog() throws DiskException {
+  /** Moves or repairs the log if it needs that, and returns its directory. */
+  private Path prepareLog() throws DiskException {
     try {
-      salvage.finishReplacement();
+      Path logDirectory = logLocation.prepareDirectory();
+      var current = new LogSalvage(resources.getLogOptions(), logDirectory);
+      salvage = current;
+      current.finishReplacement();
+      if (!Files.exists(logDirectory) && !listQuarantines().isEmpty()) {
+        logDamage = DiskException.createDamage(logDirectory, "the directory is missing");
+      }
       if (logDamage != null) {
-        salvage.replaceLog(listQuarantines(), logDamage);
+        current.replaceLog(listQuarantines(), logDamage);
         logDamage = null;
       }
       deleteDamagedLogs();
+      return logDirectory;
     } catch (IOException e) {
-      throw DiskException.wrap(salvage.directory(), e);
+      throw DiskException.wrap("The Raft log", e);
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,7 +77,8 @@ final class ConsensusBenchmark {
             batchInterval,
             defaults.snapshotIntervalBytes(),
             defaults.blockCacheBytes(),
-            defaults.writeBufferBytes());
+            defaults.writeBufferBytes(),
+            Optional.empty());
   }
 
   public static void main(String[] arguments) throws Exception {

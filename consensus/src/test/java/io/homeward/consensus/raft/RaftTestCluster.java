@@ -41,7 +41,8 @@ final class RaftTestCluster implements AutoCloseable {
   private static final Set<GroupStatus.State> VOTING_STATES =
       Set.of(GroupStatus.State.LEADER, GroupStatus.State.FOLLOWER);
   private static final ConsensusSettings SETTINGS =
-      new ConsensusSettings(Duration.ofMillis(500), Duration.ZERO, 16 << 10, 8 << 20, 1 << 20);
+      new ConsensusSettings(
+          Duration.ofMillis(500), Duration.ZERO, 16 << 10, 8 << 20, 1 << 20, Optional.empty());
 
   private record Node(
       LoopbackNetwork.Node process, ReplicatedGroup<StringValue, EntryContext> group) {}

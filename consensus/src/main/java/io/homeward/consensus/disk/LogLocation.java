@@ -1,0 +1,69 @@
+package io.homeward.consensus.disk;
+
+import io.homeward.common.DurableFiles;
+import io.homeward.common.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Where the shared log is: in the consensus directory, or on another device in a directory that the
+ * file {@code log-location} names. That directory's name is random, so a node that starts with an
+ * empty data directory never adopts an earlier log.
+ */
+record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) {
+  private static final String POINTER_NAME = "log-location";
+  private static final String LOG_NAME = "log";
+
+  /** Returns the log's directory, after moving the log if the setting has changed. */
+  Path prepareDirectory() throws IOException {
+    Path pointer = consensusDirectory.resolve(POINTER_NAME);
+    Optional<Path> external =
+        Files.exists(pointer) ? Optional.of(Path.of(Files.readString(pointer))) : Optional.empty();
+    if (external.isPresent()) {
+      if (!Files.isDirectory(external.get())) {
+        throw new DiskException(
+            DiskException.Kind.UNEXPLAINED,
+            "The Raft log's directory %s is missing. Mount its device; if that is lost, create the directory"
+                .formatted(external.get()),
+            null);
+      }
+      PrivateFiles.restrictToOwner(external.get());
+    }
+    Path current = external.orElse(consensusDirectory).resolve(LOG_NAME);
+    Optional<Path> configured = configuredDirectory.map(Path::toAbsolutePath);
+    if (external.map(Directories::getParent).equals(configured)) {
+      return current;
+    }
+    Path parent =
+        configured
+            .map(directory -> directory.resolve("raft-" + UUID.randomUUID()))
+            .orElse(consensusDirectory);
+    DurableFiles.createDirectories(consensusDirectory);
+    copyLog(current, parent);
+    if (configured.isPresent()) {
+      PrivateFiles.write(pointer, parent.toString());
+    } else {
+      Files.delete(pointer);
+    }
+    DurableFiles.syncPath(consensusDirectory);
+    Directories.deleteIfExists(current);
+    return parent.resolve(LOG_NAME);
+  }
+
+  private static void copyLog(Path source, Path targetParent) throws IOException {
+    Path target = targetParent.resolve(LOG_NAME);
+    DurableFiles.createDirectories(targetParent);
+    PrivateFiles.restrictToOwner(targetParent);
+    Directories.deleteIfExists(target);
+    if (Files.exists(source)) {
+      DurableFiles.createDirectories(target);
+      for (Path file : Directories.listChildren(source)) {
+        DurableFiles.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+      }
+      DurableFiles.syncPath(target);
+    }
+  }
+}
