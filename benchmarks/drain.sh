@@ -8,6 +8,7 @@
 #   HOME_READS   if 1, uploads continue at half the link's rate for as long as the backlog alone
 #                would take, and sin reads each one at once
 #   OUTAGE       seconds for which the link is cut before it opens (default: 0)
+#   LOST_NODES   how many nodes of usw are killed before the link opens (default: 0)
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -46,6 +47,10 @@ else
     tail -n 1 | jq .uploaded_bytes)
 fi
 sleep 3 # The last extents are sealed after 2 s without a write.
+
+for ((number = 1; number <= ${LOST_NODES:-0}; number++)); do
+  run_homeward dev kill "usw-$number" >/dev/null
+done
 
 if ((${OUTAGE:-0} > 0)); then
   run_homeward dev partition sin usw >/dev/null

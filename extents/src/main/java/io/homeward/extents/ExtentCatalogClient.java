@@ -13,9 +13,11 @@ import io.homeward.protocol.extents.CheckRedundancy;
 import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.FragmentList;
+import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.OpenSession;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
+import io.homeward.protocol.extents.ReportOpenExtents;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
@@ -24,7 +26,6 @@ import io.homeward.protocol.storage.ReplicaKey;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,6 +113,17 @@ public final class ExtentCatalogClient {
     return callSessionShard(homeRegion, update.getSessionId(), request).thenApply(_ -> null);
   }
 
+  /** Lets the catalog start to copy these extents home. It may be lost. Needs feature version 2. */
+  public CompletableFuture<Void> reportOpenExtents(List<OpenExtentReport> reports) {
+    return callPerShard(
+            reports,
+            OpenExtentReport::getExtentId,
+            group ->
+                CatalogRequest.newBuilder()
+                    .setReportOpenExtents(ReportOpenExtents.newBuilder().addAllExtents(group)))
+        .thenApply(_ -> null);
+  }
+
   /** Releases ranges that no row refers to any longer. They stay readable for a grace period. */
   public CompletableFuture<Void> releaseRanges(List<Fragment> fragments) {
     return callPerShard(
@@ -129,9 +141,9 @@ public final class ExtentCatalogClient {
                 responses.stream().flatMap(each -> each.getLocationsList().stream()).toList());
   }
 
-  /** Returns those of {@code extentIds} that are lost, or have no row. */
-  public CompletableFuture<Set<Long>> findLostExtentIds(Collection<Long> extentIds) {
-    return callLocate(extentIds).thenApply(ExtentCatalogClient::collectLostExtentIds);
+  /** Returns what is lost of {@code extentIds}: everything of an extent without a row. */
+  public CompletableFuture<ExtentTails> findLostBytes(Collection<Long> extentIds) {
+    return callLocate(extentIds).thenApply(ExtentCatalogClient::collectLostBytes);
   }
 
   /**
@@ -155,7 +167,7 @@ public final class ExtentCatalogClient {
             responses ->
                 new Redundancy(
                     responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK),
-                    collectLostExtentIds(responses)));
+                    collectLostBytes(responses)));
   }
 
   /** Returns the fragments whose extent does not exist, or that overlap a released range. */
@@ -191,10 +203,10 @@ public final class ExtentCatalogClient {
                 .setLocateExtents(ExtentIdList.newBuilder().addAllExtentIds(group)));
   }
 
-  private static Set<Long> collectLostExtentIds(List<CatalogResponse> responses) {
-    Set<Long> extentIds = new HashSet<>();
-    responses.forEach(response -> extentIds.addAll(response.getLostExtentIdsList()));
-    return extentIds;
+  private static ExtentTails collectLostBytes(List<CatalogResponse> responses) {
+    Map<Long, Long> offsets = new HashMap<>();
+    responses.forEach(response -> offsets.putAll(response.getLostOffsetsMap()));
+    return new ExtentTails(offsets);
   }
 
   private static FragmentList toFragmentList(List<Fragment> fragments) {

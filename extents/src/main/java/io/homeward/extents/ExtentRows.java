@@ -49,9 +49,17 @@ public final class ExtentRows {
     return getLiveBytes(row) > 0 && !isLost(row);
   }
 
-  /** Returns whether some bytes are known to be on no node of the cluster. */
+  /** Returns whether the placement is known to lack some of its bytes. */
   public static boolean isLost(ExtentRowOrBuilder row) {
     return row.getLost() || row.getUnreadable();
+  }
+
+  /** Returns the offset from which bytes are known to be lost, if any are. */
+  public static OptionalLong findLostOffset(ExtentRowOrBuilder row) {
+    if (isLost(row)) {
+      return OptionalLong.of(Placements.getHomePrefixLength(row.getLocation()));
+    }
+    return row.getLostBytes() > 0 ? OptionalLong.of(row.getLostOffset()) : OptionalLong.empty();
   }
 
   /** Returns the logical bytes that the placement holds, released or not. */
@@ -66,10 +74,16 @@ public final class ExtentRows {
         getPlacement(row), Replica.getDefaultInstance(), row.getLength());
   }
 
-  /** Returns the replicas of the placement and the targets of the lease. All others are retired. */
+  /**
+   * Returns the replicas of the placement, the lease and the home prefix. All others are retired.
+   */
   public static List<Replica> listReferencedReplicas(ExtentRowOrBuilder row) {
-    return Stream.concat(
-            getPlacement(row).getReplicasList().stream(), row.getLease().getTargetsList().stream())
+    return Stream.of(
+            getPlacement(row).getReplicasList(),
+            row.getLease().getTargetsList(),
+            row.getLocation().getHomePrefix().getPlacement().getReplicasList())
+        .flatMap(List::stream)
+        .distinct()
         .toList();
   }
 

@@ -5,16 +5,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
+import io.homeward.extents.ExtentTails;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKeys;
-import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.replication.ReplicationAdmin;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,10 +39,7 @@ public final class LostKeyFinder {
   /** Lists the objects in lost extents, and then those that lost commits have left dangling. */
   LostKeyPage listLostKeys(PageRequest page) {
     List<Scan> scans =
-        createExtentScans(
-            context.callReplication(ReplicationAdmin::listLostExtents).join().stream()
-                .map(ExtentLocation::getExtentId)
-                .toList());
+        createExtentScans(context.callReplication(ReplicationAdmin::findLostBytes).join());
     if (context.getSnapshot().featureVersion() >= FeatureVersion.V2) {
       for (Shard shard : context.getSnapshot().getShards()) {
         scans.add(cursor -> context.router().findDanglingKeys(shard.getId(), cursor));
@@ -52,18 +48,21 @@ public final class LostKeyFinder {
     return readPage(scans, page.cursor());
   }
 
-  /** Returns a page of the objects with bytes in {@code extentIds}. */
-  public LostKeyPage listKeys(Collection<Long> extentIds, String cursor) {
-    return readPage(createExtentScans(extentIds), cursor);
+  /** Returns a page of the objects with bytes in {@code tails}. */
+  public LostKeyPage listKeys(ExtentTails tails, String cursor) {
+    return readPage(createExtentScans(tails), cursor);
   }
 
-  private List<Scan> createExtentScans(Collection<Long> extentIds) {
-    var request = FindKeysRequest.newBuilder().addAllExtentIds(extentIds);
+  private List<Scan> createExtentScans(ExtentTails tails) {
+    var request =
+        FindKeysRequest.newBuilder()
+            .addAllExtentIds(tails.getExtentIds())
+            .putAllStartOffsets(tails.startOffsetsByExtentId());
     List<Scan> scans = new ArrayList<>();
     for (Shard shard : context.cluster().getView().refresh().join().getShards()) {
       scans.add(
           cursor ->
-              extentIds.isEmpty()
+              tails.isEmpty()
                   ? CompletableFuture.completedFuture(FoundKeys.getDefaultInstance())
                   : context.router().findKeys(shard.getId(), request.setCursor(cursor).build()));
     }

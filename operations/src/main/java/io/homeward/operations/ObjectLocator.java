@@ -3,6 +3,7 @@ package io.homeward.operations;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.extents.ExtentTails;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexException;
 import io.homeward.operations.api.AdminException;
@@ -16,6 +17,7 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.Placements;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +52,13 @@ final class ObjectLocator {
     LookupResult page = lookUpObject(name, bucketRef, request.build());
     long size = page.getInfo().getSize();
     request.setRequiredVersion(page.getInfo().getVersion());
-    Map<Long, Long> bytesByExtentId = new LinkedHashMap<>();
+    Map<Long, List<Fragment>> fragmentsByExtentId = new LinkedHashMap<>();
     long offset = 0;
     while (true) {
       for (Fragment fragment : page.getFragmentsList()) {
-        bytesByExtentId.merge(fragment.getExtentId(), fragment.getLength(), Long::sum);
+        fragmentsByExtentId
+            .computeIfAbsent(fragment.getExtentId(), _ -> new ArrayList<>())
+            .add(fragment);
         offset += fragment.getLength();
       }
       if (offset >= size || page.getFragmentsCount() == 0) {
@@ -63,7 +67,7 @@ final class ObjectLocator {
       request.setRange(Placements.createRange(offset, size - offset));
       page = lookUpObject(name, bucketRef, request.build());
     }
-    List<ObjectLocation.Extent> extents = describeExtents(bytesByExtentId);
+    List<ObjectLocation.Extent> extents = describeExtents(fragmentsByExtentId);
     String state = getState(extents, bucket.getHomeRegion());
     if (state.equals(ObjectLocation.LOST)) {
       // The extents of a replaced version lose their rows too. This fails if it was replaced.
@@ -97,29 +101,28 @@ final class ObjectLocator {
     }
   }
 
-  private List<ObjectLocation.Extent> describeExtents(Map<Long, Long> bytesByExtentId) {
+  private List<ObjectLocation.Extent> describeExtents(
+      Map<Long, List<Fragment>> fragmentsByExtentId) {
+    Set<Long> extentIds = fragmentsByExtentId.keySet();
     Map<Long, ExtentLocation> locations =
-        context.startCall(() -> catalog.locateExtents(bytesByExtentId.keySet())).join().stream()
+        context.startCall(() -> catalog.locateExtents(extentIds)).join().stream()
             .collect(Collectors.toMap(ExtentLocation::getExtentId, location -> location));
-    Set<Long> lostIds =
-        context.startCall(() -> catalog.findLostExtentIds(bytesByExtentId.keySet())).join();
-    return bytesByExtentId.entrySet().stream()
-        .map(
-            entry ->
-                describeExtent(
-                    entry.getKey(),
-                    locations.get(entry.getKey()),
-                    entry.getValue(),
-                    lostIds.contains(entry.getKey())))
+    ExtentTails lostBytes = context.startCall(() -> catalog.findLostBytes(extentIds)).join();
+    return fragmentsByExtentId.entrySet().stream()
+        .map(entry -> describeExtent(entry.getValue(), locations.get(entry.getKey()), lostBytes))
         .toList();
   }
 
   private ObjectLocation.Extent describeExtent(
-      long extentId, @Nullable ExtentLocation location, long bytes, boolean isLost) {
-    String id = "%016x".formatted(extentId);
-    if (location == null) {
+      List<Fragment> fragments, @Nullable ExtentLocation extent, ExtentTails lostBytes) {
+    String id = "%016x".formatted(fragments.getFirst().getExtentId());
+    long bytes = fragments.stream().mapToLong(Fragment::getLength).sum();
+    if (extent == null) {
       return new ObjectLocation.Extent(id, "", List.of(), "", bytes, /* isLost= */ true);
     }
+    ExtentLocation location =
+        Placements.preferHomePrefix(
+            extent, fragments.stream().mapToLong(Placements::getFragmentEnd).max().orElseThrow());
     Layout layout = location.getPlacement().getLayout();
     return new ObjectLocation.Extent(
         id,
@@ -131,6 +134,6 @@ final class ObjectLocator {
             ? layout.getDataCount() + "+" + layout.getParityCount()
             : "copies",
         bytes,
-        isLost);
+        fragments.stream().anyMatch(lostBytes::overlaps));
   }
 }

@@ -6,11 +6,13 @@ import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ExtentTails;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ListExtents;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.Placements;
@@ -19,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +40,7 @@ final class RemovalRisk {
   private final ShardRouter router;
   private final Set<Integer> removedNodeIds;
   private final Set<Long> examinedExtentIds = new HashSet<>();
-  private final Set<Long> extentIdsAtRisk = new TreeSet<>();
+  private final Map<Long, Long> startOffsetsByExtentId = new TreeMap<>();
 
   RemovalRisk(
       ClusterSnapshot snapshot,
@@ -51,9 +55,9 @@ final class RemovalRisk {
     this.removedNodeIds = new TreeSet<>(removedNodeIds);
   }
 
-  CompletableFuture<Set<Long>> listExtentIds() {
+  CompletableFuture<ExtentTails> findBytes() {
     return Futures.collectAll(snapshot.getShards().stream().map(this::examineShard).toList())
-        .thenApply(_ -> extentIdsAtRisk);
+        .thenApply(_ -> new ExtentTails(startOffsetsByExtentId));
   }
 
   private CompletableFuture<Void> examineShard(Shard shard) {
@@ -75,7 +79,7 @@ final class RemovalRisk {
     for (ExtentRow row : page) {
       if (isAffected(row) && examinedExtentIds.add(ExtentRows.getId(row))) {
         rows.add(row);
-        ExtentRows.getPlacement(row).getReplicasList().stream()
+        ExtentRows.listReferencedReplicas(row).stream()
             .filter(replica -> mayRemain(row, replica))
             .forEach(replica -> inspection.addReplica(ExtentRows.getId(row), replica));
       }
@@ -94,14 +98,22 @@ final class RemovalRisk {
     return fetchEndOffset(shard, row)
         .thenAccept(
             endOffset -> {
-              int spareCount =
-                  ExtentRows.countSpareReplicas(
-                      ExtentRows.getPlacement(row),
-                      replica -> inspection.isComplete(row.getLocation(), replica, endOffset));
-              if (endOffset > 0 && spareCount < 0) {
-                extentIdsAtRisk.add(ExtentRows.getId(row));
+              long prefixLength = Placements.getHomePrefixLength(row.getLocation());
+              long safeLength =
+                  isCovered(row.getLocation().getHomePrefix(), prefixLength, inspection)
+                      ? prefixLength
+                      : 0;
+              if (endOffset > safeLength && !isCovered(row.getLocation(), endOffset, inspection)) {
+                startOffsetsByExtentId.put(ExtentRows.getId(row), safeLength);
               }
             });
+  }
+
+  private static boolean isCovered(
+      ExtentLocation location, long endOffset, ReplicaInspection inspection) {
+    return ExtentRows.countSpareReplicas(
+            location.getPlacement(), replica -> inspection.isComplete(location, replica, endOffset))
+        >= 0;
   }
 
   /** An open extent ends with its last committed range. Most have none. */
@@ -126,7 +138,7 @@ final class RemovalRisk {
   private boolean isAffected(ExtentRow row) {
     return !row.getLost()
         && !ExtentRows.isFullyReleased(row)
-        && ExtentRows.getPlacement(row).getReplicasList().stream()
+        && ExtentRows.listReferencedReplicas(row).stream()
             .map(Replica::getNodeId)
             .anyMatch(removedNodeIds::contains);
   }

@@ -5,6 +5,8 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ExtentTails;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogRequest;
@@ -14,10 +16,8 @@ import io.homeward.protocol.extents.GetStatistics;
 import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.extents.Rebalance;
 import io.homeward.protocol.extents.RebalanceState;
-import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.StorageClient;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,11 +87,11 @@ public final class ReplicationAdmin {
   }
 
   /**
-   * Returns the extents with live bytes that are on no node. For a lost region the list is complete
-   * once its backlog is zero. It fails if a shard is unreachable.
+   * Returns the live bytes that are on no node. For a lost region the list is complete once its
+   * backlog is zero. It fails if a shard is unreachable.
    */
-  public CompletableFuture<List<ExtentLocation>> listLostExtents() {
-    List<ExtentLocation> lost = new ArrayList<>();
+  public CompletableFuture<ExtentTails> findLostBytes() {
+    Map<Long, Long> offsets = new TreeMap<>();
     return callEach(
             view.getSnapshot().getShards(),
             shard ->
@@ -99,16 +99,18 @@ public final class ReplicationAdmin {
                     router,
                     shard.getId(),
                     ListExtents.Filter.FILTER_LOST,
-                    row -> lost.add(row.getLocation())))
-        .thenApply(_ -> lost);
+                    row ->
+                        offsets.put(
+                            ExtentRows.getId(row), ExtentRows.findLostOffset(row).orElse(0))))
+        .thenApply(_ -> new ExtentTails(offsets));
   }
 
   /**
-   * Returns the extents that are not lost yet, but that the other nodes cannot be shown to cover if
+   * Returns the bytes that are not lost yet, but that the other nodes cannot be shown to cover if
    * {@code nodeIds} are removed. It fails if a shard is unreachable.
    */
-  public CompletableFuture<Set<Long>> listExtentIdsAtRisk(Set<Integer> nodeIds) {
-    return new RemovalRisk(view.getSnapshot(), health, rpc, router, nodeIds).listExtentIds();
+  public CompletableFuture<ExtentTails> findBytesAtRisk(Set<Integer> nodeIds) {
+    return new RemovalRisk(view.getSnapshot(), health, rpc, router, nodeIds).findBytes();
   }
 
   private CompletableFuture<Void> addStatistics(

@@ -141,7 +141,10 @@ final class ReplicationStatusCollector {
     long length =
         listFoundReplicas(row).mapToLong(ReplicaInfo::getLength).max().orElse(0)
             * Placements.getRequiredReplicaCount(ExtentRows.getPlacement(row).getLayout());
-    return length == 0 ? 0 : Math.max(1, length - row.getReleasedBytes());
+    return length == 0
+        ? 0
+        : Math.max(
+            1, length - row.getReleasedBytes() - Placements.getHomePrefixLength(row.getLocation()));
   }
 
   private List<ExtentRow> listOpenExtents() {
@@ -160,7 +163,11 @@ final class ReplicationStatusCollector {
   }
 
   private long getAgeMillis(ExtentRow row) {
-    return listFoundReplicas(row).mapToLong(ReplicaInfo::getAgeMillis).max().orElse(0);
+    long extentId = ExtentRows.getId(row);
+    return statisticsByShardId
+        .getOrDefault(ExtentIds.getShardId(extentId), CatalogStatistics.getDefaultInstance())
+        .getStreamedAgeMillisOrDefault(
+            extentId, listFoundReplicas(row).mapToLong(ReplicaInfo::getAgeMillis).max().orElse(0));
   }
 
   private Stream<ReplicaInfo> listFoundReplicas(ExtentRow row) {

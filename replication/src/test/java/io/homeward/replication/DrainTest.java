@@ -9,6 +9,7 @@ import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.protocol.storage.ReconstructRequest;
 import io.homeward.storage.Placements;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
@@ -52,6 +53,27 @@ class DrainTest {
     assertThat(List.of(layout.getDataCount(), layout.getParityCount())).containsExactly(6, 2);
     assertThat((double) cluster.getStoredBytes(HOME) / EXTENT_BYTES).isBetween(1.33, 1.4);
     assertThat(countRequestedBytes()).isEqualTo(EXTENT_BYTES);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void codedBacklogCrossesTheLinkOnceAfterTwoNearbyLosses() {
+    int length = 20 * 65_536;
+    cluster.health.setRegionReachable(NEARBY, false);
+    for (int i = 0; i < 10; i++) {
+      writer.sealExtent(
+          writer.writeOpenExtent(
+              Placements.createWriterLayout(4, 2), length, 11, 12, 13, 14, 15, 16),
+          length);
+    }
+    // No spare node is left for a repair nearby, except the writer's.
+    IntStream.of(11, 12, 17, 18, 19).forEach(cluster::kill);
+    cluster.runForSeconds(3);
+
+    cluster.health.setRegionReachable(NEARBY, true);
+    cluster.assertHealthyAfter(10);
+
+    assertThat(countRequestedBytes()).isEqualTo(10L * length);
     writer.assertAllReadable();
   }
 
@@ -242,17 +264,23 @@ class DrainTest {
   }
 
   private long countRequestedBytes() {
+    return countRequestedBytes(cluster);
+  }
+
+  static long countRequestedBytes(SimulatedCluster cluster) {
     return cluster.requests.stream()
         .filter(DrainTest::crossesLink)
         .mapToLong(
             message ->
-                message.body() instanceof ReadRequest read
-                    ? Placements.sumLengths(read.getRangesList())
-                    : 0)
+                switch (message.body()) {
+                  case ReadRequest read -> Placements.sumLengths(read.getRangesList());
+                  case ReconstructRequest read -> Placements.sumLengths(read.getRangesList());
+                  default -> 0;
+                })
         .sum();
   }
 
-  private static boolean crossesLink(Message message) {
+  static boolean crossesLink(Message message) {
     return SimulatedCluster.isHome(message.sourceNodeId())
         != SimulatedCluster.isHome(message.targetNodeId());
   }

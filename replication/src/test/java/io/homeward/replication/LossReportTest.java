@@ -3,7 +3,6 @@ package io.homeward.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.cluster.NodeState;
-import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.storage.testing.InMemoryDisk;
 import java.time.Duration;
 import java.util.List;
@@ -147,13 +146,11 @@ class LossReportTest {
   }
 
   private List<Long> listLostExtentIds() {
-    return cluster.scheduler.await(cluster.admin.listLostExtents()).stream()
-        .map(ExtentLocation::getExtentId)
-        .toList();
+    return List.copyOf(cluster.scheduler.await(cluster.admin.findLostBytes()).getExtentIds());
   }
 
   private Set<Long> listExtentIdsAtRisk(int nodeId) {
-    return cluster.scheduler.await(cluster.admin.listExtentIdsAtRisk(Set.of(nodeId)));
+    return cluster.scheduler.await(cluster.admin.findBytesAtRisk(Set.of(nodeId))).getExtentIds();
   }
 
   private ReplicationStatus.Totals getTotals() {

@@ -2,6 +2,7 @@ package io.homeward.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.SessionIds;
@@ -10,12 +11,13 @@ import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
-import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Layout;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.ExtentStream;
+import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -56,23 +58,44 @@ final class SimulatedWriter {
 
   /** Returns an open extent with {@code length} random bytes on each of {@code nodeIds}. */
   long writeOpenExtent(int length, Integer... nodeIds) {
+    return writeOpenExtent(Placements.REPLICATED, length, nodeIds);
+  }
+
+  /** Under a code, {@code length} is a number of whole stripes. */
+  long writeOpenExtent(Layout layout, int length, Integer... nodeIds) {
     String region = cluster.view.getSnapshot().getNode(nodeIds[0]).getRegion();
-    var spec = ExtentSpec.newBuilder().setRegion(region).addAllNodeIds(List.of(nodeIds)).build();
-    ExtentLocation extent =
+    var spec =
+        ExtentSpec.newBuilder()
+            .setRegion(region)
+            .setLayout(layout)
+            .addAllNodeIds(List.of(nodeIds))
+            .build();
+    long extentId =
         await(
                 catalog.registerExtents(
                     SimulatedCluster.HOME, sessionId, ++registrationCount, List.of(spec)))
-            .getFirst();
+            .getFirst()
+            .getExtentId();
+    appendBytes(extentId, length);
+    return extentId;
+  }
+
+  /** Returns the extent's new length. */
+  int appendBytes(long extentId, int length) {
     byte[] bytes = new byte[length];
     cluster.random.nextBytes(bytes);
-    bytesByExtentId.put(extent.getExtentId(), bytes);
+    int endOffset = bytesByExtentId.merge(extentId, bytes, Bytes::concat).length;
     assertThat(
             await(
                 Futures.collectAll(
-                    storage.append(extent, 0, Unpooled.wrappedBuffer(bytes), APPEND_OPTIONS))))
+                    storage.append(
+                        cluster.getRow(extentId).getLocation(),
+                        endOffset - length,
+                        Unpooled.wrappedBuffer(bytes),
+                        APPEND_OPTIONS))))
         .extracting(AppendResponse::getStatus)
         .containsOnly(AppendStatus.APPEND_STATUS_OK);
-    return extent.getExtentId();
+    return endOffset;
   }
 
   /** Returns a sealed and settled extent. */

@@ -115,8 +115,7 @@ class SpaceManagementTest {
     cluster.health.setRegionReachable(NEARBY, true);
     cluster.runForSeconds(30);
 
-    assertThat(cluster.scheduler.await(cluster.admin.listLostExtents()))
-        .extracting(ExtentLocation::getExtentId)
+    assertThat(cluster.scheduler.await(cluster.admin.findLostBytes()).getExtentIds())
         .containsExactlyInAnyOrder(sealedId, openId);
     assertThat(cluster.getStatus().backlogsByRegion().get(NEARBY).pendingBytes()).isZero();
     assertThat(cluster.runFsck().missingExtentCount()).isEqualTo(2);

@@ -12,6 +12,7 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.Write;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
@@ -30,7 +31,7 @@ import java.util.function.BooleanSupplier;
 final class IndexInvariants {
   private final Violations violations;
   private final KeyHistories histories;
-  private final BiPredicate<Long, Replica> isReplicaWritten;
+  private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
   private final BooleanSupplier mayHaveLostBytes;
   private final Map<Integer, ReferenceShard> shardsById = new TreeMap<>();
   private final Set<Long> issuedExtentIds = new HashSet<>();
@@ -38,11 +39,11 @@ final class IndexInvariants {
   /** The extents from before the last loss of commits, whose rows and replicas may disagree. */
   private final Set<Long> unprotectedExtentIds = new HashSet<>();
 
-  /** {@code isReplicaWritten} tells whether a replica of the extent with an id reached its disk. */
+  /** {@code isReplicaWritten} tells whether a replica of a location has reached its disk. */
   IndexInvariants(
       Violations violations,
       KeyHistories histories,
-      BiPredicate<Long, Replica> isReplicaWritten,
+      BiPredicate<ExtentLocation, Replica> isReplicaWritten,
       BooleanSupplier mayHaveLostBytes) {
     this.mayHaveLostBytes = mayHaveLostBytes;
     this.violations = violations;
@@ -149,6 +150,8 @@ final class IndexInvariants {
                 command.getCatalog().getMarkUnreadable().getExtentId()),
         "An extent is reported as lost after at most two losses: %s",
         command);
+    findExtent(command.getCatalog().getAdvanceStream().getLease().getExtentId())
+        .ifPresent(this::checkHomePrefix);
     if (command.getCatalog().hasRegisterExtents()) {
       for (ExtentRow row : shard.getResult(context).getCatalog().getRowsList()) {
         long extentId = ExtentRows.getId(row);
@@ -168,6 +171,17 @@ final class IndexInvariants {
     }
   }
 
+  private void checkHomePrefix(ExtentRow row) {
+
+    for (Replica replica : row.getLocation().getHomePrefix().getPlacement().getReplicasList()) {
+      violations.check(
+          isReplicaWritten.test(row.getLocation().getHomePrefix(), replica),
+          "I6: the home prefix of extentId=%x names replicaId=%d, which nobody wrote",
+          ExtentRows.getId(row),
+          replica.getReplicaId());
+    }
+  }
+
   private void checkSwap(ExtentRow before, ExtentRow after) {
     Placement placement = ExtentRows.getPlacement(after);
     long extentId = ExtentRows.getId(after);
@@ -178,7 +192,7 @@ final class IndexInvariants {
     for (Replica replica : placement.getReplicasList()) {
       violations.check(
           ExtentRows.getPlacement(before).getReplicasList().contains(replica)
-              || isReplicaWritten.test(extentId, replica),
+              || isReplicaWritten.test(after.getLocation(), replica),
           "I6: extentId=%x was swapped to replicaId=%d, which nobody wrote",
           extentId,
           replica.getReplicaId());
@@ -217,7 +231,7 @@ final class IndexInvariants {
     return live;
   }
 
-  private Optional<ExtentRow> findExtent(long extentId) {
+  Optional<ExtentRow> findExtent(long extentId) {
     return getShard(ExtentIds.getShardId(extentId)).getCatalog().findExtent(extentId);
   }
 

@@ -12,7 +12,6 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
-import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.simulation.SimulatedNode.DiskState;
@@ -142,8 +141,9 @@ class OldBytesSimulationTest {
     cluster.dropRules.clear();
     runFor(Duration.ofSeconds(60));
 
-    assertThat(await(connect(SimulatedCluster.HOME_REGION).process().admin().listLostExtents()))
-        .map(ExtentLocation::getExtentId)
+    assertThat(
+            await(connect(SimulatedCluster.HOME_REGION).process().admin().findLostBytes())
+                .getExtentIds())
         .containsExactlyInAnyOrderElementsOf(expectedIds);
   }
 

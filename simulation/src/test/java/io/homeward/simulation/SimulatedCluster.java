@@ -7,7 +7,10 @@ import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.Placements;
+import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import io.homeward.testkit.SimulatedScheduler;
@@ -133,11 +136,15 @@ final class SimulatedCluster {
         && dropRules.stream().anyMatch(rule -> rule.test(message));
   }
 
-  private boolean isReplicaWritten(long extentId, Replica replica) {
-    String id = "-%x-%x-".formatted(extentId, replica.getReplicaId());
+  private boolean isReplicaWritten(ExtentLocation extent, Replica replica) {
+    String id = "-%x-%x-".formatted(extent.getExtentId(), replica.getReplicaId());
+    long requiredLength =
+        Placements.getRequiredLength(extent.getPlacement(), replica, /* liveEndOffset= */ 0);
+    InMemoryDisk disk = getNode(replica.getNodeId()).getDisk();
     return damagedNodeIds.contains(replica.getNodeId())
-        || getNode(replica.getNodeId()).getDisk().getFileNames().stream()
-            .anyMatch(name -> (name + "-").contains(id));
+        || disk.getFileNames().stream()
+            .anyMatch(
+                name -> (name + "-").contains(id) && disk.getUsedBytes(name) >= requiredLength);
   }
 
   private boolean mayHaveLostBytes() {

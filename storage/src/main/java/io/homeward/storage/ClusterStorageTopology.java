@@ -3,6 +3,7 @@ package io.homeward.storage;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import java.util.List;
@@ -38,6 +39,11 @@ public final class ClusterStorageTopology implements StorageTopology {
   @Override
   public boolean isRegionReachable(String region) {
     return health.isRegionReachable(region);
+  }
+
+  @Override
+  public boolean supportsRemoteReconstruction() {
+    return view.getSnapshot().featureVersion() >= FeatureVersion.V2;
   }
 
   @Override

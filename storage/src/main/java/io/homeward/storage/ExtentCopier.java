@@ -52,4 +52,16 @@ public interface ExtentCopier {
    *     was written.
    */
   CompletableFuture<Long> copyOpenPrefix(ExtentLocation source, List<Replica> targets);
+
+  /**
+   * Appends the logical {@code range} of a growing extent to {@code target}, whose replicas hold
+   * the bytes before it and stay open. Only the last range may end within a stripe.
+   */
+  CompletableFuture<Void> extendCopy(ExtentLocation source, ByteRange range, Placement target);
+
+  /**
+   * Closes the replicas of {@link #extendCopy}. It fails unless each still has {@code length}
+   * logical bytes, since the last of them may have been written long ago.
+   */
+  CompletableFuture<Void> finishCopy(long extentId, Placement target, long length);
 }

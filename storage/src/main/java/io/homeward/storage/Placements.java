@@ -15,6 +15,7 @@ public final class Placements {
   public static final Layout REPLICATED = Layout.getDefaultInstance();
 
   private static final int WRITER_CELL_SIZE = 16 << 10;
+  private static final int MIN_STREAM_CELL_SIZE = 1 << 10;
   private static final int MAX_RELOCATED_CELL_SIZE = 512 << 10;
 
   private Placements() {}
@@ -33,6 +34,42 @@ public final class Placements {
     long stripeCount = Math.ceilDiv(replicaLength, MAX_RELOCATED_CELL_SIZE);
     return createCodedLayout(
         dataCount, parityCount, (int) Math.ceilDiv(replicaLength, stripeCount));
+  }
+
+  /**
+   * Returns {@code layout} with cells for an extent that is copied while it grows. Bytes reach home
+   * in whole stripes, so a stripe holds about half a second of them.
+   */
+  public static Layout createStreamLayout(Layout layout, long bytesPerSecond) {
+    if (!isCoded(layout)) {
+      return layout;
+    }
+    int cellSize =
+        Math.clamp(
+            bytesPerSecond / 2 / layout.getDataCount(),
+            MIN_STREAM_CELL_SIZE,
+            MAX_RELOCATED_CELL_SIZE);
+    return createCodedLayout(layout.getDataCount(), layout.getParityCount(), cellSize);
+  }
+
+  /** Returns whether even small reads would touch several nodes, so that coding it again pays. */
+  public static boolean hasSmallCells(Layout layout) {
+    return isCoded(layout) && layout.getCellSize() < WRITER_CELL_SIZE;
+  }
+
+  /** Returns how many first bytes of a pending extent are home already. */
+  public static long getHomePrefixLength(ExtentLocation extent) {
+    return extent.getHomePrefix().getPlacement().getPacking().getPackedLength();
+  }
+
+  /**
+   * Returns the home prefix if it holds the bytes below {@code endOffset}, and otherwise {@code
+   * extent}.
+   */
+  public static ExtentLocation preferHomePrefix(ExtentLocation extent, long endOffset) {
+    return extent.hasHomePrefix() && endOffset <= getHomePrefixLength(extent)
+        ? extent.getHomePrefix()
+        : extent;
   }
 
   private static Layout createCodedLayout(int dataCount, int parityCount, int cellSize) {
@@ -89,6 +126,10 @@ public final class Placements {
 
   public static ByteRange createRange(long offset, long length) {
     return ByteRange.newBuilder().setOffset(offset).setLength(length).build();
+  }
+
+  public static long getFragmentEnd(Fragment fragment) {
+    return fragment.getOffset() + fragment.getLength();
   }
 
   public static long getEndOffset(ByteRange range) {

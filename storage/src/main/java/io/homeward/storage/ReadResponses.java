@@ -1,5 +1,6 @@
 package io.homeward.storage;
 
+import io.homeward.common.Futures;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.rpc.Envelope;
@@ -18,5 +19,14 @@ public final class ReadResponses {
 
   public static Envelope<ReadResponse> createFailure(ReadStatus status) {
     return Envelope.of(ReadResponse.newBuilder().setStatus(status).build());
+  }
+
+  /** Describes a failed read of other nodes' replicas. */
+  public static Envelope<ReadResponse> describeFailure(Throwable failure) {
+    return createFailure(
+        Futures.unwrap(failure) instanceof StorageException known
+                && known.getReason() == StorageException.Reason.SOURCE_DAMAGED
+            ? ReadStatus.READ_STATUS_MISSING
+            : ReadStatus.READ_STATUS_UNAVAILABLE);
   }
 }

@@ -11,6 +11,7 @@ import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ListReplicasResponse;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.protocol.storage.ReconstructRequest;
 import io.homeward.protocol.storage.SealRequest;
 import io.homeward.protocol.storage.SealResponse;
 import io.homeward.rpc.RpcMethod;
@@ -26,7 +27,7 @@ public final class StorageMethods {
           300, "storage.append", Callers.MEMBERS, AppendRequest.parser(), AppendResponse.parser());
   public static final RpcMethod<SealRequest, SealResponse> SEAL =
       new RpcMethod<>(
-          301, "storage.seal", Callers.GATEWAYS, SealRequest.parser(), SealResponse.parser());
+          301, "storage.seal", Callers.MEMBERS, SealRequest.parser(), SealResponse.parser());
   public static final RpcMethod<ReadRequest, ReadResponse> READ =
       new RpcMethod<>(
           302, "storage.read", Callers.MEMBERS, ReadRequest.parser(), ReadResponse.parser());
@@ -58,6 +59,15 @@ public final class StorageMethods {
           Callers.MEMBERS,
           InspectReplicasRequest.parser(),
           InspectReplicasResponse.parser());
+
+  /** Since feature version 2. */
+  public static final RpcMethod<ReconstructRequest, ReadResponse> RECONSTRUCT =
+      new RpcMethod<>(
+          320,
+          "storage.reconstruct",
+          Callers.MEMBERS,
+          ReconstructRequest.parser(),
+          ReadResponse.parser());
 
   private StorageMethods() {}
 }

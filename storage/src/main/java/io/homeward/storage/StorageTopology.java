@@ -15,6 +15,11 @@ public interface StorageTopology {
   /** Returns false for a region that is believed to be cut off from this one. */
   boolean isRegionReachable(String region);
 
+  /** Returns whether every node serves {@link StorageMethods#RECONSTRUCT}. */
+  default boolean supportsRemoteReconstruction() {
+    return true;
+  }
+
   /** Returns the storage nodes of this node's region, which share its read cache. */
   List<Integer> listCacheNodes();
 }

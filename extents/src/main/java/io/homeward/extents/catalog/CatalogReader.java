@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.Keys;
+import io.homeward.extents.ExtentRows;
 import io.homeward.extents.catalog.CatalogKeys.Table;
 import io.homeward.protocol.extents.CatalogHeader;
 import io.homeward.protocol.extents.ExtentRow;
@@ -15,6 +16,7 @@ import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.storage.ByteRanges;
 import io.homeward.storage.Placements;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -203,6 +205,14 @@ public final class CatalogReader {
       retained.add(Placements.createRange(offset, length - offset));
     }
     return retained;
+  }
+
+  /** Returns what the rewrite of the row's lease copies. */
+  public List<ByteRange> listRewrittenRanges(ExtentRow row) {
+    List<ByteRange> retained =
+        listRetainedRanges(
+            ExtentRows.getId(row), row.getLength(), row.getLease().getCutoffMillis());
+    return row.getLostOffset() == 0 ? retained : ByteRanges.clip(retained, 0, row.getLostOffset());
   }
 
   List<ReleasedRange> listReleasedRanges(long extentId) {

@@ -100,6 +100,9 @@ final class CatalogTransaction {
     }
     ExtentRow.Builder builder = previous.toBuilder();
     change.accept(builder);
+    if (builder.getLostOffset() > 0) {
+      HomePrefixes.countLostBytes(reader, builder);
+    }
     ExtentRow row = builder.build();
     if (ExtentRows.isFullyReleased(row) && row.getLastDropAfterMillis() <= getNowMillis()) {
       new ReleasedSet(this, builder).deleteAll();

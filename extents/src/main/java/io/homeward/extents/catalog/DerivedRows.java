@@ -7,6 +7,7 @@ import io.homeward.extents.catalog.CatalogKeys.Table;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.Placements;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +48,11 @@ final class DerivedRows {
     String region = ExtentRows.getRegion(row);
     if (ExtentRows.hasReadableBytes(row) && !region.equals(homeRegion)) {
       indexKeys.add(CatalogKeys.create(Table.PENDING, region, row.getSealedAtMillis(), extentId));
-      addUsage(CatalogKeys.create(Table.REGION_USAGE, region), 1, ExtentRows.getLiveBytes(row));
+      addUsage(
+          CatalogKeys.create(Table.REGION_USAGE, region),
+          1,
+          Math.max(
+              1, ExtentRows.getLiveBytes(row) - Placements.getHomePrefixLength(row.getLocation())));
     }
     for (ExtentFlag flag : ExtentFlag.values()) {
       if (flag.isSet(row)) {

@@ -48,6 +48,7 @@ public final class ExtentCatalog {
       case GRANT_LEASE -> relocations.grantLease(command.getGrantLease());
       case REVOKE_LEASE -> relocations.revokeLease(command.getRevokeLease());
       case COMPLETE_TASK -> relocations.completeTask(command.getCompleteTask());
+      case ADVANCE_STREAM -> relocations.advanceStream(command.getAdvanceStream());
       case MARK_DAMAGED -> relocations.markDamaged(command.getMarkDamaged().getKeysList());
       case MARK_EVICTED -> relocations.markEvicted(command.getMarkEvicted().getKeysList());
       case MARK_LOST -> relocations.markLost(command.getMarkLost());

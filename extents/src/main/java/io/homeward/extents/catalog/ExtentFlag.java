@@ -17,7 +17,7 @@ public enum ExtentFlag {
       case LEASED -> row.hasLease();
       case DAMAGED -> ExtentRows.hasReadableBytes(row) && row.getDamagedReplicaIdsCount() > 0;
       case EVICTING -> ExtentRows.hasLiveBytes(row) && row.getEvictedReplicaIdsCount() > 0;
-      case LOST -> ExtentRows.isLost(row) && !ExtentRows.isFullyReleased(row);
+      case LOST -> ExtentRows.findLostOffset(row).isPresent() && !ExtentRows.isFullyReleased(row);
     };
   }
 }

@@ -1,6 +1,7 @@
 package io.homeward.extents.catalog;
 
 import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.AdvanceStream;
 import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.GrantLease;
@@ -29,12 +30,15 @@ final class RelocationCommands {
 
   /** Records the targets' replica ids, before anything is written to them. */
   void grantLease(GrantLease grant) {
-    boolean needsOpenExtent = grant.getLease().getKind() == TaskKind.TASK_KIND_COPY_PREFIX;
+    boolean isStream = grant.getLease().getKind() == TaskKind.TASK_KIND_STREAM;
+    boolean needsOpenExtent =
+        isStream || grant.getLease().getKind() == TaskKind.TASK_KIND_COPY_PREFIX;
     updateIf(
         grant.getExtentId(),
         row ->
             row.getLocation().getEpoch() == grant.getEpoch()
                 && !row.hasLease()
+                && !(isStream && row.getLocation().hasHomePrefix())
                 && (needsOpenExtent ? !row.getSealed() : ExtentRows.hasLiveBytes(row)),
         row -> {
           TaskLease.Builder lease = grant.getLease().toBuilder();
@@ -53,6 +57,21 @@ final class RelocationCommands {
     updateIf(lease.getExtentId(), row -> holdsLease(row, lease), ExtentRow.Builder::clearLease);
   }
 
+  /** Extends the home prefix by whole stripes. It outlasts the lease, until the extent is home. */
+  void advanceStream(AdvanceStream advance) {
+    updateIf(
+        advance.getLease().getExtentId(),
+        row ->
+            holdsLease(row, advance.getLease())
+                && row.getLease().getKind() == TaskKind.TASK_KIND_STREAM
+                && advance.getLength() % Placements.getStripeSize(row.getLease().getLayout()) == 0,
+        row -> {
+          if (advance.getLength() > Placements.getHomePrefixLength(row.getLocation())) {
+            HomePrefixes.extendPrefix(row, advance.getLength());
+          }
+        });
+  }
+
   /** Swaps the placement, by compare-and-set on the lease and the epoch. */
   void completeTask(CompleteTask complete) {
     updateIf(
@@ -69,12 +88,10 @@ final class RelocationCommands {
     return switch (lease.getKind()) {
       case TASK_KIND_REWRITE ->
           complete.getPacking().getPackedLength()
-              == Placements.sumLengths(
-                  transaction
-                      .getReader()
-                      .listRetainedRanges(
-                          ExtentRows.getId(row), row.getLength(), lease.getCutoffMillis()));
+              == Placements.sumLengths(transaction.getReader().listRewrittenRanges(row));
       case TASK_KIND_REBUILD -> lease.getTargetsCount() >= lease.getReplacedReplicaIdsCount();
+      case TASK_KIND_STREAM ->
+          row.getSealed() && complete.getPacking().getPackedLength() >= row.getLength();
       case TASK_KIND_COPY_PREFIX -> complete.getPrefixLength() > 0;
       case TASK_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
     };
@@ -82,10 +99,16 @@ final class RelocationCommands {
 
   private void swapPlacement(ExtentRow.Builder row, CompleteTask complete) {
     TaskLease lease = row.getLease();
+    if (lease.getKind() == TaskKind.TASK_KIND_STREAM) {
+      HomePrefixes.extendPrefix(row, row.getLength());
+      HomePrefixes.promotePrefix(transaction, row);
+      return;
+    }
     ExtentLocation.Builder location = row.clearLease().clearUnreadable().getLocationBuilder();
     location.setEpoch(location.getEpoch() + 1);
     if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
       location
+          .clearHomePrefix()
           .setRegion(lease.getTargetRegion())
           .setPlacement(
               Placement.newBuilder()
@@ -143,12 +166,21 @@ final class RelocationCommands {
     }
   }
 
-  /** Ends the extent's tasks. The row stays, so that its objects fail instead of vanishing. */
+  /**
+   * Ends the extent's tasks. The row stays, so that its objects fail instead of vanishing. With a
+   * home prefix, only the bytes after it are lost.
+   */
   void markLost(ExtentLocation location) {
     updateIf(
         location.getExtentId(),
         row -> row.getSealed() && row.getLocation().getEpoch() == location.getEpoch(),
-        row -> row.setLost(true).clearLease());
+        row -> {
+          if (row.getLocation().hasHomePrefix()) {
+            HomePrefixes.promotePrefix(transaction, row);
+          } else {
+            row.setLost(true).clearLease();
+          }
+        });
   }
 
   /** Ends the lease of a failed repair, and reports the extent as lost until a repair succeeds. */

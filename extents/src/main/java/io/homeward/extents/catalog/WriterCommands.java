@@ -12,6 +12,7 @@ import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.RecoverExtent;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.SessionRow;
+import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -164,7 +165,10 @@ final class WriterCommands {
       return;
     }
     row.setSealed(true).setLength(length).setSealedAtMillis(transaction.getNowMillis());
-    row.setNeedsCoding(transaction.needsCoding(row)).clearLease();
+    row.setNeedsCoding(transaction.needsCoding(row));
+    if (row.getLease().getKind() != TaskKind.TASK_KIND_STREAM) {
+      row.clearLease();
+    }
     resolvePrefixCopies(row);
     new ReleasedSet(transaction, row).clipToLength();
   }

@@ -36,6 +36,8 @@ public final class CatalogLeader implements AutoCloseable {
   private final LeaseManager leases;
   private final TaskScheduler tasks;
   private final RedundancyChecker redundancy;
+  private final OpenExtentReports reports;
+  private final StreamCoordinator streams;
   private final ReplicaDeleter deleter;
   private final Cancellable ticker;
   private final ExtentBackoff backoff = new ExtentBackoff();
@@ -51,12 +53,14 @@ public final class CatalogLeader implements AutoCloseable {
         new SessionManager(environment, log, new SessionRecovery(environment, log, homeRegion));
     leases = new LeaseManager(environment, log);
     nodes = new NodeStates(environment.view(), environment.health());
-    var leasePlanner = new LeasePlanner(policy, nodes, log);
-    queries = new CatalogQueries(environment);
+    reports = new OpenExtentReports(environment.getScheduler());
+    var leasePlanner = new LeasePlanner(policy, nodes, log, reports);
+    queries = new CatalogQueries(environment, reports);
     rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
-    var planner = new TaskPlanner(environment, leasePlanner, backoff, homeRegion);
+    var planner = new TaskPlanner(environment, leasePlanner, backoff, reports, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
+    streams = new StreamCoordinator(log, tasks, reports);
     redundancy = new RedundancyChecker(environment, log, tasks);
     deleter = new ReplicaDeleter(environment, log);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
@@ -93,6 +97,8 @@ public final class CatalogLeader implements AutoCloseable {
       case CHECK_REDUNDANCY -> redundancy.checkRedundancy(request.getCheckRedundancy());
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
       case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
+      case REPORT_OPEN_EXTENTS -> streams.handleReports(request.getReportOpenExtents());
+      case ADVANCE_STREAM -> streams.advanceStream(request.getAdvanceStream());
       case COMPLETE_TASK -> completeTask(request.getCompleteTask());
       case ABANDON_TASK -> abandonTask(request.getAbandonTask());
       case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
@@ -120,6 +126,7 @@ public final class CatalogLeader implements AutoCloseable {
   private void tick() {
     sessions.tick();
     leases.tick();
+    reports.removeExpired();
     tasks.tick();
     deleter.tick();
   }

@@ -14,10 +14,9 @@ import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.storage.Placements;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 
 /** The read-only requests, each answered from one state of the catalog. */
 final class CatalogQueries {
@@ -31,8 +30,10 @@ final class CatalogQueries {
 
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
+  private final OpenExtentReports reports;
 
-  CatalogQueries(LeaderEnvironment environment) {
+  CatalogQueries(LeaderEnvironment environment, OpenExtentReports reports) {
+    this.reports = reports;
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
   }
@@ -41,17 +42,19 @@ final class CatalogQueries {
     List<ExtentRow> rows = catalog.findExtents(extentIds);
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
     rows.forEach(row -> response.addLocations(row.getLocation()));
-    return response.addAllLostExtentIds(listLostExtentIds(extentIds, rows)).build();
+    return response.putAllLostOffsets(findLostOffsets(extentIds, rows)).build();
   }
 
-  /** Returns those of {@code extentIds} that are lost, or have no row among {@code rows}. */
-  static List<Long> listLostExtentIds(List<Long> extentIds, List<ExtentRow> rows) {
-    Set<Long> remainingIds = new LinkedHashSet<>(extentIds);
-    rows.stream()
-        .filter(row -> !ExtentRows.isLost(row))
-        .map(ExtentRows::getId)
-        .forEach(remainingIds::remove);
-    return List.copyOf(remainingIds);
+  /** Those of {@code extentIds} that have no row among {@code rows} are lost from offset 0. */
+  static Map<Long, Long> findLostOffsets(List<Long> extentIds, List<ExtentRow> rows) {
+    Map<Long, Long> offsets = new TreeMap<>();
+    extentIds.forEach(extentId -> offsets.put(extentId, 0L));
+    for (ExtentRow row : rows) {
+      offsets.remove(ExtentRows.getId(row));
+      ExtentRows.findLostOffset(row)
+          .ifPresent(offset -> offsets.put(ExtentRows.getId(row), offset));
+    }
+    return offsets;
   }
 
   static CatalogResponse listReferences(CatalogReader catalog, ListReferences request) {
@@ -102,6 +105,7 @@ final class CatalogQueries {
     CatalogStatistics.Builder statistics =
         CatalogStatistics.newBuilder()
             .putAllNodes(usageByNodeId)
+            .putAllStreamedAgeMillis(reports.getPendingAgeMillisByExtentId(catalog))
             .setLostExtentCount(catalog.countFlaggedExtents(ExtentFlag.LOST))
             .addAllOpenExtents(catalog.listFlaggedExtents(ExtentFlag.OPEN));
     countDegradedExtents(catalog, statistics);

@@ -16,11 +16,19 @@ import java.util.Optional;
 
 /** Turns a task into a lease: chooses the layout and the targets, for one worker. */
 final class LeasePlanner {
+  /** With the default settings, a busy extent stays open for this long. */
+  private static final int EXPECTED_STREAM_SECONDS = 30;
+
+  private static final long MAX_EXPECTED_STREAM_BYTES = 128 << 20;
+
   private final PlacementPolicy policy;
   private final NodeStates nodes;
   private final CatalogLog log;
+  private final OpenExtentReports reports;
 
-  LeasePlanner(PlacementPolicy policy, NodeStates nodes, CatalogLog log) {
+  LeasePlanner(
+      PlacementPolicy policy, NodeStates nodes, CatalogLog log, OpenExtentReports reports) {
+    this.reports = reports;
     this.log = log;
     this.policy = policy;
     this.nodes = nodes;
@@ -29,6 +37,10 @@ final class LeasePlanner {
   /** Returns whether the extent's region has a node for each of {@code replaced}. */
   boolean canReplace(ExtentRow row, List<Replica> replaced, boolean mayUseHeadroom) {
     return listSubstitutes(row, replaced, mayUseHeadroom).size() >= replaced.size();
+  }
+
+  long getReportedLength(ExtentRow row) {
+    return reports.getLatestReport(ExtentRows.getId(row)).getLength();
   }
 
   /** Returns no lease if too few nodes have room. */
@@ -49,9 +61,14 @@ final class LeasePlanner {
 
   private Optional<TaskLease> planRewrite(ExtentRow row, Task task, TaskLease.Builder lease) {
     String region = lease.getTargetRegion();
-    long bytes = ExtentRows.getLiveBytes(row);
+    boolean isStream = task.action() == Action.STREAM;
+    long bytesPerSecond = reports.getLatestReport(ExtentRows.getId(row)).getBytesPerSecond();
+    long bytes =
+        isStream
+            ? Math.min(bytesPerSecond * EXPECTED_STREAM_SECONDS, MAX_EXPECTED_STREAM_BYTES)
+            : ExtentRows.getLiveBytes(row);
     // Disk reports leave out the headroom, so a compaction tries even a disk that looks full.
-    boolean needsFreeSpace = task.action() == Action.RELOCATE;
+    boolean needsFreeSpace = isStream || task.action() == Action.RELOCATE;
     List<Node> candidates = policy.listCandidates(region, 0);
     Layout layout;
     int previousCount;
@@ -75,7 +92,11 @@ final class LeasePlanner {
               .setNodeId(nodeIds.get(i))
               .setCodeIndex(Placements.isCoded(layout) ? i : 0));
     }
-    return Optional.of(lease.setKind(TaskKind.TASK_KIND_REWRITE).setLayout(layout).build());
+    return Optional.of(
+        lease
+            .setKind(isStream ? TaskKind.TASK_KIND_STREAM : TaskKind.TASK_KIND_REWRITE)
+            .setLayout(isStream ? Placements.createStreamLayout(layout, bytesPerSecond) : layout)
+            .build());
   }
 
   private Optional<TaskLease> planRebuild(ExtentRow row, Task task, TaskLease.Builder lease) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ExtentTails;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CheckRedundancy;
@@ -64,7 +65,7 @@ final class RedundancyChecker {
       fragmentsByExtentId = Multimaps.index(request.getFragmentsList(), Fragment::getExtentId);
       for (Fragment fragment : request.getFragmentsList()) {
         endOffsetsByExtentId.merge(
-            fragment.getExtentId(), fragment.getOffset() + fragment.getLength(), Math::max);
+            fragment.getExtentId(), Placements.getFragmentEnd(fragment), Math::max);
       }
       request
           .getInspectedReplicasList()
@@ -76,15 +77,12 @@ final class RedundancyChecker {
     }
 
     CompletableFuture<CatalogResponse> run(List<ExtentRow> rows) {
-      List<Long> lostIds =
-          CatalogQueries.listLostExtentIds(
+      Map<Long, Long> lostOffsets =
+          CatalogQueries.findLostOffsets(
               listExtentIds(), rows.stream().filter(this::holdsFragments).toList());
-      if (!lostIds.isEmpty()) {
+      if (fragmentsByExtentId.values().stream().anyMatch(new ExtentTails(lostOffsets)::overlaps)) {
         return completedFuture(
-            CatalogResponse.newBuilder()
-                .setStatus(CatalogResponse.Status.STATUS_REJECTED)
-                .addAllLostExtentIds(lostIds)
-                .build());
+            CatalogLeader.createResponse(false).toBuilder().putAllLostOffsets(lostOffsets).build());
       }
       Duration roundTrip = Duration.ZERO;
       for (ExtentRow row : rows) {

@@ -27,6 +27,8 @@ record Task(
     PREEMPT,
     /** Copies the live ranges to the home region. */
     RELOCATE,
+    /** Copies an open extent to the home region while it grows. */
+    STREAM,
     /** Rewrites a home extent to free space or to repair it. It may use the disks' headroom. */
     COMPACT,
     /** Replaces failed replicas. It may use the disks' headroom. */

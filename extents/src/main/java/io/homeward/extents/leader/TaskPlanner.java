@@ -1,11 +1,14 @@
 package io.homeward.extents.leader;
 
 import com.google.common.collect.Comparators;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.TaskPriority;
+import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.extents.leader.Task.Action;
 import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
 import java.time.Duration;
@@ -19,17 +22,23 @@ final class TaskPlanner {
   /** The longest wait before the repair of a pending extent or of a last copy. */
   private static final Duration MAX_SHORT_REPAIR_DELAY = Duration.ofSeconds(5);
 
+  /** A sealed extent that has been pending for longer shows a backlog, which goes first. */
+  private static final Duration MAX_BACKLOG_AGE_FOR_STREAMS = Duration.ofSeconds(5);
+
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
   private final LeasePlanner leasePlanner;
   private final ExtentBackoff backoff;
+  private final OpenExtentReports reports;
   private final String homeRegion;
 
   TaskPlanner(
       LeaderEnvironment environment,
       LeasePlanner leasePlanner,
       ExtentBackoff backoff,
+      OpenExtentReports reports,
       String homeRegion) {
+    this.reports = reports;
     this.backoff = backoff;
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
@@ -103,19 +112,61 @@ final class TaskPlanner {
     return leasePlanner.canReplace(row, failed, mayUseHeadroom);
   }
 
+  /** Plans for an open extent. A live writer seals it when one of its replicas fails. */
+  Optional<Task> planOpen(ExtentRow row, CatalogReader catalog) {
+    return catalog.isSessionActive(row.getSessionId())
+        ? planStream(row, catalog)
+        : planOrphaned(row);
+  }
+
+  private Optional<Task> planStream(ExtentRow row, CatalogReader catalog) {
+    String region = ExtentRows.getRegion(row);
+    if (row.hasLease()
+        || row.getLocation().hasHomePrefix()
+        || region.equals(homeRegion)
+        || environment.view().getSnapshot().featureVersion() < FeatureVersion.V2) {
+      return Optional.empty();
+    }
+    return reports
+        .findHistory(ExtentRows.getId(row))
+        .filter(_ -> !hasBacklog(region, catalog))
+        .map(
+            history ->
+                new Task(
+                    ExtentRows.getId(row),
+                    Action.STREAM,
+                    new Route(region, homeRegion),
+                    TaskPriority.NORMAL.createRank(history.firstReportMillis),
+                    0,
+                    List.of()));
+  }
+
+  private boolean hasBacklog(String region, CatalogReader catalog) {
+    long limitMillis =
+        environment.getScheduler().getEpochMillis() - MAX_BACKLOG_AGE_FOR_STREAMS.toMillis();
+    return catalog.listOldestPendingExtents(region, 1).stream()
+        .anyMatch(oldest -> oldest.getSealedAtMillis() < limitMillis);
+  }
+
   /** Plans for an open extent whose session has expired, but cannot be recovered yet. */
-  Optional<Task> planOrphaned(ExtentRow row) {
+  private Optional<Task> planOrphaned(ExtentRow row) {
     List<Replica> failed = listFailedReplicas(row, getShortRepairDelay(), Set.of());
+    if (failed.isEmpty() || nodes.countSpareReplicas(row) >= ExtentRows.TOLERATED_FAILURE_COUNT) {
+      return Optional.empty();
+    }
+    if (row.getLease().getKind() == TaskKind.TASK_KIND_STREAM) {
+      return createTimedTask(row, Action.PREEMPT, 0);
+    }
     return row.hasLease()
-            || failed.isEmpty()
-            || nodes.countSpareReplicas(row) >= ExtentRows.TOLERATED_FAILURE_COUNT
         ? Optional.empty()
         : createTask(row, Action.COPY_PREFIX, TaskPriority.REPAIR, failed);
   }
 
   /** Repairs within the extent's region if it has room, and otherwise rewrites it at home. */
   private Optional<Task> planRepair(ExtentRow row, List<Replica> failed, TaskPriority priority) {
-    if (canRepairInPlace(row, failed)) {
+    // The home prefix alone completes the copy once the objects after it are deleted.
+    boolean needsHomePrefix = row.getUnreadable() && row.getLocation().hasHomePrefix();
+    if (!needsHomePrefix && canRepairInPlace(row, failed)) {
       return createTask(row, Action.REPAIR, priority, failed);
     }
     boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);

@@ -175,9 +175,9 @@ final class TaskScheduler {
             .setSealedLength(row.getLength())
             .setRank(task.rank());
     if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
-      description.addAllRanges(
-          log.getLocalState()
-              .listRetainedRanges(task.extentId(), row.getLength(), lease.getCutoffMillis()));
+      description.addAllRanges(log.getLocalState().listRewrittenRanges(row));
+    } else if (lease.getKind() == TaskKind.TASK_KIND_STREAM) {
+      description.setSealedLength(leasePlanner.getReportedLength(row));
     }
     return description.build();
   }
@@ -246,10 +246,7 @@ final class TaskScheduler {
       return planner.planSealed(
           row, awaited != null, awaited == null ? Set.of() : awaited.silentReplicaIds());
     }
-    // A live writer seals the extent when one of its replicas fails.
-    return planner
-        .planOrphaned(row)
-        .filter(_ -> !log.getLocalState().isSessionActive(row.getSessionId()));
+    return planner.planOpen(row, log.getLocalState());
   }
 
   /** Whatever the outcome, the extent is examined again in the next tick. */

@@ -2,12 +2,15 @@ package io.homeward.gateway.session;
 
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.placement.NodeStatus;
+import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * replica acknowledged. Once no range is merely stored either, it is settled.
  */
 public final class OpenExtent {
+  private static final Duration MIN_REPORTED_GROWTH = Duration.ofSeconds(1);
+
   private final Session session;
   private final StorageClient storage;
   private final ExtentLocation location;
@@ -88,6 +93,21 @@ public final class OpenExtent {
   boolean isExpired(GatewaySettings settings, long nowNanos) {
     return nowNanos - firstWriteNanos >= settings.maxExtentAge().toNanos()
         || nowNanos - lastWriteNanos >= settings.extentIdleTimeout().toNanos();
+  }
+
+  /** Describes an extent that has been growing for a while. A single upload's is sealed soon. */
+  Optional<OpenExtentReport> createReport(long nowNanos) {
+    if (acknowledgedLength == 0
+        || lastWriteNanos - firstWriteNanos < MIN_REPORTED_GROWTH.toNanos()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        OpenExtentReport.newBuilder()
+            .setExtentId(location.getExtentId())
+            .setLength(acknowledgedLength)
+            .setBytesPerSecond(
+                acknowledgedLength * 1000 / Duration.ofNanos(nowNanos - firstWriteNanos).toMillis())
+            .build());
   }
 
   /** Returns the offset of a new pending range. */

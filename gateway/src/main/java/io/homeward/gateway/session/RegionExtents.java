@@ -103,9 +103,18 @@ public final class RegionExtents {
     return extent;
   }
 
-  /** Seals the extents that are old or idle, and tops up the standby extents. */
+  /**
+   * Seals the extents that are old or idle, reports the others, and tops up the standby extents.
+   */
   public void maintainExtents(long nowNanos) {
     closeMatching(extent -> extent.isExpired(settings, nowNanos));
+    if (!region.getName().equals(session.getHomeRegion())) {
+      session.reportOpenExtents(
+          extentsByKind.values().stream()
+              .flatMap(List::stream)
+              .flatMap(extent -> extent.createReport(nowNanos).stream())
+              .toList());
+    }
     replicatedStandbys.refill();
     if (isCodingEnabled()) {
       codedStandbys.refill();

@@ -1,5 +1,6 @@
 package io.homeward.gateway.session;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.SessionExpiredException;
@@ -8,6 +9,7 @@ import io.homeward.gateway.common.GatewayContext;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.extents.ExtentSeal;
 import io.homeward.protocol.extents.ExtentSpec;
+import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -95,6 +97,14 @@ public final class Session {
   void sealExtent(long extentId, long length) {
     addChange(
         update -> update.addSeals(ExtentSeal.newBuilder().setExtentId(extentId).setLength(length)));
+  }
+
+  /** Lets the copy home start before the seal. A report that fails is replaced by the next. */
+  void reportOpenExtents(List<OpenExtentReport> reports) {
+    if (!reports.isEmpty()
+        && context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V2) {
+      catalog.reportOpenExtents(reports);
+    }
   }
 
   void releaseRange(Fragment range) {

@@ -6,6 +6,7 @@ import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.Envelope;
+import io.homeward.storage.Placements;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +91,9 @@ final class LookupEnricher {
         .anyMatch(
             location ->
                 location.getExtentId() == fragment.getExtentId()
-                    && location.getRegion().equals(homeRegion));
+                    && Placements.preferHomePrefix(location, Placements.getFragmentEnd(fragment))
+                        .getRegion()
+                        .equals(homeRegion));
   }
 
   private void replyWithoutBytes() {

@@ -1,12 +1,12 @@
 package io.homeward.index.host;
 
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.ExtentTails;
 import io.homeward.index.shard.UploadTable;
 import io.homeward.protocol.storage.Fragment;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 
 /** The bytes of some parts of one multipart upload. */
 record PartFragments(NavigableMap<Integer, List<Fragment>> fragmentsByPartNumber) {
@@ -18,12 +18,10 @@ record PartFragments(NavigableMap<Integer, List<Fragment>> fragmentsByPartNumber
     return fragmentsByPartNumber.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Returns the ascending numbers of the parts that have bytes in any of {@code extentIds}. */
-  List<Integer> listPartNumbersIn(Set<Long> extentIds) {
+  /** Returns the ascending numbers of the parts that have bytes in {@code tails}. */
+  List<Integer> listPartNumbersIn(ExtentTails tails) {
     return fragmentsByPartNumber.entrySet().stream()
-        .filter(
-            part ->
-                part.getValue().stream().map(Fragment::getExtentId).anyMatch(extentIds::contains))
+        .filter(part -> part.getValue().stream().anyMatch(tails::overlaps))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -6,6 +6,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.ExtentTails;
 import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -39,8 +40,8 @@ final class PartLister {
         .readInBackground(ReadSize.MANY_ROWS, store -> readPage(store, query))
         .thenCompose(
             page ->
-                findLostExtentIds(page)
-                    .thenCompose(lostIds -> omitLostParts(query, page, lostIds)));
+                findLostBytes(page)
+                    .thenCompose(lostBytes -> omitLostParts(query, page, lostBytes)));
   }
 
   private static Page readPage(KeyValueReader store, Query query) {
@@ -51,18 +52,21 @@ final class PartLister {
         result, PartFragments.read(store, query.getListParts().getUploadId(), partNumbers));
   }
 
-  private CompletableFuture<Set<Long>> findLostExtentIds(Page page) {
+  private CompletableFuture<ExtentTails> findLostBytes(Page page) {
     List<Long> extentIds =
         page.fragments().listFragments().stream().map(Fragment::getExtentId).toList();
-    CompletableFuture<Set<Long>> lostIds =
-        loop.createCatalogClient().findLostExtentIds(extentIds).exceptionally(_ -> Set.of());
+    CompletableFuture<ExtentTails> lostBytes =
+        loop.createCatalogClient().findLostBytes(extentIds).exceptionally(_ -> ExtentTails.NONE);
     Cancellable timer =
-        loop.router().getScheduler().schedule(CATALOG_TIMEOUT, () -> lostIds.complete(Set.of()));
-    return lostIds.whenComplete((_, _) -> timer.cancel());
+        loop.router()
+            .getScheduler()
+            .schedule(CATALOG_TIMEOUT, () -> lostBytes.complete(ExtentTails.NONE));
+    return lostBytes.whenComplete((_, _) -> timer.cancel());
   }
 
-  private CompletableFuture<QueryResult> omitLostParts(Query query, Page page, Set<Long> lostIds) {
-    Set<Integer> lostNumbers = Set.copyOf(page.fragments().listPartNumbersIn(lostIds));
+  private CompletableFuture<QueryResult> omitLostParts(
+      Query query, Page page, ExtentTails lostBytes) {
+    Set<Integer> lostNumbers = Set.copyOf(page.fragments().listPartNumbersIn(lostBytes));
     if (lostNumbers.isEmpty()) {
       return completedFuture(page.result());
     }

@@ -4,6 +4,7 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.extents.ExtentTails;
 import io.homeward.extents.Redundancy;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -125,12 +125,12 @@ final class WriteProposer {
     return logWrite(write);
   }
 
-  /** {@code listPartNumbers} returns the named parts that have bytes in the given extents. */
+  /** {@code listPartNumbers} returns the named parts that have some of the given bytes. */
   private CompletableFuture<CommandResult> logWhenDurable(
       Write write,
       List<Fragment> fragments,
       List<ReplicaInfo> inspectedReplicas,
-      Function<Set<Long>, List<Integer>> listPartNumbers) {
+      Function<ExtentTails, List<Integer>> listPartNumbers) {
     return loop.createCatalogClient()
         .checkRedundancy(fragments, inspectedReplicas)
         .exceptionally(_ -> Redundancy.UNKNOWN)
@@ -139,7 +139,7 @@ final class WriteProposer {
               if (redundancy.isSufficient()) {
                 return logWrite(write);
               }
-              if (redundancy.lostExtentIds().isEmpty() && hasTimeForRepair(write.getDeadline())) {
+              if (redundancy.lostBytes().isEmpty() && hasTimeForRepair(write.getDeadline())) {
                 return Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
                     .thenCompose(_ -> logWhenDurable(write));
               }
@@ -147,7 +147,7 @@ final class WriteProposer {
               return logWrite(write.toBuilder().setIsNotDurable(true).build())
                   .thenApply(
                       result ->
-                          nameLostParts(result, listPartNumbers.apply(redundancy.lostExtentIds())));
+                          nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())));
             });
   }
 

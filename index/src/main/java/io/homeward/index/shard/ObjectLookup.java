@@ -3,6 +3,7 @@ package io.homeward.index.shard;
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.Keys;
+import io.homeward.extents.ExtentTails;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
@@ -14,8 +15,9 @@ import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Reads one version of an object, and maps a selection of its bytes to fragments. */
@@ -47,14 +49,17 @@ final class ObjectLookup {
   }
 
   static FoundKeys findKeys(KeyValueReader store, FindKeysRequest request) {
-    Set<Long> extentIds = Set.copyOf(request.getExtentIdsList());
+    Map<Long, Long> offsets = new HashMap<>();
+    request
+        .getExtentIdsList()
+        .forEach(id -> offsets.put(id, request.getStartOffsetsOrDefault(id, 0)));
+    var tails = new ExtentTails(offsets);
     var found = FoundKeys.newBuilder();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT))) {
       cursor.seek(request.getCursor().toByteArray());
       for (int rowCount = 0; cursor.isValid() && rowCount < ROWS_PER_KEY_SCAN; rowCount++) {
         ObjectRow row = Rows.parseRow(ObjectRow.parser(), cursor.getValue());
-        if (ObjectTable.readAllFragments(store, row).stream()
-            .anyMatch(fragment -> extentIds.contains(fragment.getExtentId()))) {
+        if (ObjectTable.readAllFragments(store, row).stream().anyMatch(tails::overlaps)) {
           found.addKeys(
               FoundKey.newBuilder()
                   .setBucketId(RowKeys.getFirstNumber(cursor.getKey()))

@@ -2,6 +2,7 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.extents.ExtentTails;
 import io.homeward.operations.LostKeyFinder;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
@@ -14,13 +15,13 @@ import java.util.stream.Collectors;
 /** The bytes that only {@code nodes} are known to hold. Its calls block. */
 record DataAtRisk(OperationsContext context, List<Node> nodes) {
   LostKeyPage listKeys(String cursor) {
-    return new LostKeyFinder(context).listKeys(fetchExtentIds(), cursor);
+    return new LostKeyFinder(context).listKeys(fetchBytes(), cursor);
   }
 
   /** Throws if the removal may lose bytes and the operator has not accepted that. */
   void checkConsent(LostRemoval removal) {
     if (!removal.acceptDataLoss()) {
-      int extentCount = fetchExtentIds().size();
+      int extentCount = fetchBytes().getExtentIds().size();
       checkArgument(
           extentCount == 0,
           "No running node has the bytes of %s extents of %s. Their objects and uploaded parts may be lost even if it returns; start the nodes that are down, or confirm with --accept-data-loss",
@@ -29,8 +30,8 @@ record DataAtRisk(OperationsContext context, List<Node> nodes) {
     }
   }
 
-  private Set<Long> fetchExtentIds() {
+  private ExtentTails fetchBytes() {
     Set<Integer> nodeIds = nodes.stream().map(Node::getId).collect(Collectors.toSet());
-    return context.callReplication(admin -> admin.listExtentIdsAtRisk(nodeIds)).join();
+    return context.callReplication(admin -> admin.findBytesAtRisk(nodeIds)).join();
   }
 }

@@ -62,7 +62,7 @@ final class TaskRunner {
     this.registry = registry;
   }
 
-  /** Returns the logical bytes that {@code task} reads. */
+  /** Returns the logical bytes that {@code task} reads; for a stream, in its first round. */
   static long getSize(RelocationTask task) {
     if (task.getLease().getKind() == TaskKind.TASK_KIND_REWRITE) {
       return Placements.sumLengths(task.getRangesList());
@@ -85,13 +85,13 @@ final class TaskRunner {
         "%016x".formatted(lease.getExtentId()),
         task.getLease().getKind(),
         getSize(task));
-    return copy(task, lease)
-        .thenCompose(completion -> complete(completion, MAX_COMPLETION_ATTEMPTS))
+    CompletableFuture<CompleteTask> copy = copy(task, lease);
+    return copy.thenCompose(completion -> complete(completion, MAX_COMPLETION_ATTEMPTS))
         .exceptionally(failure -> abandon(lease, Futures.unwrap(failure)))
         .thenApply(
             outcome -> {
               copiesByLease.remove(lease);
-              recordOutcome(task, outcome);
+              recordOutcome(task, copy, outcome);
               return outcome;
             });
   }
@@ -154,6 +154,12 @@ final class TaskRunner {
                 }
                 return completion.setPrefixLength(length).build();
               });
+      case TASK_KIND_STREAM ->
+          track(
+              reference,
+              new StreamCopy(scheduler, router, copier, task, reference)
+                  .start(task.getSealedLength()),
+              Function.identity());
       case TASK_KIND_UNSPECIFIED, UNRECOGNIZED ->
           CompletableFuture.failedFuture(
               new IllegalArgumentException("Unknown task kind=" + lease.getKindValue()));
@@ -210,7 +216,8 @@ final class TaskRunner {
     return router.callCatalog(ExtentIds.getShardId(lease.getExtentId()), request.build());
   }
 
-  private void recordOutcome(RelocationTask task, Outcome outcome) {
+  private void recordOutcome(
+      RelocationTask task, CompletableFuture<CompleteTask> copy, Outcome outcome) {
     String sourceRegion = task.getSource().getRegion();
     String outcomeName = outcome.name().toLowerCase(Locale.ROOT);
     registry
@@ -219,7 +226,7 @@ final class TaskRunner {
     if (outcome == Outcome.SWAPPED) {
       registry
           .counter("homeward.relocation.bytes", "source_region", sourceRegion)
-          .increment((double) getSize(task));
+          .increment((double) Math.max(getSize(task), copy.join().getPacking().getPackedLength()));
     }
   }
 }

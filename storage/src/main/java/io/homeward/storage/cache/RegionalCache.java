@@ -4,7 +4,6 @@ import static io.homeward.storage.Placements.getEndOffset;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.homeward.common.Futures;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.CacheReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
@@ -14,7 +13,6 @@ import io.homeward.storage.ByteRanges;
 import io.homeward.storage.MemoryLimits;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
-import io.homeward.storage.StorageException;
 import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.read.PlacementReader;
 import io.homeward.storage.read.ReadPriority;
@@ -119,15 +117,8 @@ public final class RegionalCache {
               pendingBytes -= byteCount;
               return failure == null
                   ? ReadResponses.createSuccess(Buffers.concatenate(buffers))
-                  : ReadResponses.createFailure(getFailureStatus(failure));
+                  : ReadResponses.describeFailure(failure);
             });
-  }
-
-  private static ReadStatus getFailureStatus(Throwable failure) {
-    return Futures.unwrap(failure) instanceof StorageException known
-            && known.getReason() == StorageException.Reason.SOURCE_DAMAGED
-        ? ReadStatus.READ_STATUS_MISSING
-        : ReadStatus.READ_STATUS_UNAVAILABLE;
   }
 
   /** Returns the entries that overlap {@code range}, in order. */

@@ -14,7 +14,9 @@ import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
+import io.homeward.storage.ReplicaInspection;
 import io.homeward.storage.StorageClient;
+import io.homeward.storage.StorageException;
 import io.homeward.storage.coding.StripeEncoder;
 import io.homeward.storage.copy.Transfer.Unit;
 import io.homeward.storage.disk.Buffers;
@@ -23,6 +25,7 @@ import io.homeward.storage.read.PackedRanges;
 import io.homeward.storage.read.ReadPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,12 +42,16 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   /** More ranges would bloat every index lookup, so they go into the replicas instead. */
   private static final int MAX_INLINE_RANGE_COUNT = 16;
 
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(5);
+
+  private final RpcClient rpc;
   private final Scheduler scheduler;
   private final StorageClient client;
   private final ClusterExtentReader reader;
   private final Map<String, TransferQueue> queuesByRegion = new HashMap<>();
 
   public PipelinedExtentCopier(RpcClient rpc, ClusterExtentReader reader) {
+    this.rpc = rpc;
     scheduler = rpc.getScheduler();
     client = new StorageClient(rpc);
     this.reader = reader;
@@ -60,20 +67,8 @@ public final class PipelinedExtentCopier implements ExtentCopier {
     checkArgument(!liveRanges.isEmpty(), "extentId=%s has no live ranges", source.getExtentId());
     var ranges = new PackedRanges(liveRanges);
     long packedLength = ranges.getPackedLength();
-    long unitBytes = Placements.getPaddedLength(layout, READ_BYTES);
-    List<Unit> units = new ArrayList<>();
-    for (long offset = 0; offset < packedLength; offset += unitBytes) {
-      long startOffset = offset;
-      long endOffset = Math.min(packedLength, offset + unitBytes);
-      units.add(
-          new Unit(
-              endOffset - startOffset,
-              (int) Placements.getReplicaLength(layout, endOffset - startOffset),
-              () ->
-                  readPackedBytes(source, ranges, startOffset, endOffset)
-                      .thenApply(data -> StripeEncoder.encode(layout, data))
-                      .thenApply(buffers -> distribute(buffers, targets, Replica::getCodeIndex))));
-    }
+    List<Unit> units = createRewriteUnits(source, ranges, layout, targets, READ_BYTES);
+
     Packing.Builder packing = Packing.newBuilder().setPackedLength(packedLength);
     if (ranges.getRangeCount() <= MAX_INLINE_RANGE_COUNT) {
       packing.addAllRanges(ranges.toLogical(0, packedLength));
@@ -93,6 +88,74 @@ public final class PipelinedExtentCopier implements ExtentCopier {
     var result = new CompletableFuture<Placement>();
     runTransfer(source, targets, purpose, units, result, placement);
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> extendCopy(
+      ExtentLocation source, ByteRange range, Placement target) {
+    Layout layout = target.getLayout();
+    List<Replica> targets = target.getReplicasList();
+    // A stream's stripes are short, and each append costs a sync, so a unit takes several.
+    int unitBytes = READ_BYTES * Placements.getRequiredReplicaCount(layout);
+    List<Unit> units =
+        createRewriteUnits(source, new PackedRanges(List.of(range)), layout, targets, unitBytes);
+    var result = new CompletableFuture<Void>();
+    runTransfer(
+        source,
+        Transfer.createExtension(
+            client,
+            source.getExtentId(),
+            targets,
+            Placements.getReplicaLength(layout, range.getOffset()),
+            units),
+        result,
+        null);
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> finishCopy(long extentId, Placement target, long length) {
+    var copy = ExtentLocation.newBuilder().setExtentId(extentId).setPlacement(target).build();
+    client.seal(copy);
+    var inspection = new ReplicaInspection();
+    target.getReplicasList().forEach(replica -> inspection.addReplica(extentId, replica));
+    return inspection
+        .run(rpc, INSPECTION_TIMEOUT)
+        .thenRun(
+            () -> {
+              for (Replica replica : target.getReplicasList()) {
+                if (!inspection.isComplete(copy, replica, length)) {
+                  throw new StorageException(
+                      StorageException.Reason.TARGET_FAILED,
+                      replica.getNodeId(),
+                      "nodeId=%d has not confirmed length=%d of extentId=%d"
+                          .formatted(replica.getNodeId(), length, extentId));
+                }
+              }
+            });
+  }
+
+  private List<Unit> createRewriteUnits(
+      ExtentLocation source,
+      PackedRanges ranges,
+      Layout layout,
+      List<Replica> targets,
+      int minUnitBytes) {
+    long unitBytes = Placements.getPaddedLength(layout, minUnitBytes);
+    List<Unit> units = new ArrayList<>();
+    for (long offset = 0; offset < ranges.getPackedLength(); offset += unitBytes) {
+      long startOffset = offset;
+      long endOffset = Math.min(ranges.getPackedLength(), offset + unitBytes);
+      units.add(
+          new Unit(
+              endOffset - startOffset,
+              (int) Placements.getReplicaLength(layout, endOffset - startOffset),
+              () ->
+                  readPackedBytes(source, ranges, startOffset, endOffset)
+                      .thenApply(data -> StripeEncoder.encode(layout, data))
+                      .thenApply(buffers -> distribute(buffers, targets, Replica::getCodeIndex))));
+    }
+    return units;
   }
 
   private CompletableFuture<ByteBuf> readPackedBytes(
@@ -213,7 +276,15 @@ public final class PipelinedExtentCopier implements ExtentCopier {
       List<Unit> units,
       CompletableFuture<T> result,
       @Nullable T value) {
-    var transfer = new Transfer(client, source.getExtentId(), targets, purpose, units);
+    runTransfer(
+        source,
+        Transfer.createCopy(client, source.getExtentId(), targets, purpose, units),
+        result,
+        value);
+  }
+
+  private <T> void runTransfer(
+      ExtentLocation source, Transfer transfer, CompletableFuture<T> result, @Nullable T value) {
     transfer
         .getResult()
         .whenComplete(

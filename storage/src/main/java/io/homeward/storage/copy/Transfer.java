@@ -49,18 +49,54 @@ final class Transfer {
   private int syncedUnitCount;
   private long inFlightBytes;
 
-  Transfer(
+  /** Writes whole replicas, which reserve their space at once and close at their last byte. */
+  static Transfer createCopy(
       StorageClient client,
       long extentId,
       List<Replica> targets,
       WritePurpose purpose,
       List<Unit> units) {
+    return new Transfer(
+        client,
+        extentId,
+        targets,
+        purpose,
+        units,
+        units.stream().mapToLong(Unit::replicaBytes).sum());
+  }
+
+  /** Continues replicas that have {@code startOffset} bytes, and leaves them open. */
+  static Transfer createExtension(
+      StorageClient client,
+      long extentId,
+      List<Replica> targets,
+      long startOffset,
+      List<Unit> units) {
+    var transfer =
+        new Transfer(
+            client,
+            extentId,
+            targets,
+            WritePurpose.WRITE_PURPOSE_RELOCATION,
+            units,
+            /* finalLength= */ 0);
+    transfer.nextOffset = startOffset;
+    return transfer;
+  }
+
+  private Transfer(
+      StorageClient client,
+      long extentId,
+      List<Replica> targets,
+      WritePurpose purpose,
+      List<Unit> units,
+      long finalLength) {
     this.client = client;
     this.extentId = extentId;
     this.targets = targets;
     this.purpose = purpose;
     this.units = units;
-    finalLength = units.stream().mapToLong(Unit::replicaBytes).sum();
+    this.finalLength = finalLength;
     if (units.isEmpty()) {
       result.complete(null);
     }

@@ -151,12 +151,13 @@ final class ReplicaStore {
     }
     replica.lastAppendNanos = scheduler.getNanoTime();
     appendedBytesCounter.increment(byteCount);
-    boolean isCopy = request.getFinalLength() > 0;
+    boolean isCopy =
+        request.getFinalLength() > 0 || request.getPurpose() != WritePurpose.WRITE_PURPOSE_UPLOAD;
     CompletableFuture<AppendStatus> outcome =
         isCopy || byteCount > MAX_JOURNALED_BYTES
             ? writer.appendToFile(data)
             : writer.appendToJournal(data, journal);
-    if (isCopy && endOffset >= request.getFinalLength()) {
+    if (request.getFinalLength() > 0 && endOffset >= request.getFinalLength()) {
       writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
     }
     unsyncedBytes += byteCount;

@@ -153,6 +153,13 @@ public final class StorageNode implements AutoCloseable {
           request.payload().release();
           return cache.handleRead(request.message());
         });
+    server.registerWithPayload(
+        StorageMethods.RECONSTRUCT,
+        scheduler,
+        (_, request) -> {
+          request.payload().release();
+          return reader.getPlacementReader().handleReconstruction(request.message());
+        });
     server.register(
         StorageMethods.DELETE,
         scheduler,

@@ -9,7 +9,9 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.ExtentReader;
+import io.homeward.storage.ExtentReader.LocationResolver;
 import io.homeward.storage.ExtentStream;
+import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
 import io.homeward.storage.StorageMethods;
@@ -61,6 +63,32 @@ public final class ClusterExtentReader implements ExtentReader {
 
   /** Returns the bytes of ascending logical {@code ranges}, back to back. */
   public CompletableFuture<ByteBuf> readRanges(
+      ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
+    long endOffset = Placements.getEndOffset(ranges.getLast());
+    if (endOffset > Placements.getHomePrefixLength(extent)) {
+      return readLocation(extent, ranges, priority);
+    }
+    ExtentLocation first = selectLocation(extent, endOffset);
+    ExtentLocation second = first.hasHomePrefix() ? extent.getHomePrefix() : extent;
+    return readLocation(first, ranges, priority)
+        .exceptionallyCompose(
+            failure ->
+                isCutOff(second)
+                    ? CompletableFuture.failedFuture(failure)
+                    : readLocation(second, ranges, priority));
+  }
+
+  /**
+   * Returns where the bytes below {@code endOffset} are read first: in this region, or else at
+   * home.
+   */
+  ExtentLocation selectLocation(ExtentLocation extent, long endOffset) {
+    return !extent.hasHomePrefix() || placementReader.isLocal(extent)
+        ? extent
+        : Placements.preferHomePrefix(extent, endOffset);
+  }
+
+  private CompletableFuture<ByteBuf> readLocation(
       ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
     if (placementReader.isLocal(extent)) {
       return placementReader.readLogical(extent, ranges, priority);

@@ -1,5 +1,6 @@
 package io.homeward.storage.read;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.homeward.storage.Placements.createRange;
 import static io.homeward.storage.Placements.getEndOffset;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -15,6 +16,7 @@ import io.homeward.protocol.storage.Packing;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.protocol.storage.ReconstructRequest;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.rpc.Envelope;
@@ -22,6 +24,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.Placements;
+import io.homeward.storage.ReadResponses;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
 import io.homeward.storage.StorageMethods;
@@ -41,11 +44,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Reads from the replicas of one placement, and reconstructs what they cannot deliver. */
 public final class PlacementReader {
   private static final int SMALL_READ_BYTES = 128 << 10;
   private static final int MAX_CACHED_RANGE_COUNT = 1 << 20;
+
+  /** One more than a node that has failed unnoticed as well. */
+  private static final int MAX_REMOTE_RECONSTRUCTION_COUNT = 2;
 
   /** Consecutive bytes of a read that one data replica holds. */
   private record Piece(int codeIndex, int length) {}
@@ -200,11 +207,69 @@ public final class PlacementReader {
     if (Placements.isCoded(extent.getPlacement().getLayout())) {
       long trustedCount =
           holders.stream().filter(replica -> !health.isSuspect(replica.getNodeId())).count();
-      sources.add(
-          (int) trustedCount,
-          new Source(0, () -> reconstruct(extent, codeIndex, ranges, priority)));
+      List<Source> reconstructions =
+          createRemoteReconstructions(extent, ranked, codeIndex, ranges, priority);
+      reconstructions.add(new Source(0, () -> reconstruct(extent, codeIndex, ranges, priority)));
+      sources.addAll((int) trustedCount, reconstructions);
     }
     return HedgedRead.readFirst(getHedgePolicy(extent, ranges, priority), sources);
+  }
+
+  /** Reconstructing here would bring {@code data_count} bytes across the link for each byte. */
+  private List<Source> createRemoteReconstructions(
+      ExtentLocation extent,
+      List<Replica> ranked,
+      int codeIndex,
+      List<ByteRange> ranges,
+      ReadPriority priority) {
+    List<Source> sources = new ArrayList<>();
+    if (isLocal(extent) || !topology.supportsRemoteReconstruction()) {
+      return sources;
+    }
+    Supplier<ReconstructRequest> createRequest =
+        () ->
+            ReconstructRequest.newBuilder()
+                .setLocation(extent)
+                .setCodeIndex(codeIndex)
+                .addAllRanges(ranges)
+                .setBackground(priority == ReadPriority.BACKGROUND)
+                .build();
+    ranked.stream()
+        .filter(replica -> replica.getCodeIndex() != codeIndex)
+        .map(Replica::getNodeId)
+        .limit(MAX_REMOTE_RECONSTRUCTION_COUNT)
+        .forEach(
+            nodeId ->
+                sources.add(
+                    new Source(
+                        nodeId,
+                        () ->
+                            callNode(
+                                nodeId,
+                                StorageMethods.RECONSTRUCT,
+                                createRequest.get(),
+                                ranges,
+                                priority))));
+    return sources;
+  }
+
+  /** Serves a reader in another region. */
+  public CompletableFuture<Envelope<ReadResponse>> handleReconstruction(
+      ReconstructRequest request) {
+    ByteRanges.checkReadable(request.getRangesList());
+    checkArgument(
+        isLocal(request.getLocation()),
+        "extentId=%s has no replica in this region",
+        request.getLocation().getExtentId());
+    ReadPriority priority =
+        request.getBackground() ? ReadPriority.BACKGROUND : ReadPriority.FOREGROUND;
+    return readFromAnySource(
+            request.getLocation(), request.getCodeIndex(), request.getRangesList(), priority)
+        .handle(
+            (data, failure) ->
+                failure == null
+                    ? ReadResponses.createSuccess(data)
+                    : ReadResponses.describeFailure(failure));
   }
 
   private CompletableFuture<ByteBuf> reconstruct(

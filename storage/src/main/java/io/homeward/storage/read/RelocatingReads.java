@@ -96,7 +96,7 @@ final class RelocatingReads {
         scheduler.scheduleRepeatedly(
             CUT_OFF_CHECK_PERIOD,
             () -> {
-              if (reader.isCutOff(extent)) {
+              if (reader.isCutOff(reader.selectLocation(extent, Placements.getEndOffset(range)))) {
                 result.completeExceptionally(
                     new StorageException(
                         Reason.SOURCE_UNREACHABLE,
@@ -134,7 +134,7 @@ final class RelocatingReads {
             (id, current) -> failedLookup.equals(current) ? resolveLocation(id) : current);
     return lookup.thenCompose(
         current -> {
-          if (!current.getPlacement().equals(failed.getPlacement())) {
+          if (hasMoved(failed, current, Placements.getEndOffset(range))) {
             return tryRead(lookup, fragment, range, attempt + 1, startNanos);
           }
           if (scheduler.getNanoTime() - startNanos > RETRY_PERIOD.toNanos()) {
@@ -143,6 +143,12 @@ final class RelocatingReads {
           return Futures.sleep(scheduler, RETRY_DELAY)
               .thenCompose(_ -> tryRead(lookup, fragment, range, attempt + 1, startNanos));
         });
+  }
+
+  private static boolean hasMoved(ExtentLocation previous, ExtentLocation current, long endOffset) {
+    return !current.getPlacement().equals(previous.getPlacement())
+        || (Placements.getHomePrefixLength(previous) < endOffset
+            && Placements.getHomePrefixLength(current) >= endOffset);
   }
 
   private CompletableFuture<ExtentLocation> resolveLocation(long extentId) {

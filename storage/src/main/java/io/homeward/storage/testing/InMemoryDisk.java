@@ -2,6 +2,8 @@ package io.homeward.storage.testing;
 
 import io.homeward.common.Scheduler;
 import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.Disk.FileWriter;
+import io.homeward.storage.disk.Disk.WriteMode;
 import io.homeward.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -111,6 +113,10 @@ public final class InMemoryDisk implements Disk {
 
   public List<String> getFileNames() {
     return List.copyOf(files.keySet());
+  }
+
+  public long getUsedBytes(String name) {
+    return files.containsKey(name) ? files.get(name).size : 0;
   }
 
   public long getUsedBytes() {

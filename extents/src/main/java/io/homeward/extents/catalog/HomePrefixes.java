@@ -1,0 +1,64 @@
+package io.homeward.extents.catalog;
+
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Packing;
+import io.homeward.protocol.storage.Placement;
+import io.homeward.storage.ByteRanges;
+import io.homeward.storage.Placements;
+import java.util.List;
+
+/** The changes to the copy of an extent's first bytes that a stream writes at home. */
+final class HomePrefixes {
+  private HomePrefixes() {}
+
+  /** Records that the targets of the row's lease have synced {@code length} bytes. */
+  static void extendPrefix(ExtentRow.Builder row, long length) {
+    TaskLease lease = row.getLease();
+    ExtentLocation prefix =
+        row.getLocation().toBuilder()
+            .clearHomePrefix()
+            .setRegion(lease.getTargetRegion())
+            .setPlacement(
+                Placement.newBuilder()
+                    .setLayout(lease.getLayout())
+                    .addAllReplicas(lease.getTargetsList())
+                    .setPacking(
+                        Packing.newBuilder()
+                            .setPackedLength(length)
+                            .addRanges(Placements.createRange(0, length))))
+            .build();
+    row.getLocationBuilder().setHomePrefix(prefix);
+  }
+
+  /** Makes the prefix the placement of a sealed extent, which retires the nearby replicas. */
+  static void promotePrefix(CatalogTransaction transaction, ExtentRow.Builder row) {
+    ExtentLocation location = row.getLocation();
+    row.setLocation(location.getHomePrefix().toBuilder().setEpoch(location.getEpoch() + 1))
+        .clearLease()
+        .clearUnreadable()
+        .clearDamagedReplicaIds()
+        .clearEvictedReplicaIds();
+    row.setNeedsCoding(
+        transaction.needsCoding(row)
+            || Placements.hasSmallCells(ExtentRows.getPlacement(row).getLayout()));
+    long prefixLength = Placements.getHomePrefixLength(location);
+    if (prefixLength < row.getLength()) {
+      row.setLostOffset(prefixLength);
+    }
+  }
+
+  /** Recounts the live bytes that a promoted prefix lacks. If it has no other, its tasks end. */
+  static void countLostBytes(CatalogReader reader, ExtentRow.Builder row) {
+    List<ByteRange> live =
+        reader.listRetainedRanges(ExtentRows.getId(row), row.getLength(), Long.MAX_VALUE);
+    row.setLostBytes(
+        Placements.sumLengths(ByteRanges.clip(live, row.getLostOffset(), Long.MAX_VALUE)));
+    if (row.getLostBytes() > 0 && row.getLostBytes() == ExtentRows.getLiveBytes(row)) {
+      row.setLost(true).clearLease();
+    }
+  }
+}
