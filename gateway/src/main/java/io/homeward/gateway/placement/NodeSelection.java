@@ -11,8 +11,8 @@ import java.util.random.RandomGenerator;
 
 /** Chooses the nodes of a new extent. */
 public final class NodeSelection {
-  /** How much fuller than average the gateway's own disk may be and still be preferred. */
-  private static final double LOCAL_FILL_TOLERANCE = 0.05;
+  /** How much fuller than average a disk may be and still be preferred. */
+  private static final double FILL_TOLERANCE = 0.05;
 
   private record RankedNode(NodeStatus node, boolean isAvoided, double rank) {}
 
@@ -29,13 +29,10 @@ public final class NodeSelection {
       Set<Integer> avoidedIds,
       int localNodeId,
       RandomGenerator random) {
-    double meanFillRatio =
-        candidates.stream().mapToDouble(NodeStatus::getFillRatio).average().orElse(0);
+    double maxFillRatio = getMaxPreferredFillRatio(candidates);
     List<RankedNode> remaining = new ArrayList<>();
     for (NodeStatus node : candidates) {
-      boolean isPreferred =
-          node.getId() == localNodeId
-              && node.getFillRatio() <= meanFillRatio + LOCAL_FILL_TOLERANCE;
+      boolean isPreferred = node.getId() == localNodeId && node.getFillRatio() <= maxFillRatio;
       double freeBytes = Math.max(1, node.getCapacityBytes() * (1 - node.getFillRatio()));
       double rank = isPreferred ? 0 : random.nextExponential() / freeBytes;
       remaining.add(new RankedNode(node, avoidedIds.contains(node.getId()), rank));
@@ -54,5 +51,10 @@ public final class NodeSelection {
       selectedIds.add(best.node().getId());
     }
     return selectedIds;
+  }
+
+  static double getMaxPreferredFillRatio(List<NodeStatus> nodes) {
+    return nodes.stream().mapToDouble(NodeStatus::getFillRatio).average().orElse(0)
+        + FILL_TOLERANCE;
   }
 }

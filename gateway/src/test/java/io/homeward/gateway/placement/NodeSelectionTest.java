@@ -43,7 +43,7 @@ class NodeSelectionTest {
         .containsExactlyInAnyOrder(2, 3, 4);
   }
 
-  private static NodeStatus createNode(int id, String failureDomain, long freeBytes) {
+  static NodeStatus createNode(int id, String failureDomain, long freeBytes) {
     var status = new NodeStatus(id, 0);
     Node node = Node.newBuilder().setId(id).setFailureDomain(failureDomain).build();
     status.markLive(node, new DiskUsage(1 << 30, freeBytes, 0), 0);
