@@ -66,6 +66,7 @@ final class GatewayFixture {
   final FakeIndex index = new FakeIndex(scheduler, catalog);
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
   final Map<Integer, InMemoryDisk> disks = new HashMap<>();
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final Gateway gateway;
 
   GatewayFixture(GatewaySettings settings, long seed) {
@@ -73,7 +74,6 @@ final class GatewayFixture {
     network = new SimulatedNetwork(scheduler, random);
     network.setDelay((from, to) -> Duration.ofMillis(isHome(from) == isHome(to) ? 1 : 90));
     var catalogClient = new ExtentCatalogClient(catalog, view, random);
-    var meters = new SimpleMeterRegistry();
     Gateway created = null;
     for (Node node : view.getSnapshot().getNodes()) {
       SimulatedScheduler process = scheduler.createProcess(Duration.ZERO);

@@ -14,6 +14,11 @@ public final class NodeStatus {
   /** For this long, the fill ratio of an append's response is newer than the health report's. */
   private static final long RESPONSE_VALIDITY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A node is slow once the appends to it wait this long for it alone, on average. */
+  private static final long SLOW_LAG_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final long SLOW_BACKOFF_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final int id;
   private String failureDomain = "";
   private boolean isLive;
@@ -22,12 +27,15 @@ public final class NodeStatus {
   private double fillRatio;
   private long responseValidUntilNanos;
   private long backoffUntilNanos;
+  private long slowUntilNanos;
+  private long meanLagNanos;
   private int lateAppendCount;
 
   NodeStatus(int id, long nowNanos) {
     this.id = id;
     responseValidUntilNanos = nowNanos;
     backoffUntilNanos = nowNanos;
+    slowUntilNanos = nowNanos;
   }
 
   public int getId() {
@@ -55,6 +63,11 @@ public final class NodeStatus {
     return lateAppendCount > 0 || isRestartImminent;
   }
 
+  /** Returns whether the node has lately kept answering after the other replicas. */
+  public boolean isSlow(long nowNanos) {
+    return nowNanos - slowUntilNanos < 0;
+  }
+
   /** Returns whether the node is live, has not just failed, and is below {@code maxFillRatio}. */
   public boolean isWritable(double maxFillRatio, long nowNanos) {
     return isLive && fillRatio < maxFillRatio && nowNanos - backoffUntilNanos >= 0;
@@ -76,6 +89,14 @@ public final class NodeStatus {
 
   public void addLateAppends(int count) {
     lateAppendCount += count;
+  }
+
+  /** Samples are capped, so that it takes five appends in a row to make a node slow. */
+  public void recordLag(long lagNanos, long nowNanos) {
+    meanLagNanos += (Math.min(lagNanos, 4 * SLOW_LAG_NANOS) - meanLagNanos) / 16;
+    if (meanLagNanos >= SLOW_LAG_NANOS && lagNanos >= SLOW_LAG_NANOS) {
+      slowUntilNanos = nowNanos + SLOW_BACKOFF_NANOS;
+    }
   }
 
   public void recordResponse(AppendResponse response, long nowNanos) {

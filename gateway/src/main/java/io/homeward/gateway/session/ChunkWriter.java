@@ -205,14 +205,18 @@ public final class ChunkWriter implements Append.Listener {
   /** Without an extent, the chunk is looked at again shortly. */
   private void startAppend(Chunk chunk, @Nullable OpenExtent extent, long nowNanos) {
     if (extent == null) {
-      setDueTime(chunk, nowNanos + RETRY_INTERVAL_NANOS, nowNanos);
+      long waitedNanos = nowNanos - chunk.createdNanos;
+      long delayNanos =
+          chunk.appends.isEmpty()
+              ? RETRY_INTERVAL_NANOS
+              : Math.min(RETRY_INTERVAL_NANOS, waitedNanos);
+      setDueTime(chunk, nowNanos + delayNanos, nowNanos);
       return;
     }
-    var append = new Append(context, chunk, extent, this, nowNanos);
+    var append = new Append(chunk, extent, this, nowNanos);
     chunk.appends.add(append);
-    long delayNanos = getLatency(chunk, extent).getHedgeDelayNanos() * chunk.appends.size();
-    setDueTime(chunk, nowNanos + delayNanos, nowNanos);
-    append.send();
+    setDueTime(chunk, nowNanos + getDelayNanos(chunk, extent), nowNanos);
+    extent.getQueue().addAppend(append, nowNanos);
   }
 
   private void retryChunk(Chunk chunk, long nowNanos) {
@@ -248,7 +252,7 @@ public final class ChunkWriter implements Append.Listener {
     timer = null;
     long nowNanos = context.getNanoTime();
     List<Chunk> dueChunks =
-        unfinishedChunks.stream().filter(chunk -> nowNanos - chunk.dueNanos >= 0).toList();
+        unfinishedChunks.stream().filter(chunk -> updateIsDue(chunk, nowNanos)).toList();
     dueChunks.forEach(chunk -> chunk.appends.forEach(Append::markLate));
     for (Chunk chunk : dueChunks) {
       if (!unfinishedChunks.contains(chunk)) {
@@ -261,6 +265,19 @@ public final class ChunkWriter implements Append.Listener {
       }
     }
     unfinishedChunks.forEach(chunk -> setDueTime(chunk, chunk.dueNanos, nowNanos));
+  }
+
+  /** The time that an append has spent in its queue does not count against its nodes. */
+  private boolean updateIsDue(Chunk chunk, long nowNanos) {
+    if (nowNanos - chunk.dueNanos >= 0 && !chunk.appends.isEmpty()) {
+      Append append = chunk.appends.getLast();
+      chunk.dueNanos = append.getSentNanos() + getDelayNanos(chunk, append.getExtent());
+    }
+    return nowNanos - chunk.dueNanos >= 0;
+  }
+
+  private long getDelayNanos(Chunk chunk, OpenExtent extent) {
+    return getLatency(chunk, extent).getHedgeDelayNanos() * chunk.appends.size();
   }
 
   private void setDueTime(Chunk chunk, long dueNanos, long nowNanos) {

@@ -1,5 +1,6 @@
 package io.homeward.gateway.session;
 
+import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.protocol.extents.OpenExtentReport;
@@ -27,6 +28,7 @@ public final class OpenExtent {
 
   private final Session session;
   private final StorageClient storage;
+  private final AppendQueue queue;
   private final ExtentLocation location;
   private final List<NodeStatus> nodes;
   private final @Nullable NodeStatus relay;
@@ -45,13 +47,14 @@ public final class OpenExtent {
 
   OpenExtent(
       Session session,
-      StorageClient storage,
+      GatewayContext context,
       ExtentLocation location,
       List<NodeStatus> nodes,
       @Nullable NodeStatus relay,
       long nowNanos) {
     this.session = session;
-    this.storage = storage;
+    storage = new StorageClient(context.rpc());
+    queue = new AppendQueue(context, this);
     this.location = location;
     this.nodes = nodes;
     this.relay = relay;
@@ -71,6 +74,10 @@ public final class OpenExtent {
   /** Returns the gateway through which appends reach another region's replicas. */
   @Nullable NodeStatus getRelay() {
     return relay;
+  }
+
+  AppendQueue getQueue() {
+    return queue;
   }
 
   public long getLength() {

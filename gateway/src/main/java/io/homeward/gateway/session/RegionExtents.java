@@ -7,7 +7,6 @@ import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.Placements;
-import io.homeward.storage.StorageClient;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The extents of one session in one region. Each kind of chunk normally goes to one extent. While a
- * node of that extent is late the kind uses another, and it returns once the node has caught up.
+ * node of that extent is late or slow the kind uses another.
  */
 public final class RegionExtents {
   private static final Layout CODED_LAYOUT = Placements.createWriterLayout(4, 2);
@@ -34,7 +33,7 @@ public final class RegionExtents {
   private final GatewaySettings settings;
   private final Session session;
   private final RegionStatus region;
-  private final StorageClient storage;
+  private final GatewayContext context;
   private final StandbyExtents replicatedStandbys;
   private final StandbyExtents codedStandbys;
   private final Map<ChunkKind, List<OpenExtent>> extentsByKind = new EnumMap<>(ChunkKind.class);
@@ -48,7 +47,7 @@ public final class RegionExtents {
     this.settings = settings;
     this.session = session;
     this.region = region;
-    storage = new StorageClient(context.rpc());
+    this.context = context;
     replicatedStandbys =
         new StandbyExtents(context, session, region, Placements.REPLICATED, onRegistered);
     codedStandbys = new StandbyExtents(context, session, region, CODED_LAYOUT, onRegistered);
@@ -71,6 +70,31 @@ public final class RegionExtents {
         node ->
             node.isWritable(kind.getMaxFillRatio(), nowNanos)
                 && (allowsLateNodes || !node.isLate());
+    OpenExtent extent = null;
+    if (kind == ChunkKind.SMALL && !allowsLateNodes) {
+      extent =
+          findExtent(
+              kind,
+              isAcceptable.and(node -> !node.isSlow(nowNanos)),
+              /* mayClose= */ false,
+              nowNanos);
+    }
+    if (extent == null) {
+      extent = findExtent(kind, isAcceptable, /* mayClose= */ allowsLateNodes, nowNanos);
+    }
+    if (extent == null) {
+      getStandbys(kind).refill();
+    }
+    return extent;
+  }
+
+  private StandbyExtents getStandbys(ChunkKind kind) {
+    return kind == ChunkKind.CODED ? codedStandbys : replicatedStandbys;
+  }
+
+  /** With {@code mayClose}, the oldest extent makes room if the kind has too many. */
+  private @Nullable OpenExtent findExtent(
+      ChunkKind kind, Predicate<NodeStatus> isAcceptable, boolean mayClose, long nowNanos) {
     List<OpenExtent> extents = extentsByKind.computeIfAbsent(kind, _ -> new ArrayList<>());
     long maxLength = getMaxExtentLength();
     for (OpenExtent extent : extents) {
@@ -82,11 +106,10 @@ public final class RegionExtents {
       }
     }
     extents.removeIf(OpenExtent::isClosed);
-    if (extents.size() >= MAX_EXTENTS_PER_KIND && !allowsLateNodes) {
+    if (extents.size() >= MAX_EXTENTS_PER_KIND && !mayClose) {
       return null;
     }
-    StandbyExtents standbys = kind == ChunkKind.CODED ? codedStandbys : replicatedStandbys;
-    ExtentLocation location = standbys.takeExtent(isAcceptable);
+    ExtentLocation location = getStandbys(kind).takeExtent(isAcceptable);
     if (location == null) {
       return null;
     }
@@ -98,7 +121,7 @@ public final class RegionExtents {
             .map(replica -> region.getNode(replica.getNodeId()))
             .toList();
     NodeStatus relay = region.isLocal() ? null : selectRelay(nodes, isAcceptable);
-    var extent = new OpenExtent(session, storage, location, nodes, relay, nowNanos);
+    var extent = new OpenExtent(session, context, location, nodes, relay, nowNanos);
     extents.add(extent);
     return extent;
   }

@@ -3,6 +3,7 @@ package io.homeward.gateway.session;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.NodeSelection;
 import io.homeward.gateway.placement.NodeStatus;
+import io.homeward.gateway.placement.PeerSelection;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -77,9 +78,12 @@ final class StandbyExtents {
         best = best == null ? standby : best;
       }
     }
+    if (best == null) {
+      return null;
+    }
     standbys.remove(best);
     refill();
-    return best == null ? null : best.location();
+    return best.location();
   }
 
   /** Drops the extents on nodes that are gone, and registers new ones where needed. */
@@ -98,7 +102,8 @@ final class StandbyExtents {
     if (standbys.size() > MAX_COUNT) {
       dropMatching(isUsable.negate());
     }
-    List<ExtentSpec> specs = planExtents(candidates, standbys.stream().filter(isUsable).toList());
+    List<ExtentSpec> specs =
+        planExtents(selectPeers(candidates), standbys.stream().filter(isUsable).toList());
     if (!specs.isEmpty()) {
       registerExtents(specs);
     }
@@ -123,6 +128,14 @@ final class StandbyExtents {
     }
     List<NodeStatus> responsive = writable.stream().filter(node -> !node.isLate()).toList();
     return responsive.size() >= nodeCount ? responsive : writable;
+  }
+
+  /** Another region's nodes are reached through relays, whose load must be spread as well. */
+  private List<NodeStatus> selectPeers(List<NodeStatus> candidates) {
+    return region.isLocal()
+        ? PeerSelection.selectPeers(
+            candidates, region.getStorageNodes(), region.getGatewayNodes(), context.nodeId())
+        : candidates;
   }
 
   private List<NodeStatus> listWritableNodes(ChunkKind kind, long nowNanos) {

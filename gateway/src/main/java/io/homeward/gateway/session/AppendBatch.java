@@ -1,0 +1,189 @@
+package io.homeward.gateway.session;
+
+import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.placement.NodeStatus;
+import io.homeward.gateway.relay.Relay;
+import io.homeward.protocol.gateway.RelayAppendRequest;
+import io.homeward.protocol.gateway.RelayAppendResponse;
+import io.homeward.protocol.gateway.ReplicaOutcome;
+import io.homeward.protocol.storage.AppendResponse;
+import io.homeward.protocol.storage.AppendStatus;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.storage.StorageClient;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Adjacent appends of one extent, which each replica receives and answers as one. */
+final class AppendBatch {
+  /** Hedging deals with slow nodes, so this only has to outlast an overloaded machine. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final GatewayContext context;
+  private final OpenExtent extent;
+  private final Consumer<AppendBatch> onDecided;
+  private final List<Append> appends = new ArrayList<>();
+
+  /** Kept even for an abandoned append, since a replica accepts no gap. */
+  private final List<ByteBuf> payloads = new ArrayList<>();
+
+  private final List<NodeStatus> awaitedNodes = new ArrayList<>();
+  private int length;
+  private long lastResponseNanos;
+  private boolean isLate;
+  private boolean isDecided;
+
+  AppendBatch(GatewayContext context, OpenExtent extent, Consumer<AppendBatch> onDecided) {
+    this.context = context;
+    this.extent = extent;
+    this.onDecided = onDecided;
+  }
+
+  void addAppend(Append append) {
+    appends.add(append);
+    payloads.add(append.getChunk().bytes.retainedDuplicate());
+    length += append.getChunk().length;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  long getOffset() {
+    return appends.getFirst().getOffset();
+  }
+
+  void send(long nowNanos) {
+    appends.forEach(append -> append.recordSend(nowNanos));
+    ByteBuf payload =
+        payloads.size() == 1
+            ? payloads.getFirst()
+            : Unpooled.wrappedBuffer(payloads.toArray(ByteBuf[]::new));
+    payloads.clear();
+    Chunk chunk = appends.getFirst().getChunk();
+    var options = new CallOptions(chunk.kind.getTrafficClass(), TIMEOUT);
+    NodeStatus relay = extent.getRelay();
+    if (relay != null) {
+      sendThroughRelay(relay, chunk, payload, options);
+    } else if (chunk.source != null) {
+      payload.release();
+      decide(Append::failSource);
+    } else {
+      sendToReplicas(payload, options, chunk.kind == ChunkKind.SMALL);
+    }
+  }
+
+  void markLate() {
+    if (!isLate) {
+      isLate = true;
+      awaitedNodes.forEach(node -> node.addLateAppends(1));
+    }
+  }
+
+  private void sendToReplicas(ByteBuf payload, CallOptions options, boolean measuresLag) {
+    awaitedNodes.addAll(extent.getNodes());
+    List<CompletableFuture<AppendResponse>> responses =
+        new StorageClient(context.rpc())
+            .append(extent.getLocation(), getOffset(), payload, options);
+    for (int i = 0; i < responses.size(); i++) {
+      NodeStatus node = extent.getNodes().get(i);
+      responses
+          .get(i)
+          .whenComplete(
+              (response, _) -> {
+                stopAwaiting(node);
+                if (measuresLag) {
+                  recordLag(node);
+                }
+                concludeIfDecided(recordOutcome(node, response));
+              });
+    }
+  }
+
+  private void sendThroughRelay(
+      NodeStatus relay, Chunk chunk, ByteBuf payload, CallOptions options) {
+    awaitedNodes.add(relay);
+    var request =
+        RelayAppendRequest.newBuilder()
+            .setExtent(extent.getLocation())
+            .setOffset(getOffset())
+            .setIsSmall(chunk.kind == ChunkKind.SMALL);
+    if (chunk.source != null) {
+      request.setSource(chunk.source);
+    }
+    context
+        .rpc()
+        .callWithPayload(
+            relay.getId(), Relay.APPEND, new Envelope<>(request.build(), payload), options)
+        .whenComplete(
+            (response, failure) -> {
+              stopAwaiting(relay);
+              if (failure == null) {
+                handleRelayResponse(response.message());
+              } else {
+                concludeIfDecided(recordOutcome(relay, null));
+              }
+            });
+  }
+
+  private void handleRelayResponse(RelayAppendResponse response) {
+    if (response.getOutcomesCount() != extent.getNodes().size()) {
+      decide(Append::failSource);
+      return;
+    }
+    boolean isSynced = true;
+    for (int i = 0; i < response.getOutcomesCount(); i++) {
+      ReplicaOutcome outcome = response.getOutcomes(i);
+      isSynced &=
+          recordOutcome(
+              extent.getNodes().get(i), outcome.hasResponse() ? outcome.getResponse() : null);
+    }
+    concludeIfDecided(isSynced);
+  }
+
+  private void stopAwaiting(NodeStatus node) {
+    awaitedNodes.remove(node);
+    if (isLate) {
+      node.addLateAppends(-1);
+    }
+  }
+
+  /** Only the last replica to answer has a lag: the time for which it alone was awaited. */
+  private void recordLag(NodeStatus node) {
+    long nowNanos = context.getNanoTime();
+    node.recordLag(awaitedNodes.isEmpty() ? nowNanos - lastResponseNanos : 0, nowNanos);
+    lastResponseNanos = nowNanos;
+  }
+
+  /** Returns whether the node has synced the bytes. */
+  private boolean recordOutcome(NodeStatus node, @Nullable AppendResponse response) {
+    if (response == null) {
+      node.recordFailure(context.getNanoTime());
+      return false;
+    }
+    node.recordResponse(response, context.getNanoTime());
+    return response.getStatus() == AppendStatus.APPEND_STATUS_OK;
+  }
+
+  private void concludeIfDecided(boolean isSynced) {
+    if (!isSynced) {
+      decide(Append::failAppend);
+    } else if (awaitedNodes.isEmpty()) {
+      decide(Append::completeSync);
+    }
+  }
+
+  private void decide(Consumer<Append> outcome) {
+    if (!isDecided) {
+      isDecided = true;
+      onDecided.accept(this);
+      appends.forEach(outcome);
+    }
+  }
+}
