@@ -9,6 +9,7 @@ import io.homeward.common.WaitStage;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.console.UploadActivity;
 import io.homeward.s3.http.ConnectionGroup;
+import io.homeward.s3.http.LoopBalancer;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.homeward.s3.operation.RequestDispatcher;
 import io.homeward.s3.operation.UploadActivities;
@@ -35,7 +36,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +47,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the S3 API over HTTP and HTTPS. A connection stays on one event loop and uses only that
+ * Serves the S3 API over HTTP and HTTPS. A request stays on one event loop and uses only that
  * loop's {@link ObjectStore}. The methods that bind and shut down block, so they must not be called
  * on an event loop.
  */
@@ -69,7 +70,8 @@ public final class S3Server implements AutoCloseable {
 
   private final EventLoops eventLoops;
   private final Timer acceptWait;
-  private final Map<EventLoop, ConnectionGroup> groupsByLoop = new HashMap<>();
+  private final Map<EventLoop, ConnectionGroup> groupsByLoop = new LinkedHashMap<>();
+  private final LoopBalancer balancer;
   private final List<UploadTracker> uploadTrackers = new ArrayList<>();
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
@@ -105,6 +107,7 @@ public final class S3Server implements AutoCloseable {
           new ConnectionGroup(
               scheduler, limits, connectionCount, maxBufferedBytes / loopCount, dispatcher));
     }
+    balancer = new LoopBalancer(List.copyOf(groupsByLoop.values()));
   }
 
   /** Listens for HTTP, and returns the bound address. */
@@ -126,7 +129,7 @@ public final class S3Server implements AutoCloseable {
   /** Stops accepting, lets running requests finish for at most {@code timeout}, and closes. */
   public void shutDownGracefully(Duration timeout) {
     closeListeners();
-    CompletableFuture.allOf(
+    CompletableFuture.anyOf(
             groupsByLoop.values().stream()
                 .map(ConnectionGroup::drain)
                 .toArray(CompletableFuture<?>[]::new))
@@ -190,7 +193,8 @@ public final class S3Server implements AutoCloseable {
                     if (tls != null) {
                       channel.pipeline().addLast(tls.createHandler(channel.alloc()));
                     }
-                    Objects.requireNonNull(groupsByLoop.get(channel.eventLoop())).accept(channel);
+                    Objects.requireNonNull(groupsByLoop.get(channel.eventLoop()))
+                        .accept(channel, balancer);
                   }
                 })
             .bind(address)

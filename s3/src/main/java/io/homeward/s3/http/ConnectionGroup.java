@@ -1,7 +1,7 @@
 package io.homeward.s3.http;
 
 import io.homeward.common.Cancellable;
-import io.homeward.common.Scheduler;
+import io.homeward.common.EventLoopScheduler;
 import io.homeward.s3.wire.S3Limits;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,13 @@ public final class ConnectionGroup {
   /** This many connections above the limit get an answer. Further ones are closed at once. */
   private static final int MAX_REFUSING_CONNECTION_COUNT = 1024;
 
+  /** Buffers are limited per loop, so the balancer gathers only this much of small uploads. */
+  private static final long MAX_RESERVED_UPLOAD_BYTES = 32 << 20;
+
   /** See {@code S3Settings}. The connection count applies to all groups together. */
   public record Limits(int maxConnectionCount, Duration idleTimeout, Duration stallTimeout) {}
 
-  private final Scheduler scheduler;
+  private final EventLoopScheduler scheduler;
   private final Limits limits;
   private final AtomicInteger totalConnectionCount;
 
@@ -41,14 +45,16 @@ public final class ConnectionGroup {
   private final BufferBudget requestBudget;
   private final BufferBudget responseBudget;
 
+  private final AtomicLong reservedUploadBytes = new AtomicLong();
   private final RequestHandler handler;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private @Nullable Cancellable timeoutTimer;
   private boolean isDraining;
+  private boolean isClosed;
 
   public ConnectionGroup(
-      Scheduler scheduler,
+      EventLoopScheduler scheduler,
       Limits limits,
       AtomicInteger totalConnectionCount,
       long maxBufferedBytes,
@@ -62,25 +68,35 @@ public final class ConnectionGroup {
   }
 
   /** Starts to serve {@code channel}, which belongs to this group's loop. */
-  public void accept(Channel channel) {
+  public void accept(Channel channel, LoopBalancer balancer) {
     int excessCount = totalConnectionCount.incrementAndGet() - limits.maxConnectionCount();
     if (excessCount > MAX_REFUSING_CONNECTION_COUNT) {
       totalConnectionCount.decrementAndGet();
       channel.close();
       return;
     }
-    var connection = new HttpConnection(channel, this, excessCount > 0);
-    connections.add(connection);
+    var connection = new HttpConnection(channel, this, balancer, excessCount > 0);
     channel
         .pipeline()
         .addLast(new HttpRequestDecoder(DECODER_CONFIG), new HttpResponseEncoder(), connection);
-    channel.closeFuture().addListener(_ -> remove(connection));
+    channel.closeFuture().addListener(_ -> connection.leaveGroup());
+    addConnection(connection);
+  }
+
+  void addConnection(HttpConnection connection) {
+    connections.add(connection);
     if (timeoutTimer == null) {
       timeoutTimer = scheduler.scheduleRepeatedly(CHECK_PERIOD, this::checkTimeouts);
     }
+    if (isClosed) {
+      connection.close();
+    }
   }
 
-  /** Closes each connection after its current request. Any thread may call it. */
+  /**
+   * Closes each connection after its current request. Once no group has a connection, the future of
+   * at least one draining group completes. Any thread may call it.
+   */
   public CompletableFuture<Void> drain() {
     scheduler.execute(
         () -> {
@@ -92,7 +108,29 @@ public final class ConnectionGroup {
 
   /** Closes all connections. Any thread may call it. */
   public void close() {
-    scheduler.execute(() -> List.copyOf(connections).forEach(HttpConnection::close));
+    scheduler.execute(
+        () -> {
+          isClosed = true;
+          List.copyOf(connections).forEach(HttpConnection::close);
+        });
+  }
+
+  /** Any thread may call it. */
+  boolean tryReserveUploadBytes(long byteCount) {
+    if (reservedUploadBytes.get() + byteCount > MAX_RESERVED_UPLOAD_BYTES) {
+      return false;
+    }
+    reservedUploadBytes.addAndGet(byteCount);
+    return true;
+  }
+
+  /** Any thread may call it. */
+  void releaseUploadBytes(long byteCount) {
+    reservedUploadBytes.addAndGet(-byteCount);
+  }
+
+  EventLoopScheduler getScheduler() {
+    return scheduler;
   }
 
   Limits getLimits() {
@@ -115,14 +153,18 @@ public final class ConnectionGroup {
     return isDraining;
   }
 
-  private void remove(HttpConnection connection) {
+  void removeConnection(HttpConnection connection) {
     connections.remove(connection);
+  }
+
+  void removeClosed(HttpConnection connection) {
+    removeConnection(connection);
     totalConnectionCount.decrementAndGet();
     reportIfDrained();
   }
 
   private void reportIfDrained() {
-    if (isDraining && connections.isEmpty()) {
+    if (isDraining && totalConnectionCount.get() == 0) {
       drained.complete(null);
     }
   }

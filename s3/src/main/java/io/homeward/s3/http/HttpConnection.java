@@ -1,5 +1,7 @@
 package io.homeward.s3.http;
 
+import io.homeward.common.Channels;
+import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Limits;
@@ -9,8 +11,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -22,6 +26,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one {@link Exchange} at a time. The socket is not read while a decoded message waits in the
  * queue, so the queue holds at most one read.
+ *
+ * <p>A small upload runs on the loop that the {@link LoopBalancer} selects. Any other request may
+ * need a core for long, and runs on the loop that accepted the connection. The connection moves
+ * between the two before an exchange starts.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -29,17 +37,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The idle timeout of a connection that is about to be closed anyway. */
   private static final int SHORT_IDLE_SECONDS = 1;
 
+  private static final int MAX_SMALL_UPLOAD_BYTES = 256 << 10;
+
   private final Channel channel;
-  private final ConnectionGroup group;
+  private final ConnectionGroup acceptingGroup;
+  private final LoopBalancer balancer;
+  private final int slot;
   private final boolean isOverLimit;
   private final Queue<HttpObject> queue = new ArrayDeque<>(4);
+  private volatile ConnectionGroup group;
   private @Nullable Exchange exchange;
+
+  /** The group of the request that runs, or is next in the queue. */
+  private @Nullable ConnectionGroup requestGroup;
+
+  private long reservedUploadBytes;
+  private boolean isMoving;
   private boolean isProcessingQueue;
   private int idleSeconds;
 
-  HttpConnection(Channel channel, ConnectionGroup group, boolean isOverLimit) {
+  HttpConnection(
+      Channel channel, ConnectionGroup group, LoopBalancer balancer, boolean isOverLimit) {
     this.channel = channel;
     this.group = group;
+    this.balancer = balancer;
+    acceptingGroup = group;
+    slot = balancer.allocateSlot();
     this.isOverLimit = isOverLimit;
   }
 
@@ -76,6 +99,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  /** Called once, when the channel has closed. */
+  void leaveGroup() {
+    clearRequestGroup();
+    group.removeClosed(this);
+  }
+
   /** Called once per second. */
   void countSecond() {
     if (exchange != null) {
@@ -95,12 +124,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void endExchange() {
     exchange = null;
     idleSeconds = 0;
+    clearRequestGroup();
     processQueue();
   }
 
   /** Delivers as many queued messages as can be taken now. */
   void processQueue() {
-    if (isProcessingQueue) {
+    // An exchange that has ended may call late, from the loop that the connection has left.
+    if (!group.getScheduler().isCurrentThread() || isMoving || isProcessingQueue) {
       return;
     }
     isProcessingQueue = true;
@@ -117,7 +148,67 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canDeliver(HttpObject message) {
-    return exchange == null || !channel.isActive() || exchange.canAccept(message);
+    if (!channel.isActive()) {
+      return true;
+    }
+    if (exchange != null) {
+      return exchange.canAccept(message);
+    }
+    if (requestGroup == null && message instanceof HttpRequest request) {
+      ConnectionGroup target = reserveGroup(request);
+      requestGroup = target;
+      if (target != group) {
+        moveTo(target);
+      }
+    }
+    return requestGroup == null || requestGroup == group;
+  }
+
+  private ConnectionGroup reserveGroup(HttpRequest request) {
+    if (isOverLimit || request.decoderResult().isFailure()) {
+      return group;
+    }
+    long length = HttpUtil.getContentLength(request, Long.MAX_VALUE);
+    if (request.method().equals(HttpMethod.PUT)
+        && length <= MAX_SMALL_UPLOAD_BYTES
+        && !request.headers().contains(AmzHeaders.COPY_SOURCE)) {
+      ConnectionGroup selected = balancer.selectGroup(slot);
+      if (selected.tryReserveUploadBytes(length)) {
+        reservedUploadBytes = length;
+        return selected;
+      }
+    }
+    return acceptingGroup;
+  }
+
+  private void clearRequestGroup() {
+    if (requestGroup != null) {
+      requestGroup.releaseUploadBytes(reservedUploadBytes);
+    }
+    requestGroup = null;
+    reservedUploadBytes = 0;
+  }
+
+  private void moveTo(ConnectionGroup target) {
+    Channels.moveChannel(
+        channel,
+        target.getScheduler().eventLoop(),
+        () -> {
+          group.getRequestBudget().remove(getQueuedSize());
+          group.removeConnection(this);
+          isMoving = true;
+          group = target;
+        },
+        () -> {
+          target.getRequestBudget().add(getQueuedSize());
+          isMoving = false;
+          target.addConnection(this);
+          processQueue();
+        });
+  }
+
+  private long getQueuedSize() {
+    return queue.stream().mapToLong(HttpConnection::getSize).sum();
   }
 
   private void deliver(HttpObject message) {

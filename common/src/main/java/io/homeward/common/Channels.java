@@ -1,0 +1,30 @@
+package io.homeward.common;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+
+/** Operations on Netty channels. */
+public final class Channels {
+  private Channels() {}
+
+  /**
+   * Moves {@code channel} to {@code target}. Call it on the channel's loop with no write in
+   * progress. Bytes that were already read may still arrive before {@code onDeparture}.
+   *
+   * @param onDeparture runs on the old loop, after its last event for the channel
+   * @param onArrival runs on {@code target}, before its first event for the channel. Neither
+   *     callback runs if the channel closes before it departs.
+   */
+  public static void moveChannel(
+      Channel channel, EventLoop target, Runnable onDeparture, Runnable onArrival) {
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              if (channel.isActive()) {
+                onDeparture.run();
+                target.register(channel).addListener(_ -> onArrival.run());
+              }
+            });
+  }
+}

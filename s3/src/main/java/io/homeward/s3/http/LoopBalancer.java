@@ -1,0 +1,92 @@
+package io.homeward.s3.http;
+
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.load.LoopDelayProbe;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Chooses the event loop of small uploads. A loop batches its appends and commits, and a wake-up
+ * costs about as much as an upload, so a few busy loops are cheaper than many idle ones. Any thread
+ * may call it. See journal/nearby-batching.md.
+ */
+public final class LoopBalancer {
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A loop that waits for a core uses little CPU time, and shows its overload by this delay. */
+  private static final long MAX_LOOP_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final double DELAYED_LOOP_LOAD = 1.5 * LoopAssignment.MAX_LOAD;
+
+  private static final class Loop {
+    final ConnectionGroup group;
+    final LoopDelayProbe delayProbe;
+    volatile long threadId;
+    long cpuNanos;
+
+    Loop(ConnectionGroup group, EventLoopScheduler scheduler) {
+      this.group = group;
+      delayProbe = new LoopDelayProbe(scheduler, _ -> {});
+    }
+  }
+
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final List<Loop> loops = new ArrayList<>();
+  private final LoopAssignment assignment;
+  private final AtomicInteger nextSlot = new AtomicInteger();
+  private final ReentrantLock sampleLock = new ReentrantLock();
+  private volatile long sampledNanos = System.nanoTime();
+
+  public LoopBalancer(List<ConnectionGroup> groups) {
+    assignment = new LoopAssignment(groups.size());
+    for (ConnectionGroup group : groups) {
+      var loop = new Loop(group, group.getScheduler());
+      group.getScheduler().execute(() -> loop.threadId = Thread.currentThread().threadId());
+      loops.add(loop);
+    }
+  }
+
+  int allocateSlot() {
+    return Math.floorMod(nextSlot.getAndIncrement(), LoopAssignment.SLOT_COUNT);
+  }
+
+  /** Uploads drive the sampling, so an idle gateway stays asleep. */
+  ConnectionGroup selectGroup(int slot) {
+    if (loops.size() > 1 && isSampleDue() && sampleLock.tryLock()) {
+      try {
+        if (isSampleDue()) {
+          assignment.rebalance(sampleLoads());
+        }
+      } finally {
+        sampleLock.unlock();
+      }
+    }
+    return loops.get(assignment.getLoopIndex(slot)).group;
+  }
+
+  private boolean isSampleDue() {
+    return System.nanoTime() - sampledNanos >= SAMPLE_INTERVAL_NANOS;
+  }
+
+  private double[] sampleLoads() {
+    long nowNanos = System.nanoTime();
+    double[] loads = new double[loops.size()];
+    for (int index = 0; index < loads.length; index++) {
+      Loop loop = loops.get(index);
+      long cpuNanos = loop.threadId == 0 ? 0 : threads.getThreadCpuTime(loop.threadId);
+      loads[index] = (double) (cpuNanos - loop.cpuNanos) / (nowNanos - sampledNanos);
+      loop.cpuNanos = cpuNanos;
+      if (assignment.hasSlots(index)
+          && loop.delayProbe.pollNanos(nowNanos) > MAX_LOOP_DELAY_NANOS) {
+        loads[index] = Math.max(loads[index], DELAYED_LOOP_LOAD);
+      }
+    }
+    sampledNanos = nowNanos;
+    return loads;
+  }
+}

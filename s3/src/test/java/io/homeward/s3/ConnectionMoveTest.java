@@ -1,0 +1,139 @@
+package io.homeward.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
+import io.homeward.common.EventLoops;
+import io.homeward.objectapi.ObjectStore;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Connections that change their event loop between requests. */
+class ConnectionMoveTest {
+  private static final int LOOP_COUNT = 4;
+
+  @RegisterExtension final TestServer backend = new TestServer();
+
+  private final EventLoops loops = new EventLoops("move-test", LOOP_COUNT);
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  private final List<Integer> uploadLoopIndexes = new CopyOnWriteArrayList<>();
+  private final Set<String> callsOnWrongThread = ConcurrentHashMap.newKeySet();
+  private final S3Server server =
+      new S3Server(
+          S3Settings.DEFAULTS,
+          loops,
+          IntStream.range(0, LOOP_COUNT).mapToObj(this::createStore).toList(),
+          meters);
+  private final int port = server.bind(TestServer.ANY_PORT).getPort();
+
+  @AfterEach
+  void closeServer() {
+    server.close();
+    waitForConnectionCount(0);
+    loops.close();
+    assertThat(callsOnWrongThread).isEmpty();
+  }
+
+  @Test
+  void gathersSmallUploadsAndSpreadsLargeOnes() throws IOException {
+    // Before the first sample of the load, or on an idle machine, the first loop has every slot.
+    TestServer.waitUntil(() -> assertThat(uploadOnNewConnections(1000)).containsOnly(0));
+
+    assertThat(Set.copyOf(uploadOnNewConnections(1 << 20))).hasSize(LOOP_COUNT);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderWhileMoving() throws IOException {
+    for (int i = 0; i < 2 * LOOP_COUNT; i++) {
+      try (var connection = new RawConnection(port)) {
+        byte[] requests = new byte[0];
+        for (int round = 0; round < 20; round++) {
+          requests =
+              Bytes.concat(
+                  requests,
+                  createPut().setBody("body" + round).encode(),
+                  new RawRequest("GET", "/clips/k", port).encode());
+        }
+        connection.write(requests);
+
+        for (int round = 0; round < 20; round++) {
+          connection.readResponse().assertStatus(200);
+          assertThat(connection.readResponse().getText()).isEqualTo("body" + round);
+        }
+      }
+    }
+  }
+
+  @Test
+  void forgetsConnectionsThatCloseWhileMoving() throws IOException {
+    for (int i = 0; i < 200; i++) {
+      try (var connection = new RawConnection(port)) {
+        connection.write(createPut().setBody(new byte[1000]).encode());
+      }
+    }
+
+    waitForConnectionCount(0);
+  }
+
+  @Test
+  void finishesMovedUploadAtShutdown() throws IOException {
+    new RawConnection(port).close();
+    try (var connection = new RawConnection(port)) {
+      connection.write(createPut().setBody("abc").encodeHead());
+      TestServer.waitUntil(() -> assertThat(uploadLoopIndexes).hasSize(1));
+      var shutdown =
+          CompletableFuture.runAsync(() -> server.shutDownGracefully(Duration.ofMinutes(1)));
+      connection.write("abc");
+
+      connection.readResponse().assertStatus(200);
+      shutdown.join();
+    }
+  }
+
+  private List<Integer> uploadOnNewConnections(int size) throws IOException {
+    uploadLoopIndexes.clear();
+    for (int i = 0; i < 2 * LOOP_COUNT; i++) {
+      try (var connection = new RawConnection(port)) {
+        connection.write(createPut().setBody(new byte[size]).encode());
+        connection.readResponse().assertStatus(200);
+      }
+    }
+    return uploadLoopIndexes;
+  }
+
+  private RawRequest createPut() {
+    return new RawRequest("PUT", "/clips/k", port);
+  }
+
+  private void waitForConnectionCount(int expectedCount) {
+    TestServer.waitUntil(
+        () ->
+            assertThat(meters.get("homeward.s3.connections").gauge().value())
+                .isEqualTo(expectedCount));
+  }
+
+  private ObjectStore createStore(int loopIndex) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) -> {
+          if (!loops.getScheduler(loopIndex).isCurrentThread()) {
+            callsOnWrongThread.add(method.getName());
+          }
+          if (method.getName().equals("beginObject")) {
+            uploadLoopIndexes.add(loopIndex);
+          }
+          return method.invoke(backend.store, arguments);
+        });
+  }
+}
