@@ -1,8 +1,10 @@
 package io.homeward.cli.topology;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.homeward.cli.AdminTarget;
+import io.homeward.cli.ClusterFile;
 import io.homeward.common.PrivateFiles;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminException;
@@ -11,10 +13,14 @@ import io.homeward.operations.api.FoundingMethods;
 import io.homeward.operations.api.FoundingMethods.FoundingState;
 import io.homeward.operations.api.FoundingMethods.SignedFounding;
 import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.server.config.NodeRole;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -29,10 +35,21 @@ public final class ClusterFounder {
   private boolean hasSentRequest;
 
   /** The key of {@code target} becomes the first admin key. */
-  public ClusterFounder(Path directory, AdminTarget target) {
+  public ClusterFounder(Path directory, AdminTarget target) throws IOException {
     this.directory = directory;
     this.target = target;
-    client = target.createClient();
+    // Only an index node may found the cluster, and another node may be the first to start.
+    List<URI> endpoints = new ArrayList<>(target.endpoints());
+    for (ClusterFile.Node node : ClusterFile.read(directory).nodes()) {
+      if (!node.roles().contains(NodeRole.INDEX.toString())) {
+        endpoints.remove(node.adminEndpoint());
+      }
+    }
+    checkArgument(
+        !endpoints.isEmpty(), "None of endpoints=%s is an index node", target.endpoints());
+    client =
+        new AdminClient(
+            endpoints, target.accessKey(), target.secretKey(), target.caCertificateFile());
   }
 
   /** Returns whether the cluster is known to have been founded, without asking any node. */

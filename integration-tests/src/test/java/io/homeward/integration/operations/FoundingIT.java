@@ -66,6 +66,11 @@ class FoundingIT {
     // The operator's directory is a backup from before the first init.
     Files.delete(CLUSTER.getDirectory().resolve("founded"));
     assertRefusalOfAnotherAuthority();
+    assertThat(
+            CLUSTER
+                .run("init", "--admin-endpoint=" + CLUSTER.getNode("usw").adminEndpoint())
+                .errors())
+        .contains("is an index node");
     CLUSTER.run("init").assertSuccess();
     // The second history issues the ids of the first again, so it takes the replicas for retired.
     // Each start of a gateway registers extents.
