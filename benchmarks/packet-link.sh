@@ -3,7 +3,8 @@
 #
 # Runs machines.sh with the build of CHECKOUT on one machine, across a packet-level link: five home
 # nodes in the network namespace NAMESPACE_A at ADDRESS_A, and five nearby nodes and the load in
-# NAMESPACE_B at ADDRESS_B. Join the two first, as for commit-loss.sh. Needs root.
+# NAMESPACE_B at ADDRESS_B. Join the two first, for example with a veth pair and
+# "tc qdisc add dev DEVICE root netem delay 90ms" on both ends. Needs root.
 # Variables: WORK_DIRECTORY of lib.sh, and those of machines.sh. PHASE_COMMAND runs in NAMESPACE_B.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
