@@ -68,6 +68,8 @@ final class ConnectionPool {
     isKeptConnected = true;
     if (connections.isEmpty()) {
       openConnection();
+    } else if (trafficClass == TrafficClass.CONTROL) {
+      connections.getFirst().renewQuicPath();
     }
   }
 
@@ -89,9 +91,8 @@ final class ConnectionPool {
     if (peer == null || scheduler.getNanoTime() - reconnectNanos < 0 || !isAuthorized()) {
       return null;
     }
-    boolean mayReorder = trafficClass.isPaced() || trafficClass == TrafficClass.CONTROL;
     boolean isDistant = !peer.region().equals(node.getOptions().region());
-    maxConnectionCount = mayReorder && isDistant ? MAX_DISTANT_CONNECTIONS : 1;
+    maxConnectionCount = trafficClass.mayReorder() && isDistant ? MAX_DISTANT_CONNECTIONS : 1;
     var connection = new OutboundConnection(node, peer, trafficClass, this::removeConnection);
     connections.add(connection);
     connection.connect(scheduler.eventLoop());

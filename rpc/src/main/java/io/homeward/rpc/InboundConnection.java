@@ -6,12 +6,14 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.rpc.Hello;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
+import io.homeward.rpc.quic.QuicSession;
 import io.homeward.rpc.tls.NodeTls;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,11 +23,41 @@ import org.slf4j.LoggerFactory;
 final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
 
+  /** The content of a response frame. An error's {@code code} is its refusal. */
+  private record Response(Frame.Type type, int code, Envelope<? extends MessageLite> content) {
+    static Response create(Envelope<? extends MessageLite> content, @Nullable Throwable failure) {
+      if (failure instanceof RefusalException refusal) {
+        return createError(refusal.getRefusal().getNumber(), String.valueOf(refusal.getMessage()));
+      }
+      if (failure != null) {
+        return createError(0, Futures.unwrap(failure).toString());
+      }
+      long size = Frame.getContentSize(content);
+      if (size > Envelope.MAX_SIZE_BYTES) {
+        content.payload().release();
+        return createError(0, "Response size=" + size + " exceeds the limit");
+      }
+      return new Response(Frame.Type.RESPONSE, 0, content);
+    }
+
+    static Response createError(int code, String message) {
+      return new Response(Frame.Type.ERROR, code, Envelope.of(StringValue.of(message)));
+    }
+
+    void writeTo(FrameWriter output, long callId) {
+      output.write(type, code, callId, content);
+    }
+  }
+
   private final RpcNode node;
+  private final CallIdSet receivedCallIds = new CallIdSet();
+  private @Nullable DatagramBypass bypass;
+
+  // The QUIC transport's thread reads these once openBypass has published them.
   private @Nullable FrameWriter writer;
   private @Nullable PeerIdentity peer;
   private int supportedFeatureVersion;
-  private long sourceHistoryId;
+  private volatile long sourceHistoryId;
 
   InboundConnection(RpcNode node) {
     super(Frame.class, /* autoRelease= */ false);
@@ -35,7 +67,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     if (writer != null && frame.type() == Frame.Type.REQUEST) {
-      serveRequest(context, writer, frame);
+      serveTcpRequest(context, writer, frame);
       return;
     }
     frame.payload().release();
@@ -44,7 +76,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     } else if (writer == null && frame.type() == Frame.Type.HELLO) {
       acceptHello(context, frame.parse(Hello.parser()).message());
     } else if (frame.type() == Frame.Type.HELLO) {
-      acceptHistory(frame.parse(Hello.parser()).message());
+      Hello hello = frame.parse(Hello.parser()).message();
+      acceptHistory(hello);
+      openBypass(context, hello.getConnectionId());
     } else {
       throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
     }
@@ -70,6 +104,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
             sourceNodeId,
             hello.getSourceRegion(),
             TrafficClass.valueOf(hello.getTrafficClass()));
+    openBypass(context, hello.getConnectionId());
   }
 
   private void acceptHistory(Hello hello) {
@@ -83,52 +118,92 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  private void serveRequest(ChannelHandlerContext context, FrameWriter output, Frame request) {
-    PeerIdentity caller = Objects.requireNonNull(peer);
+  private void openBypass(ChannelHandlerContext context, long connectionId) {
+    if (bypass != null) {
+      bypass.close();
+    }
+    if (connectionId != 0) {
+      node.getQuic().listen();
+      bypass =
+          new DatagramBypass(
+              node.getQuic(),
+              context.channel(),
+              Objects.requireNonNull(peer),
+              connectionId,
+              (frame, session, receiver) ->
+                  serveDatagramRequest(context, frame, session, receiver));
+    }
+  }
+
+  private void serveTcpRequest(ChannelHandlerContext context, FrameWriter output, Frame request) {
     if (output.isFull()) {
       request.payload().release();
-      throw new IllegalStateException("sourceNodeId=" + caller.nodeId() + " reads no responses");
+      throw createOverflowException();
+    }
+    if (bypass != null && !receivedCallIds.add(request.callId())) {
+      request.payload().release();
+      return;
     }
     long callId = request.callId();
-    if (!node.getHistoryGuard().isServed(sourceHistoryId, request.methodId())) {
+    serveRequest(
+        request,
+        response -> {
+          if (context.executor().inEventLoop()) {
+            response.writeTo(output, callId);
+          } else {
+            context.executor().execute(() -> response.writeTo(output, callId));
+          }
+        });
+  }
+
+  /** Runs on the QUIC transport's thread. A large response takes TCP, where it is paced. */
+  private void serveDatagramRequest(
+      ChannelHandlerContext context, Frame request, QuicSession session, DatagramBypass receiver) {
+    if (request.type() != Frame.Type.REQUEST) {
+      throw new CorruptedFrameException("Unexpected frame type=" + request.type());
+    }
+    long callId = request.callId();
+    if (!receivedCallIds.add(callId)) {
+      return;
+    }
+    FrameWriter output = Objects.requireNonNull(writer);
+    serveRequest(
+        request,
+        response -> {
+          if (DatagramBypass.fitsDatagram(response.content())) {
+            receiver.sendFrame(
+                session, output, response.type(), response.code(), callId, response.content());
+            return;
+          }
+          context
+              .executor()
+              .execute(
+                  () -> {
+                    if (output.isFull()) {
+                      exceptionCaught(context, createOverflowException());
+                    }
+                    response.writeTo(output, callId);
+                  });
+        });
+  }
+
+  /** Passes the response to {@code respond} on any thread. */
+  private void serveRequest(Frame request, Consumer<Response> respond) {
+    HistoryGuard guard = node.getHistoryGuard();
+    if (!guard.isServed(sourceHistoryId, request.methodId())) {
       request.payload().release();
-      respondWithError(
-          output, callId, "Refused: " + node.getHistoryGuard().describeMismatch(sourceHistoryId));
+      respond.accept(
+          Response.createError(0, "Refused: " + guard.describeMismatch(sourceHistoryId)));
       return;
     }
     node.getHandlers()
-        .handleFrame(caller, supportedFeatureVersion, request)
-        .whenComplete(
-            (response, failure) -> {
-              if (context.executor().inEventLoop()) {
-                respond(output, callId, response, failure);
-              } else {
-                context.executor().execute(() -> respond(output, callId, response, failure));
-              }
-            });
+        .handleFrame(Objects.requireNonNull(peer), supportedFeatureVersion, request)
+        .whenComplete((content, failure) -> respond.accept(Response.create(content, failure)));
   }
 
-  private static void respond(
-      FrameWriter output,
-      long callId,
-      Envelope<? extends MessageLite> response,
-      @Nullable Throwable failure) {
-    if (failure instanceof RefusalException refusal) {
-      var message = Envelope.of(StringValue.of(String.valueOf(refusal.getMessage())));
-      output.write(Frame.Type.ERROR, refusal.getRefusal().getNumber(), callId, message);
-    } else if (failure != null) {
-      respondWithError(output, callId, Futures.unwrap(failure).toString());
-    } else if (Frame.getContentSize(response) > Envelope.MAX_SIZE_BYTES) {
-      String error = "Response size=" + Frame.getContentSize(response) + " exceeds the limit";
-      response.payload().release();
-      respondWithError(output, callId, error);
-    } else {
-      output.write(Frame.Type.RESPONSE, 0, callId, response);
-    }
-  }
-
-  private static void respondWithError(FrameWriter output, long callId, String error) {
-    output.write(Frame.Type.ERROR, 0, callId, Envelope.of(StringValue.of(error)));
+  private IllegalStateException createOverflowException() {
+    return new IllegalStateException(
+        "sourceNodeId=" + Objects.requireNonNull(peer).nodeId() + " reads no responses");
   }
 
   @Override

@@ -52,8 +52,7 @@ final class NettyRpcClient implements RpcClient {
   public <Q extends MessageLite, R extends MessageLite>
       CompletableFuture<Envelope<R>> callWithPayload(
           int nodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
-    long deadlineNanos = scheduler.getNanoTime() + options.timeout().toNanos();
-    var call = new PendingCall<>(nodeId, method, request, deadlineNanos, this);
+    var call = new PendingCall<>(nodeId, method, request, options, this);
     if (nodeId == node.getOptions().nodeId()) {
       scheduler.execute(() -> startLocalCall(call, method, request));
     } else if (Frame.getContentSize(request) > Envelope.MAX_SIZE_BYTES) {

@@ -1,5 +1,6 @@
 package io.homeward.rpc;
 
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.EventLoops;
 import io.homeward.protocol.rpc.Hello;
@@ -7,6 +8,7 @@ import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.RpcException.Reason;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
+import io.homeward.rpc.quic.QuicSession;
 import io.homeward.rpc.tls.NodeTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
   private @Nullable PeerIdentity identity;
+  private @Nullable DatagramBypass bypass;
+  private long lastCallId;
+  private long lastReadNanos = System.nanoTime();
   private boolean isClosed;
   private boolean isResponseDue;
   private int silentCheckCount;
@@ -112,7 +118,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       return;
     }
     call.connection = this;
-    calls.put(call.id, call);
+    call.connectionCallId = ++lastCallId;
+    calls.put(call.connectionCallId, call);
     if (writer != null) {
       sendRequest(writer, call);
     }
@@ -133,7 +140,18 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void removeCall(PendingCall<?> call) {
-    calls.remove(call.id);
+    calls.remove(call.connectionCallId);
+  }
+
+  /** Keeps a QUIC connection to the peer open. Called once a second. */
+  void renewQuicPath() {
+    if (bypass != null
+        && channel != null
+        && channel.remoteAddress() instanceof InetSocketAddress address) {
+      node.getQuic().renewPath(peer, address.getAddress(), lastReadNanos);
+      // A ping tells a blocked UDP port from a dead node.
+      isResponseDue |= node.getQuic().findSession(peer.nodeId()) == null;
+    }
   }
 
   /** Pings a silent peer, and closes the connection if it stays silent. Called once a second. */
@@ -189,11 +207,42 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private void sendHello(FrameWriter output) {
     announcedHistoryId = node.getHistoryGuard().getHistoryId();
-    output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello()));
+    output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello(openBypass())));
   }
 
-  private Hello createHello() {
+  /**
+   * Returns the id of a new bypass, or 0. Each Hello has its own, so that no datagram is served
+   * before the Hello that precedes it.
+   */
+  private long openBypass() {
+    if (!trafficClass.mayReorder() || peer.region().equals(node.getOptions().region())) {
+      return 0;
+    }
+    if (bypass != null) {
+      bypass.close();
+    }
+    long connectionId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    bypass =
+        new DatagramBypass(
+            node.getQuic(),
+            Objects.requireNonNull(channel),
+            Objects.requireNonNull(identity),
+            connectionId,
+            (frame, _, receiver) -> receiver.execute(() -> receiveDatagramFrame(frame)));
+    return connectionId;
+  }
+
+  private void receiveDatagramFrame(Frame frame) {
+    try {
+      receiveFrame(frame);
+    } catch (CorruptedFrameException e) {
+      close(e.toString());
+    }
+  }
+
+  private Hello createHello(long connectionId) {
     return Hello.newBuilder()
+        .setConnectionId(connectionId)
         .setProtocolVersion(node.getAuthorizer().getFeatureVersion())
         .setSupportedFeatureVersion(node.getAuthorizer().getSupportedFeatureVersion())
         .setHistoryId(announcedHistoryId)
@@ -209,14 +258,26 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       sendHello(output);
     }
     isResponseDue = true;
-    output.write(Frame.Type.REQUEST, call.method.id(), call.id, call.takeRequest());
+    Envelope<? extends MessageLite> request = call.takeRequest();
+    int methodId = call.method.id();
+    QuicSession session = call.isRedundant ? node.getQuic().findSession(peer.nodeId()) : null;
+    if (session != null && bypass != null && DatagramBypass.fitsDatagram(request)) {
+      bypass.sendFrame(
+          session, output, Frame.Type.REQUEST, methodId, call.connectionCallId, request);
+    } else {
+      output.write(Frame.Type.REQUEST, methodId, call.connectionCallId, request);
+    }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    receiveFrame(frame);
+  }
+
+  private void receiveFrame(Frame frame) {
     PendingCall<?> call = calls.get(frame.callId());
     if (call == null) {
-      // A pong, or the response to a call that has timed out.
+      // A pong, a repeated response, or the response to a call that has timed out.
       frame.payload().release();
     } else if (frame.type() == Frame.Type.RESPONSE) {
       call.complete(frame);
@@ -236,6 +297,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     silentCheckCount = 0;
+    lastReadNanos = System.nanoTime();
     isResponseDue = false;
   }
 

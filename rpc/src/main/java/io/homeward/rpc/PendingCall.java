@@ -13,6 +13,7 @@ final class PendingCall<R extends MessageLite> {
   final int nodeId;
   final RpcMethod<?, R> method;
   final long deadlineNanos;
+  final boolean isRedundant;
   private final NettyRpcClient client;
 
   /** Null once the request has been handed to a connection or a local handler. */
@@ -21,16 +22,20 @@ final class PendingCall<R extends MessageLite> {
   long id;
   @Nullable OutboundConnection connection;
 
+  /** The id in the frames of {@link #connection}. */
+  long connectionCallId;
+
   PendingCall(
       int nodeId,
       RpcMethod<?, R> method,
       Envelope<? extends MessageLite> request,
-      long deadlineNanos,
+      CallOptions options,
       NettyRpcClient client) {
     this.nodeId = nodeId;
     this.method = method;
     this.unsentRequest = request;
-    this.deadlineNanos = deadlineNanos;
+    deadlineNanos = client.getScheduler().getNanoTime() + options.timeout().toNanos();
+    isRedundant = options.isRedundant();
     this.client = client;
   }
 

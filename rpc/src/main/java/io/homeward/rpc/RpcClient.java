@@ -26,6 +26,9 @@ public interface RpcClient {
             });
   }
 
-  /** Keeps the connections to {@code nodeId} open, so that no call waits for a handshake. */
+  /**
+   * Keeps the connections to {@code nodeId} open, so that no call waits for a handshake. For {@link
+   * TrafficClass#CONTROL} this includes the QUIC connection of redundant calls.
+   */
   void keepConnected(int nodeId, TrafficClass trafficClass);
 }

@@ -6,6 +6,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.pacing.LinkPacer;
+import io.homeward.rpc.quic.QuicTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A node's end of all calls between nodes, over TCP and mutual TLS. */
+/** A node's end of all calls between nodes, over TCP and QUIC with mutual TLS. */
 public final class RpcNode implements RpcServer, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -34,6 +35,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
   private final ChannelGroup serverChannels;
   private final LinkPacer pacer;
+  private final QuicTransport quic;
   private volatile int port;
   private volatile @Nullable EventLoopScheduler consensusLoop;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
@@ -57,6 +59,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     this.options = options;
     this.peers = peers;
     this.eventLoops = eventLoops;
+    quic = new QuicTransport(options, this::getPort, authorizer, metrics);
     EventLoopScheduler pacingScheduler = eventLoops.getSchedulers().getLast();
     serverChannels = new DefaultChannelGroup(pacingScheduler.eventLoop(), /* stayClosed= */ true);
     pacer = new LinkPacer(options, peers, getClient(pacingScheduler), handlers, metrics);
@@ -125,6 +128,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   public void close() {
     clients.values().forEach(NettyRpcClient::close);
     serverChannels.close().awaitUninterruptibly(Duration.ofSeconds(2).toMillis());
+    quic.close();
   }
 
   RpcNodeOptions getOptions() {
@@ -145,6 +149,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
 
   PeerAuthorizer getAuthorizer() {
     return authorizer;
+  }
+
+  QuicTransport getQuic() {
+    return quic;
   }
 
   HandlerRegistry getHandlers() {

@@ -18,6 +18,11 @@ public enum TrafficClass {
   /** Background copies. Paced, with a guaranteed share beside {@link #READ}. */
   BULK;
 
+  /** Returns whether calls may overtake each other, and so may take several paths. */
+  boolean mayReorder() {
+    return this == CONTROL || isPaced();
+  }
+
   boolean isPaced() {
     return this == READ || this == BULK;
   }

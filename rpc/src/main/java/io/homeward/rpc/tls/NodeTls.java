@@ -3,9 +3,12 @@ package io.homeward.rpc.tls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.homeward.protocol.cluster.Role;
+import com.google.common.primitives.Ints;
 import io.homeward.rpc.auth.NodeSigner;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.quic.QuicSslContext;
+import io.netty.handler.codec.quic.QuicSslContextBuilder;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -71,10 +74,37 @@ public final class NodeTls {
     return createHandler(clientContext, allocator);
   }
 
+  /** Loads the native QUIC library. */
+  public QuicSslContext createQuicServerContext(String applicationProtocol) {
+    return QuicSslContextBuilder.forServer(key, null, certificate)
+        .trustManager(authority)
+        .clientAuth(ClientAuth.REQUIRE)
+        .applicationProtocols(applicationProtocol)
+        .build();
+  }
+
+  /** Loads the native QUIC library. */
+  public QuicSslContext createQuicClientContext(String applicationProtocol) {
+    return QuicSslContextBuilder.forClient()
+        .keyManager(key, null, certificate)
+        .trustManager(authority)
+        .endpointIdentificationAlgorithm(null)
+        .applicationProtocols(applicationProtocol)
+        .build();
+  }
+
   /** Returns the other end's identity, if the finished handshake authenticated {@code nodeId}. */
   public static Optional<PeerIdentity> identifyPeer(SSLSession session, int nodeId) {
+    return identifyPeer(session).filter(peer -> peer.nodeId() == nodeId);
+  }
+
+  /** Returns the other end's identity, if the finished handshake authenticated a node. */
+  public static Optional<PeerIdentity> identifyPeer(SSLSession session) {
     try {
-      return identifyNode((X509Certificate) session.getPeerCertificates()[0], nodeId);
+      var peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
+      String subject = peerCertificate.getSubjectX500Principal().getName();
+      return Optional.ofNullable(Ints.tryParse(subject.substring(subject.lastIndexOf(' ') + 1)))
+          .flatMap(nodeId -> identifyNode(peerCertificate, nodeId));
     } catch (SSLPeerUnverifiedException e) {
       return Optional.empty();
     }
