@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.homeward.cli.dev.TrainingRun;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
@@ -27,7 +28,7 @@ public final class InstallationBuilder {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     var builder = new InstallationBuilder();
     if (!builder.isAotCacheCurrent()) {
-      builder.extractRocksDbLibrary();
+      builder.extractNativeLibraries();
       builder.createAotCache();
     }
     Files.writeString(builder.installation.directory().resolve("build.stamp"), "complete\n");
@@ -48,11 +49,19 @@ public final class InstallationBuilder {
     return true;
   }
 
-  /** Otherwise each index node inflates it into a temporary file, which SIGKILL leaves behind. */
-  private void extractRocksDbLibrary() throws IOException {
-    String name = Environment.getJniLibraryFileName("rocksdb");
+  /** Otherwise each node inflates them into temporary files, which SIGKILL can leave behind. */
+  private void extractNativeLibraries() throws IOException {
+    extractLibrary("", Environment.getJniLibraryFileName("rocksdb"));
+    extractLibrary(
+        "META-INF/native/",
+        System.mapLibraryName(
+            "netty_quiche42_%s_%s"
+                .formatted(PlatformDependent.normalizedOs(), PlatformDependent.normalizedArch())));
+  }
+
+  private void extractLibrary(String resourcePrefix, String name) throws IOException {
     Path directory = Files.createDirectories(installation.getNativeDirectory());
-    try (InputStream library = ClassLoader.getSystemResourceAsStream(name)) {
+    try (InputStream library = ClassLoader.getSystemResourceAsStream(resourcePrefix + name)) {
       if (library != null) {
         Files.copy(library, directory.resolve(name), REPLACE_EXISTING);
       }

@@ -58,6 +58,9 @@ public abstract class ClusterLifecycle
     arguments.addAll(List.of("--base-port", String.valueOf(ports.basePort())));
     // Production nodes have several event loops, and `dev` would choose one.
     arguments.add("--set=network.event_loop_count=3");
+    if (Boolean.getBoolean("integration.blockUdp")) {
+      arguments.add("--block-udp");
+    }
     arguments.addAll(devOptions);
     run(arguments.toArray(String[]::new)).assertSuccess();
   }

@@ -98,6 +98,8 @@ public record ClusterStatus(
    *
    * @param isUp whether the two regions exchange messages; null if neither of them answered
    * @param transferredBytes background copies and remote reads, since the senders' start
+   * @param quicPathCount the pairs of a node and an index node whose commits take QUIC
+   * @param tcpPathCount the pairs whose commits take TCP, because QUIC gets no answer
    */
   public record LinkStatus(
       String from,
@@ -105,5 +107,7 @@ public record ClusterStatus(
       @Nullable Boolean isUp,
       @Nullable Double roundTripMillis,
       @Nullable Long transferredBytes,
-      @Nullable Double queueMillis) {}
+      @Nullable Double queueMillis,
+      int quicPathCount,
+      int tcpPathCount) {}
 }

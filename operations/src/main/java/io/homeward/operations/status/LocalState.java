@@ -1,6 +1,7 @@
 package io.homeward.operations.status;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterSnapshot;
@@ -13,9 +14,11 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateResponse;
+import io.homeward.rpc.quic.QuicTransport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Describes this node to load balancers and to the node that collects the cluster's status. */
@@ -67,6 +70,8 @@ public final class LocalState {
           .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
     }
     addLinks(state);
+    state.putAllQuicPathCountsByRegion(countPaths("quic"));
+    state.putAllTcpPathCountsByRegion(countPaths("tcp"));
     Counter uploadCounter = meters.find(UPLOAD_COUNTER_NAME).counter();
     state.setUploadedBytes(uploadCounter == null ? 0 : (long) uploadCounter.count());
     return Futures.collectAll(
@@ -103,6 +108,12 @@ public final class LocalState {
         .addAllVoterNodeIds(status.voterNodeIds())
         .addAllUnavailableNodeIds(status.unavailableNodeIds())
         .build();
+  }
+
+  private Map<String, Integer> countPaths(String transport) {
+    return meters.find(QuicTransport.PATH_GAUGE_NAME).tag("transport", transport).gauges().stream()
+        .collect(
+            toMap(gauge -> gauge.getId().getTag(LINK_REGION_TAG), gauge -> (int) gauge.value()));
   }
 
   private void addLinks(NodeStateResponse.Builder state) {

@@ -131,14 +131,15 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
   public LinkStatus describeLink(String source, String target) {
     List<NodeStateResponse> senders = getStates(source);
     if (senders.isEmpty() && getStates(target).isEmpty()) {
-      return new LinkStatus(source, target, null, null, null, null);
+      return new LinkStatus(source, target, null, null, null, null, 0, 0);
     }
     Double roundTripMillis =
         findRoundTripMillis(source, target)
             .or(() -> findRoundTripMillis(target, source))
             .orElse(null);
     if (senders.isEmpty() || roundTripMillis == null) {
-      return new LinkStatus(source, target, roundTripMillis != null, roundTripMillis, null, null);
+      return new LinkStatus(
+          source, target, roundTripMillis != null, roundTripMillis, null, null, 0, 0);
     }
     List<LinkActivity> activities =
         senders.stream()
@@ -151,7 +152,13 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         true,
         roundTripMillis,
         activities.stream().mapToLong(LinkActivity::getSentBytes).sum(),
-        activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000);
+        activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000,
+        senders.stream()
+            .mapToInt(state -> state.getQuicPathCountsByRegionOrDefault(target, 0))
+            .sum(),
+        senders.stream()
+            .mapToInt(state -> state.getTcpPathCountsByRegionOrDefault(target, 0))
+            .sum());
   }
 
   private Optional<Double> findRoundTripMillis(String source, String target) {

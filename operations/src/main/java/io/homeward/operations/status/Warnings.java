@@ -35,6 +35,9 @@ final class Warnings {
       if (Objects.equals(link.isUp(), false) && link.from().compareTo(link.to()) < 0) {
         warnings.add("The link between %s and %s is down.".formatted(link.from(), link.to()));
       }
+      if (link.tcpPathCount() > 0) {
+        warnings.add(describeTcpFallback(link));
+      }
     }
     List<String> downNames =
         nodes.stream()
@@ -67,6 +70,18 @@ final class Warnings {
       warnings.add("A revocation or policy change has not reached every shard yet.");
     }
     return warnings;
+  }
+
+  private static String describeTcpFallback(LinkStatus link) {
+    return """
+        Commits from %s to %s use TCP on %d of %d paths, where a lost packet delays them. Open \
+        the index nodes' RPC port for UDP; release 0.1.0 does not listen on it.\
+        """
+        .formatted(
+            link.from(),
+            link.to(),
+            link.tcpPathCount(),
+            link.tcpPathCount() + link.quicPathCount());
   }
 
   private static String describeIncompleteGroup(GroupStatus group) {
