@@ -88,22 +88,16 @@ class CommitProtocolTest {
   }
 
   @Test
-  void duplicatesCommitsOnlyWhileConnectionStalls() {
+  void sendsEachCommitOnceDespiteSchedulingStalls() {
     int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
     cluster.network.setExtraDelay(
         message ->
             message.sourceNodeId() == client.nodeId
                     && message.targetNodeId() == leaderNodeId
                     && cluster.random.nextInt(10) == 0
-                ? ROUND_TRIP
+                ? Duration.ofMillis(40)
                 : Duration.ZERO);
     IntStream.range(0, 500).forEach(_ -> timePut());
-
-    assertThat(IntStream.range(0, 100).mapToObj(_ -> timePut()))
-        .allSatisfy(latency -> assertThat(latency).isLessThan(ONE_ROUND_TRIP));
-
-    cluster.network.setExtraDelay(_ -> Duration.ZERO);
-    scheduler.runFor(Duration.ofMinutes(1));
     var writeCount = new AtomicInteger();
     cluster.network.setDropFilter(
         message -> {

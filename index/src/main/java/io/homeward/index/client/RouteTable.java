@@ -28,14 +28,13 @@ final class RouteTable implements Cancellable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(2);
   private static final CallOptions POLL_OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
+      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500), /* isRedundant= */ true);
 
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
   private final ClusterView clusterView;
   private final ClusterHealth health;
   private final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
-  private final Map<String, DuplicationPolicy> duplicationByRegion = new TreeMap<>();
   private final Map<String, QueueDelays> queueDelaysByRegion = new TreeMap<>();
   private final Set<Integer> polledNodeIds = new HashSet<>();
   private final Cancellable timer;
@@ -116,15 +115,10 @@ final class RouteTable implements Cancellable {
     mapVersion = snapshot.getVersion();
     routesByShardId.keySet().removeIf(shardId -> snapshot.findShard(shardId).isEmpty());
     for (Shard shard : snapshot.getShards()) {
-      DuplicationPolicy duplication =
-          duplicationByRegion.computeIfAbsent(
-              shard.getHomeRegion(), _ -> new DuplicationPolicy(scheduler.getNanoTime()));
       ShardRoute route =
           routesByShardId.computeIfAbsent(
               shard.getId(),
-              _ ->
-                  new ShardRoute(
-                      shard, health, duplication, getQueueDelays(shard.getHomeRegion())));
+              _ -> new ShardRoute(shard, health, getQueueDelays(shard.getHomeRegion())));
       route.updatePlacement(shard);
       route.getHostNodeIds().forEach(id -> rpcClient.keepConnected(id, TrafficClass.CONTROL));
     }

@@ -31,7 +31,6 @@ final class ShardCall {
   private final long deadlineNanos;
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
-  private long finishedNanos;
 
   /** The node that has the first attempt, while that is unanswered and not waiting for a pacer. */
   private int holderNodeId = NO_NODE;
@@ -63,7 +62,6 @@ final class ShardCall {
   private void sendAttempt() {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
-      finishedNanos = sentNanos;
       result.completeExceptionally(
           new IndexException(
               IndexStatus.INDEX_STATUS_UNAVAILABLE,
@@ -79,27 +77,24 @@ final class ShardCall {
     RequestClass requestClass = RequestClass.classify(request);
     var options =
         new CallOptions(
-            requestClass.getTrafficClass(), Duration.ofNanos(deadlineNanos - sentNanos));
+            requestClass.getTrafficClass(),
+            Duration.ofNanos(deadlineNanos - sentNanos),
+            /* isRedundant= */ true);
     scheduleAttempt(
         route.getHedgeDelayNanos()
             + requestClass.getExtraDelayNanos()
             + timedAttemptCount * RETRY_DELAY_NANOS);
-    boolean isDuplicated =
-        attemptCount == 0 && requestClass == RequestClass.SMALL && route.shouldDuplicate(sentNanos);
-    for (int copyIndex = 0; copyIndex < (isDuplicated ? 2 : 1); copyIndex++) {
-      lastNodeId =
-          attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
-      int attempt = ++attemptCount;
-      int nodeId = lastNodeId;
-      // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
-      if (attempt == 1 && (requestClass == RequestClass.SMALL || !request.getQuery().hasLookup())) {
-        holderNodeId = nodeId;
-      }
-      rpcClient
-          .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
-          .whenComplete(
-              (response, _) -> finishAttempt(attempt, nodeId, request, sentNanos, response));
+    lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
+    int attempt = ++attemptCount;
+    int nodeId = lastNodeId;
+    // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
+    if (attempt == 1 && (requestClass == RequestClass.SMALL || !request.getQuery().hasLookup())) {
+      holderNodeId = nodeId;
     }
+    rpcClient
+        .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
+        .whenComplete(
+            (response, _) -> finishAttempt(attempt, nodeId, request, sentNanos, response));
   }
 
   private void finishAttempt(
@@ -128,15 +123,11 @@ final class ShardCall {
         }
         if (requestClass == RequestClass.SMALL && attempt == 1) {
           route.observeLatency(sentNanos, nowNanos);
-          if (result.isDone() && nowNanos - finishedNanos > DuplicationPolicy.STALL_NANOS) {
-            route.getDuplication().observeOvertaking(nowNanos);
-          }
         }
         if (result.isDone()) {
           response.payload().release();
         } else {
           timer.cancel();
-          finishedNanos = nowNanos;
           result.complete(response);
         }
         return;

@@ -22,7 +22,6 @@ final class ShardRoute {
 
   private final int shardId;
   private final ClusterHealth health;
-  private final DuplicationPolicy duplication;
   private final QueueDelays queueDelays;
   private final HedgeBudget hedgeBudget =
       new HedgeBudget(/* callsPerHedge= */ 10, /* reserveCount= */ 20);
@@ -32,14 +31,11 @@ final class ShardRoute {
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
   private @Nullable LogPosition lastCommit;
-  private long minLatencyNanos = Long.MAX_VALUE;
   private int answeringNodeId;
   private long answeredNanos;
 
-  ShardRoute(
-      Shard shard, ClusterHealth health, DuplicationPolicy duplication, QueueDelays queueDelays) {
+  ShardRoute(Shard shard, ClusterHealth health, QueueDelays queueDelays) {
     this.queueDelays = queueDelays;
-    this.duplication = duplication;
     this.health = health;
     shardId = shard.getId();
     hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
@@ -103,13 +99,6 @@ final class ShardRoute {
     }
   }
 
-  /** Nothing is duplicated within a region, where resending is quick, or to an overloaded shard. */
-  boolean shouldDuplicate(long nowNanos) {
-    return minLatencyNanos > DuplicationPolicy.STALL_NANOS
-        && latency.getMeanNanos() / 2 < minLatencyNanos
-        && duplication.shouldDuplicate(nowNanos);
-  }
-
   QueueDelays getQueueDelays() {
     return queueDelays;
   }
@@ -138,17 +127,9 @@ final class ShardRoute {
     return true;
   }
 
-  DuplicationPolicy getDuplication() {
-    return duplication;
-  }
-
   void observeLatency(long sentNanos, long receivedNanos) {
     long nanos = receivedNanos - sentNanos;
     latency.addSample(nanos);
-    minLatencyNanos = Math.min(minLatencyNanos, nanos);
-    if (nanos - latency.getMeanNanos() > DuplicationPolicy.STALL_NANOS) {
-      duplication.observeLateResponse(receivedNanos);
-    }
   }
 
   /** Returns how long a small request takes at most, unless something is wrong. */
