@@ -36,9 +36,9 @@ final class BatchExchange {
    * The copy of a batch waits, so that one burst of loss rarely takes both. Between the two delays
    * it shares the datagram of a new batch, if there is one.
    */
-  static final long MIN_COPY_DELAY_NANOS = Duration.ofMillis(Long.getLong("quic.min", 4)).toNanos();
+  static final long MIN_COPY_DELAY_NANOS = Duration.ofMillis(4).toNanos();
 
-  static final long MAX_COPY_DELAY_NANOS = Duration.ofMillis(Long.getLong("quic.max", 8)).toNanos();
+  static final long MAX_COPY_DELAY_NANOS = Duration.ofMillis(8).toNanos();
 
   /** How long an acknowledgement waits for a batch that goes the other way. */
   static final long ACK_DELAY_NANOS = Duration.ofMillis(25).toNanos();

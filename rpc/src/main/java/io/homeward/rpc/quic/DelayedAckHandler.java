@@ -18,9 +18,7 @@ final class DelayedAckHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (Boolean.getBoolean("quic.immediateAck")) {
-      context.fireChannelReadComplete();
-    } else if (!isScheduled) {
+    if (!isScheduled) {
       isScheduled = true;
       context.executor().schedule(() -> completeRead(context), DELAY_NANOS, TimeUnit.NANOSECONDS);
     }

@@ -169,11 +169,7 @@ public final class QuicSession {
     @Override
     public void sendDatagram(ByteBuf datagram) {
       hasUnflushedDatagrams = true;
-      if (StreamCarrier.IS_ENABLED) {
-        StreamCarrier.sendOnStream(channel, datagram);
-      } else {
-        channel.write(datagram);
-      }
+      channel.write(datagram);
     }
 
     @Override

@@ -71,7 +71,6 @@ final class QuicSockets {
             configure(new QuicServerCodecBuilder())
                 .sslContext(options.tls().createQuicServerContext(APPLICATION_PROTOCOL))
                 .handler(createInitializer(QuicChannel.class, acceptChannel))
-                .streamHandler(StreamCarrier.createReader())
                 .build(),
         _ -> {});
   }
@@ -98,7 +97,6 @@ final class QuicSockets {
     QuicChannel.newBootstrap(clientSocket)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(createInitializer(QuicChannel.class, acceptChannel))
-        .streamHandler(StreamCarrier.createReader())
         .remoteAddress(address)
         .connect();
   }
@@ -147,9 +145,6 @@ final class QuicSockets {
         .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
         .initialCongestionWindowPackets(WINDOW_PACKET_COUNT)
         .datagram(WINDOW_PACKET_COUNT, WINDOW_PACKET_COUNT)
-        .initialMaxData(4 << 20)
-        .initialMaxStreamDataUnidirectional(1 << 16)
-        .initialMaxStreamsUnidirectional(8000)
         .maxSendUdpPayloadSize(MAX_PACKET_SIZE)
         .maxAckDelay(2 * DelayedAckHandler.DELAY_NANOS, NANOSECONDS)
         .maxIdleTimeout(IDLE_TIMEOUT_SECONDS, SECONDS)

@@ -40,8 +40,7 @@ public final class QuicTransport implements AutoCloseable {
   public static final String PATH_GAUGE_NAME = "homeward.quic.paths";
 
   /** Under load, messages wait up to this long to share a datagram. */
-  private static final long BATCH_INTERVAL_NANOS =
-      Duration.ofMillis(Long.getLong("quic.batch", 1)).toNanos();
+  private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A handshake needs no credentials to start, and its source address may be forged. */
   private static final int MAX_HANDSHAKE_COUNT = 1024;
@@ -182,15 +181,14 @@ public final class QuicTransport implements AutoCloseable {
       timer.cancel();
     }
     timerNanos = dueNanos;
-    timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::handleTimer);
-  }
-
-  private void handleTimer() {
-    timer = null;
-    flushSessions();
+    timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::flushSessions);
   }
 
   private void flushSessions() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
     long nowNanos = System.nanoTime();
     isFlushRequested.set(false);
     for (QueuedMessage queued = outbox.poll(); queued != null; queued = outbox.poll()) {

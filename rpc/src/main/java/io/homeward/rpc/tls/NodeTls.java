@@ -2,8 +2,8 @@ package io.homeward.rpc.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.homeward.protocol.cluster.Role;
 import com.google.common.primitives.Ints;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.auth.NodeSigner;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.netty.buffer.ByteBufAllocator;
