@@ -102,6 +102,9 @@ class RedundantCallTest {
 
   @Test
   void runsEachCallOfEachEventLoopOnceDespiteLoss() {
+    // Random loss takes both copies of a request only by chance.
+    relay.dropsRequest = () -> true;
+    echoValues(60);
     var random = new Random(1);
     relay.dropsRequest = () -> random.nextDouble() < 0.2;
     relay.dropsResponse = relay.dropsRequest;
