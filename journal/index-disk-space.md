@@ -29,3 +29,7 @@ Deleted log entries keep their space until a compaction, and a snapshot keeps ev
 A replica therefore shortens its snapshot interval with the free space, and compacts the deleted part of
 its log. A first version did so only below the reserve. On a 96 MB disk, the log and the write buffers
 then raised the reserve until extents were refused at a third of the disk, and nothing shrank them.
+
+The first spare file was deleted as soon as the free space was low. The program that was filling the disk
+then took that too, and the node could never open its log. Now the free space must stop falling first, and
+half of the file stays for a second time. A program that never stops writing still wins.

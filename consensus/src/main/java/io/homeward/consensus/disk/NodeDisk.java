@@ -33,6 +33,7 @@ public final class NodeDisk implements AutoCloseable {
   private final LogLocation logLocation;
   private @Nullable LogSalvage salvage;
   private volatile @Nullable SharedLog log;
+  private volatile boolean isLogBlocked;
 
   /** The damage that has closed the log, until it is repaired. */
   private @Nullable DiskException logDamage;
@@ -66,7 +67,7 @@ public final class NodeDisk implements AutoCloseable {
   }
 
   /**
-   * Measures the device, and deletes or restores the spare file. The reserve lets the replicas
+   * Measures the device, and shrinks or restores the spare file. The reserve lets the replicas
    * flush their write buffers, compact the log, and copy or compact the largest of them.
    */
   public DiskSpace measureSpace() {
@@ -89,9 +90,9 @@ public final class NodeDisk implements AutoCloseable {
     long logReserveBytes = Math.min(logBytes, MAX_LOG_COMPACTION_BYTES);
     DiskSpace space = measureDevice(directory, largestBytes + bufferedBytes + logReserveBytes);
     try {
-      spareFile.adjustTo(space);
+      spareFile.adjustTo(space, isLogBlocked);
     } catch (IOException e) {
-      LOG.debug("Cannot adjust {}", spareFile.file(), e);
+      LOG.debug("Cannot adjust the spare file in {}", directory, e);
     }
     return logLocation
         .configuredDirectory()
@@ -130,8 +131,11 @@ public final class NodeDisk implements AutoCloseable {
     try {
       var opened = new SharedLog(resources.getLogOptions(), prepareLog());
       log = opened;
+      isLogBlocked = false;
       return opened;
     } catch (DiskException e) {
+      isLogBlocked =
+          e.getKind() == DiskException.Kind.FULL && logLocation.configuredDirectory().isEmpty();
       if (e.getKind() == DiskException.Kind.DAMAGED) {
         logDamage = e;
       }
