@@ -10,9 +10,9 @@ public final class DelayMeter {
   private final DecayingSum delayNanos;
   private final DecayingSum sampleCount;
 
-  /** Averages over about 100 ms. */
+  /** Averages over about 60 ms. */
   public DelayMeter() {
-    this(Duration.ofMillis(100));
+    this(Duration.ofMillis(60));
   }
 
   public DelayMeter(Duration timeConstant) {

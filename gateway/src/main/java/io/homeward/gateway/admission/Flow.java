@@ -22,8 +22,11 @@ import java.util.random.RandomGenerator;
  * that needs less is never limited. See journal/overload.md.
  */
 final class Flow {
-  /** A delay up to this is no reason for a limit. */
-  private static final double TARGET_SECONDS = 0.05;
+  // The delay that a limit aims for. A longer one makes batches larger and raises the goodput, so
+  // it
+  // applies to a load that may still be sustainable, and the shorter one once half is refused.
+  private static final double MAX_TARGET_SECONDS = 0.16;
+  private static final double MIN_TARGET_SECONDS = 0.07;
 
   /** The requests of cost 1 that a flow may keep queued beyond the target. */
   private static final double QUEUE_SHARE = 16;
@@ -53,6 +56,9 @@ final class Flow {
 
   /** Growth by this factor makes a flow the likely cause of a delay. It is limited at once. */
   private static final double SURGE_FACTOR = 1.3;
+
+  /** Applies instead while another flow is limited, and so already explains the delay. */
+  private static final double SECOND_SURGE_FACTOR = 2.5;
 
   /** A steady flow outlasts the backlog of an election or of a slow sync without a limit. */
   private static final double STEADY_FLOW_GRACE_SECONDS = 1;
@@ -88,7 +94,7 @@ final class Flow {
   private final Supplier<Throwable> refuse;
 
   private final DecayingSum arrivals = new DecayingSum(Duration.ofSeconds(1));
-  private final DecayingSum recentAdmissions = new DecayingSum(Duration.ofMillis(300));
+  private final DecayingSum admissions = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
   private final DecayingSum completions = new DecayingSum(Duration.ofMillis(300));
   private final DelayMeter latency = new DelayMeter();
@@ -125,7 +131,7 @@ final class Flow {
   }
 
   double getAdmittedCostRate(long nowNanos) {
-    return getCost() * recentAdmissions.getRate(nowNanos);
+    return getCost() * admissions.getRate(nowNanos);
   }
 
   /** Returns infinity unless this is a flow of small uploads. */
@@ -163,17 +169,14 @@ final class Flow {
 
   /** Adapts the limit to the {@code delayNanos} on this flow's path. */
   void updateLimit(long delayNanos, LoopLoad load, double elapsedSeconds, long nowNanos) {
-    usualDelay.addSample(Math.min(delayNanos, (long) (TARGET_SECONDS * 1e9)), nowNanos);
+    usualDelay.addSample(Math.min(delayNanos, (long) (MAX_TARGET_SECONDS * 1e9)), nowNanos);
     if (!isLimited()) {
       isYielding =
           kind != RequestKind.WRITE
-              && isSurging(nowNanos)
+              && isSurging(load, nowNanos)
               && Double.isFinite(load.usualWriteDelaySeconds());
     }
-    double targetSeconds =
-        isYielding
-            ? Math.min(TARGET_SECONDS, load.usualWriteDelaySeconds() + YIELDING_MARGIN_SECONDS)
-            : TARGET_SECONDS;
+    double targetSeconds = getTargetSeconds(load, nowNanos);
     double excessSeconds = delayNanos / 1e9 - targetSeconds;
     double share = QUEUE_SHARE * load.shareFactor() / getCost();
     boolean isCongested = load.isBusy() && arrivals.getRate(nowNanos) * excessSeconds > share;
@@ -204,15 +207,26 @@ final class Flow {
     }
   }
 
-  private boolean isSurging(long nowNanos) {
-    return arrivals.getRate(nowNanos) > SURGE_FACTOR * usualAdmissions.getRate(nowNanos);
+  private double getTargetSeconds(LoopLoad load, long nowNanos) {
+    if (isYielding) {
+      return Math.min(MAX_TARGET_SECONDS, load.usualWriteDelaySeconds() + YIELDING_MARGIN_SECONDS);
+    }
+    double refusedShare =
+        1 - admissions.getValue(nowNanos) / Math.max(1, arrivals.getValue(nowNanos));
+    double severity = isShedding(nowNanos) ? Math.clamp(2 * refusedShare, 0, 1) : 0;
+    return MAX_TARGET_SECONDS - severity * (MAX_TARGET_SECONDS - MIN_TARGET_SECONDS);
+  }
+
+  private boolean isSurging(LoopLoad load, long nowNanos) {
+    double factor = load.hasLimitedFlow() ? SECOND_SURGE_FACTOR : SURGE_FACTOR;
+    return arrivals.getRate(nowNanos) > factor * usualAdmissions.getRate(nowNanos);
   }
 
   private double getGraceSeconds(LoopLoad load, long nowNanos) {
     if (getCost() * arrivals.getRate(nowNanos) < LIGHT_FLOW_FRACTION * load.maxCostRate()) {
       return BYSTANDER_GRACE_SECONDS;
     }
-    if (isSurging(nowNanos)) {
+    if (isSurging(load, nowNanos)) {
       return 0;
     }
     return load.hasLimitedFlow() ? BYSTANDER_GRACE_SECONDS : STEADY_FLOW_GRACE_SECONDS;
@@ -255,7 +269,7 @@ final class Flow {
 
   private RequestPermit issuePermit(long nowNanos) {
     peakInFlightCount = Math.max(peakInFlightCount, ++inFlightCount);
-    recentAdmissions.add(1, nowNanos);
+    admissions.add(1, nowNanos);
     usualAdmissions.add(1, nowNanos);
     return () -> releasePermit(nowNanos);
   }

@@ -2,6 +2,7 @@ package io.homeward.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.objectapi.RequestKind;
@@ -42,7 +43,9 @@ class RequestAdmissionTest {
 
     client.restart(3 * CAPACITY);
     runFor(3);
-    assertThat(client.getExcessMillis(100)).as("the longest wait at the onset").isLessThan(1000);
+    assertThat(client.getExcessMillis(100))
+        .as("the longest wait at the onset")
+        .isLessThan(Deadlines.INDEX_REQUEST.toMillis() / 2.0);
     client.restart(3 * CAPACITY);
     runFor(30);
     assertThat(client.getGoodput()).isGreaterThan(0.95 * CAPACITY);
@@ -113,6 +116,15 @@ class RequestAdmissionTest {
     runFor(30);
 
     assertThat(uploader.refusedCount + viewer.refusedCount).isZero();
+  }
+
+  @Test
+  void refusesNothingAtHighLoadThatIsSlowButSustainable() {
+    fixedDelayNanos = Duration.ofMillis(130).toNanos();
+    var client = new Client("key", RequestKind.WRITE, 0.9 * CAPACITY);
+    runFor(30);
+
+    assertThat(client.refusedCount).isZero();
   }
 
   @Test
