@@ -76,13 +76,15 @@ final class Flow {
    * @param maxCostRate the admitted cost per second of the heaviest flow
    * @param isBusy whether enough requests arrive to be the cause of a delay
    * @param usualWriteDelaySeconds infinite without small uploads
+   * @param refusedShare sets one target for all flows, since a higher one would take everything
    */
   record LoopLoad(
       double shareFactor,
       double maxCostRate,
       boolean isBusy,
       boolean hasLimitedFlow,
-      double usualWriteDelaySeconds) {}
+      double usualWriteDelaySeconds,
+      double refusedShare) {}
 
   private record WaitingRequest(CompletableFuture<RequestPermit> permit, long arrivalNanos) {}
 
@@ -134,6 +136,12 @@ final class Flow {
     return getCost() * admissions.getRate(nowNanos);
   }
 
+  /** Returns 0 for a flow that yields, whose refusals say nothing about the other flows. */
+  double getRefusedCostRate(long nowNanos) {
+    double refusedRate = arrivals.getRate(nowNanos) - admissions.getRate(nowNanos);
+    return isShedding(nowNanos) && !isYielding ? getCost() * Math.max(0, refusedRate) : 0;
+  }
+
   /** Returns infinity unless this is a flow of small uploads. */
   double getUsualWriteDelaySeconds(long nowNanos) {
     return kind == RequestKind.WRITE
@@ -176,7 +184,7 @@ final class Flow {
               && isSurging(load, nowNanos)
               && Double.isFinite(load.usualWriteDelaySeconds());
     }
-    double targetSeconds = getTargetSeconds(load, nowNanos);
+    double targetSeconds = getTargetSeconds(load);
     double excessSeconds = delayNanos / 1e9 - targetSeconds;
     double share = QUEUE_SHARE * load.shareFactor() / getCost();
     boolean isCongested = load.isBusy() && arrivals.getRate(nowNanos) * excessSeconds > share;
@@ -207,13 +215,11 @@ final class Flow {
     }
   }
 
-  private double getTargetSeconds(LoopLoad load, long nowNanos) {
+  private double getTargetSeconds(LoopLoad load) {
     if (isYielding) {
       return Math.min(MAX_TARGET_SECONDS, load.usualWriteDelaySeconds() + YIELDING_MARGIN_SECONDS);
     }
-    double refusedShare =
-        1 - admissions.getValue(nowNanos) / Math.max(1, arrivals.getValue(nowNanos));
-    double severity = isShedding(nowNanos) ? Math.clamp(2 * refusedShare, 0, 1) : 0;
+    double severity = Math.min(1, 2 * load.refusedShare());
     return MAX_TARGET_SECONDS - severity * (MAX_TARGET_SECONDS - MIN_TARGET_SECONDS);
   }
 

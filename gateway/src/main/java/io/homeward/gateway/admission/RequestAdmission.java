@@ -145,10 +145,12 @@ public final class RequestAdmission {
     double sum = 0;
     double sumOfSquares = 0;
     double maxCostRate = 0;
+    double refusedCostRate = 0;
     double usualWriteDelaySeconds = Double.POSITIVE_INFINITY;
     for (Flow flow : flows.values()) {
       double costRate = flow.getAdmittedCostRate(nowNanos);
       sum += costRate;
+      refusedCostRate += flow.getRefusedCostRate(nowNanos);
       sumOfSquares += costRate * costRate;
       maxCostRate = Math.max(maxCostRate, costRate);
       usualWriteDelaySeconds =
@@ -162,6 +164,7 @@ public final class RequestAdmission {
         burstCost.getValue(nowNanos) > MIN_BURST_COST
             || sustainedCost.getValue(nowNanos) > MIN_SUSTAINED_COST,
         flows.values().stream().anyMatch(Flow::isLimited),
-        usualWriteDelaySeconds);
+        usualWriteDelaySeconds,
+        refusedCostRate / Math.max(1, refusedCostRate + sum));
   }
 }
