@@ -12,8 +12,8 @@ source "$(dirname "$0")/lib.sh"
 print_help_if_requested "${1:---help}"
 
 prepare_module_benchmark index
-options=$root/cli/src/main/jvm
-benchmark=("${java_command[@]}" "@$options/common.options" "@$options/server.options" -Xms6g -Xmx12g
+option_directory=$root/cli/src/main/jvm
+benchmark=("${java_command[@]}" "@$option_directory/common.options" "@$option_directory/server.options" -Xms6g -Xmx12g
   -XX:SoftMaxHeapSize=8g io.homeward.index.benchmark.CommitCostBenchmark)
 log=$data_directory/server.log
 "${benchmark[@]}" serve "$data_directory" >"$log" 2>&1 &
