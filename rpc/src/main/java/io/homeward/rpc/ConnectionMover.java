@@ -1,7 +1,7 @@
 package io.homeward.rpc;
 
+import io.homeward.common.Channels;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -28,15 +28,7 @@ final class ConnectionMover extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    Channel channel = context.channel();
-    channel
-        .deregister()
-        .addListener(
-            _ -> {
-              if (channel.isOpen()) {
-                target.register(channel).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-              }
-            });
+    Channels.moveChannel(context.channel(), target, () -> {}, () -> deliverFrames(context));
   }
 
   @Override
@@ -44,13 +36,13 @@ final class ConnectionMover extends ChannelInboundHandlerAdapter {
     heldFrames.add((Frame) frame);
   }
 
-  @Override
-  public void channelRegistered(ChannelHandlerContext context) {
+  private void deliverFrames(ChannelHandlerContext context) {
     while (!heldFrames.isEmpty()) {
       context.fireChannelRead(heldFrames.remove());
     }
-    context.pipeline().remove(this);
-    context.fireChannelRegistered();
+    if (!context.isRemoved()) {
+      context.pipeline().remove(this);
+    }
   }
 
   @Override

@@ -16,6 +16,9 @@ final class ConnectionPool {
   private static final int MAX_DISTANT_CONNECTIONS = 8;
   private static final int CONTROL_CALLS_PER_CONNECTION = 6;
 
+  /** A gateway's peers change over time, so unused connections for writes are closed. */
+  static final int MAX_UNUSED_WRITE_CHECKS = 60;
+
   private final RpcNode node;
   private final EventLoopScheduler scheduler;
   private final int nodeId;
@@ -23,6 +26,7 @@ final class ConnectionPool {
   private final List<OutboundConnection> connections = new ArrayList<>();
   private int maxConnectionCount = 1;
   private long reconnectNanos;
+  private int unusedCheckCount;
   private boolean isKeptConnected;
 
   ConnectionPool(
@@ -35,6 +39,7 @@ final class ConnectionPool {
   }
 
   void startCall(PendingCall<?> call) {
+    unusedCheckCount = 0;
     OutboundConnection best = null;
     boolean isConnecting = false;
     for (OutboundConnection connection : connections) {
@@ -64,8 +69,17 @@ final class ConnectionPool {
         : first.getCallCount() < second.getCallCount();
   }
 
+  int getConnectionCount() {
+    return connections.size();
+  }
+
   void keepConnected() {
     isKeptConnected = true;
+    unusedCheckCount = 0;
+    openIfDisconnected();
+  }
+
+  private void openIfDisconnected() {
     if (connections.isEmpty()) {
       openConnection();
     } else if (trafficClass == TrafficClass.CONTROL) {
@@ -76,14 +90,18 @@ final class ConnectionPool {
   /** Called once a second. */
   void checkConnections() {
     List.copyOf(connections).forEach(OutboundConnection::checkLiveness);
-    if (isKeptConnected) {
-      keepConnected();
+    if (trafficClass.isWrite()
+        && ++unusedCheckCount > MAX_UNUSED_WRITE_CHECKS
+        && connections.stream().allMatch(connection -> connection.getCallCount() == 0)) {
+      close("the connection is unused");
+    } else if (isKeptConnected) {
+      openIfDisconnected();
     }
   }
 
-  void close() {
+  void close(String cause) {
     isKeptConnected = false;
-    List.copyOf(connections).forEach(connection -> connection.close("this node is stopping"));
+    List.copyOf(connections).forEach(connection -> connection.close(cause));
   }
 
   private @Nullable OutboundConnection openConnection() {

@@ -90,7 +90,7 @@ final class NettyRpcClient implements RpcClient {
         () -> {
           isClosed = true;
           connectionCheck.cancel();
-          List.copyOf(pools.values()).forEach(ConnectionPool::close);
+          List.copyOf(pools.values()).forEach(pool -> pool.close("this node is stopping"));
         });
   }
 

@@ -29,6 +29,8 @@ public interface RpcClient {
   /**
    * Keeps the connections to {@code nodeId} open, so that no call waits for a handshake. For {@link
    * TrafficClass#CONTROL} this includes the QUIC connection of redundant calls.
+   *
+   * <p>For the classes of writes, it lasts a minute.
    */
   void keepConnected(int nodeId, TrafficClass trafficClass);
 }

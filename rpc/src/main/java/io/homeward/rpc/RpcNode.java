@@ -21,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** A node's end of all calls between nodes, over TCP and QUIC with mutual TLS. */
 public final class RpcNode implements RpcServer, AutoCloseable {
@@ -33,11 +32,11 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final HandlerRegistry handlers;
   private final PeerAuthorizer authorizer;
   private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
+  private final Map<TrafficClass, EventLoopScheduler> servingLoops = new ConcurrentHashMap<>();
   private final ChannelGroup serverChannels;
   private final LinkPacer pacer;
   private final QuicTransport quic;
   private volatile int port;
-  private volatile @Nullable EventLoopScheduler consensusLoop;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
 
   /**
@@ -106,10 +105,11 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   }
 
   /**
-   * Serves the {@link TrafficClass#CONSENSUS} connections that other nodes open on {@code loop}.
+   * Serves the connections of {@code trafficClass} that other nodes open on {@code loop}. If their
+   * handlers run there too, a call wakes no second thread.
    */
-  public void setConsensusLoop(EventLoopScheduler loop) {
-    consensusLoop = loop;
+  public void setServingLoop(TrafficClass trafficClass, EventLoopScheduler loop) {
+    servingLoops.put(trafficClass, loop);
   }
 
   /** Returns the client whose connections and futures belong to {@code scheduler}. */
@@ -162,8 +162,8 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   /** Prepares an authenticated connection, opened by either end, for its traffic. */
   FrameWriter createWriter(
       Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
-    EventLoopScheduler loop = consensusLoop;
-    if (trafficClass == TrafficClass.CONSENSUS && loop != null && channel.parent() != null) {
+    EventLoopScheduler loop = servingLoops.get(trafficClass);
+    if (loop != null && channel.parent() != null) {
       ConnectionMover.moveChannel(channel, loop.eventLoop());
     }
     boolean isDistant = !peerRegion.equals(options.region());

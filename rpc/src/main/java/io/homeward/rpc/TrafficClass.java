@@ -23,6 +23,10 @@ public enum TrafficClass {
     return this == CONTROL || isPaced();
   }
 
+  boolean isWrite() {
+    return this == WRITE || this == SMALL_WRITE;
+  }
+
   boolean isPaced() {
     return this == READ || this == BULK;
   }

@@ -91,6 +91,47 @@ class RpcNodeTest {
   }
 
   @Test
+  void keepsTheOrderOfCallsWhileTheirConnectionChangesItsLoop() {
+    RpcClient client = getClient(startNode(1, "usw"));
+    startNode(2, "usw").setServingLoop(TrafficClass.SMALL_WRITE, eventLoops.getScheduler(1));
+    var options = new CallOptions(TrafficClass.SMALL_WRITE, TIMEOUT);
+    List<Integer> expected = IntStream.range(0, 5000).boxed().toList();
+
+    expected.stream()
+        .map(value -> client.call(2, ECHO, Int32Value.of(value), options))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(handledValues).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(TrafficClass.class)
+  void closesOnlyUnusedConnectionsForWrites(TrafficClass trafficClass) {
+    RpcNode node = startNode(1, "usw");
+    startNode(2, "usw");
+    var pool = new ConnectionPool(node, eventLoops.getScheduler(0), 2, trafficClass);
+    Runnable runChecks =
+        () ->
+            IntStream.range(0, ConnectionPool.MAX_UNUSED_WRITE_CHECKS)
+                .forEach(_ -> pool.checkConnections());
+
+    CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 2; i++) {
+                pool.keepConnected();
+                runChecks.run();
+                assertThat(pool.getConnectionCount()).isOne();
+              }
+              runChecks.run();
+              assertThat(pool.getConnectionCount()).isEqualTo(trafficClass.isWrite() ? 0 : 1);
+              pool.close("the test has ended");
+            },
+            eventLoops.getScheduler(0))
+        .join();
+  }
+
+  @Test
   void reportsWhetherAFailedCallMayHaveBeenHandled() {
     RpcClient client = getClient(startNode(1, "usw"));
     RpcNode server = startNode(2, "usw");

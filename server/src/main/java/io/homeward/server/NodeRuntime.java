@@ -28,6 +28,7 @@ import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.homeward.server.config.NodeConfig;
@@ -169,7 +170,7 @@ public final class NodeRuntime implements AutoCloseable {
         shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
     if (config.hasRole(NodeRole.INDEX)) {
-      rpc.setConsensusLoop(consensusLoop);
+      rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
     }
     rpc.start();
 

@@ -55,7 +55,7 @@ final class LoopbackNetwork {
             loops,
             meters);
     var consensusLoop = new EventLoops("consensus" + nodeId, 1);
-    rpc.setConsensusLoop(consensusLoop.getScheduler(0));
+    rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
     InetSocketAddress address = rpc.start();
     peers.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
     var client = new PartitionedClient(nodeId, rpc.getClient(consensusLoop.getScheduler(0)));

@@ -138,6 +138,8 @@ public final class RegionExtents {
               .flatMap(extent -> extent.createReport(nowNanos).stream())
               .toList());
     }
+    replicatedStandbys.keepConnected();
+    codedStandbys.keepConnected();
     replicatedStandbys.refill();
     if (isCodingEnabled()) {
       codedStandbys.refill();

@@ -186,6 +186,7 @@ final class StandbyExtents {
                 return;
               }
               locations.forEach(this::addStandby);
+              keepConnected();
               onRegistered.run();
               refill();
             });
@@ -195,9 +196,17 @@ final class StandbyExtents {
     List<NodeStatus> nodes = new ArrayList<>();
     for (Replica replica : location.getPlacement().getReplicasList()) {
       nodes.add(region.getNode(replica.getNodeId()));
-      context.rpc().keepConnected(replica.getNodeId(), TrafficClass.SMALL_WRITE);
-      context.rpc().keepConnected(replica.getNodeId(), TrafficClass.WRITE);
     }
     standbys.add(new Standby(location, nodes));
+  }
+
+  /** Opens the connections to the extents' nodes, or extends their lifetime. */
+  void keepConnected() {
+    for (Standby standby : standbys) {
+      for (NodeStatus node : standby.nodes()) {
+        context.rpc().keepConnected(node.getId(), TrafficClass.SMALL_WRITE);
+        context.rpc().keepConnected(node.getId(), TrafficClass.WRITE);
+      }
+    }
   }
 }

@@ -20,6 +20,7 @@ import io.homeward.index.host.IndexSettings;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.rpc.RpcNode;
+import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ final class BenchmarkNode implements AutoCloseable {
     var meters = new SimpleMeterRegistry();
     var health = new InMemoryClusterHealth();
     rpc = network.startNode(nodeId, "sin", network.host(), networkLoops);
-    rpc.setConsensusLoop(consensusLoop.getScheduler(0));
+    rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
     host =
         new RaftHost(
             nodeId,
