@@ -3,7 +3,8 @@
 #
 # Uploads 52 KB objects through usw at a share of the link's rate. Prints the link's load in each
 # second, the time from an upload's answer until it is HOME, and the mean size of the extents.
-# Defaults: 50, 500Mbps and 70. Variables: those of lib.sh.
+# Defaults: 50, 500Mbps and 70. Variables: those of lib.sh, and
+#   PROBES  if 0, the time until HOME is not measured, so that its polling costs no server CPU
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -48,6 +49,7 @@ sleep 5 # Extents that were coded again have retired their replicas.
 samples=$cluster_directory/samples.json
 delays=$cluster_directory/delays.json
 result=$cluster_directory/result.json
+touch "$delays"
 sample_status >"$samples"
 start_millis=$(get_cpu_millis "${server_pids[@]}")
 run_homeward "${load[@]}" --duration "${duration_seconds}s" --output "$result" >/dev/null &
@@ -56,7 +58,8 @@ probe_count=0
 while kill -0 "$load_pid" 2>/dev/null; do
   sample_status >>"$samples" &
   for _ in 1 2; do
-    measure_delay $((probe_count++)) >>"$delays" &
+    ((${PROBES:-1} == 0)) || measure_delay "$probe_count" >>"$delays" &
+    probe_count=$((probe_count + 1))
     sleep 0.5
   done
 done
@@ -80,5 +83,5 @@ jq -r --slurp --argjson link "$link_mbps" --argjson final "$final_sample" --argj
     + "each byte crossed \(($final.sent - .[0].sent) / $run.uploaded_bytes * 1000 | round / 1000) times",
     "PUT p99 excess \($run.operations.put.p99_excess_ms) ms, "
     + "server CPU per upload \($cpu / $run.total_upload_count * 1000 | round / 1000) ms",
-    "Until HOME, of \($sorted | length) uploads: p50 \($sorted[$sorted | length / 2 | floor] | tenths) s, "
-    + "p99 \($sorted[$sorted | length * 0.99 | floor] | tenths) s"' "$samples"
+    (select($sorted != []) | "Until HOME, of \($sorted | length) uploads: p50 \($sorted[$sorted | length / 2 | floor] | tenths) s, "
+    + "p99 \($sorted[$sorted | length * 0.99 | floor] | tenths) s")' "$samples"
