@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReconstructRequest;
 import io.homeward.storage.Placements;
 import io.homeward.testkit.SimulatedNetwork.Message;
@@ -75,6 +77,28 @@ class DrainTest {
 
     assertThat(countRequestedBytes()).isEqualTo(10L * length);
     writer.assertAllReadable();
+  }
+
+  @Test
+  void repairLetsACopyFinishThatEndsSoon() {
+    int length = 16 << 20;
+    cluster.network.setExtraDelay(
+        message ->
+            Duration.ofMillis(
+                message.body() instanceof ReadResponse && crossesLink(message) ? 2500 : 0));
+    long extentId = writer.writeExtent(length, 11, 12, 13);
+    cluster.kill(11);
+    cluster.kill(12);
+    cluster.runForSeconds(1);
+    TaskLease expectedLease = cluster.getRow(extentId).getLease();
+
+    cluster.runForSeconds(7);
+    assertThat(cluster.isAtHome(extentId)).isFalse();
+    cluster.runUntil(() -> cluster.isAtHome(extentId), 20);
+
+    assertThat(cluster.getRow(extentId).getLocation().getPlacement().getReplicasList())
+        .isNotEmpty()
+        .isEqualTo(expectedLease.getTargetsList());
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -64,4 +66,7 @@ public interface ExtentCopier {
    * logical bytes, since the last of them may have been written long ago.
    */
   CompletableFuture<Void> finishCopy(long extentId, Placement target, long length);
+
+  /** Estimates when the running copy of an extent ends. It is empty unless the copy progresses. */
+  Optional<Duration> estimateRemainingTime(long extentId);
 }

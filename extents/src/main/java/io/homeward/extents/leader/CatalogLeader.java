@@ -57,7 +57,7 @@ public final class CatalogLeader implements AutoCloseable {
     var leasePlanner = new LeasePlanner(policy, nodes, log, reports);
     queries = new CatalogQueries(environment, reports);
     rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
-    var planner = new TaskPlanner(environment, leasePlanner, backoff, reports, homeRegion);
+    var planner = new TaskPlanner(environment, leasePlanner, leases, backoff, reports, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
     streams = new StreamCoordinator(log, tasks, reports);
@@ -96,7 +96,7 @@ public final class CatalogLeader implements AutoCloseable {
                       .build());
       case CHECK_REDUNDANCY -> redundancy.checkRedundancy(request.getCheckRedundancy());
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
-      case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases().getLeasesList()));
+      case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases()));
       case REPORT_OPEN_EXTENTS -> streams.handleReports(request.getReportOpenExtents());
       case ADVANCE_STREAM -> streams.advanceStream(request.getAdvanceStream());
       case COMPLETE_TASK -> completeTask(request.getCompleteTask());

@@ -5,11 +5,15 @@ import io.homeward.extents.catalog.ExtentFlag;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.LeaseList;
 import io.homeward.protocol.extents.LeaseRef;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Revokes the task leases that their workers no longer renew. Renewals are not logged, so a new
@@ -24,6 +28,7 @@ final class LeaseManager {
   private final CatalogLog log;
   private final NodeStates nodes;
   private final Map<Long, Lease> leasesByExtentId = new TreeMap<>();
+  private final Set<Long> finishingLeaseIds = new HashSet<>();
 
   LeaseManager(LeaderEnvironment environment, CatalogLog log) {
     this.environment = environment;
@@ -34,10 +39,15 @@ final class LeaseManager {
   }
 
   /** Extends the leases, and lists those that have ended. */
-  CatalogResponse renew(List<LeaseRef> references) {
+  CatalogResponse renew(LeaseList renewal) {
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
-    for (LeaseRef reference : references) {
+    for (LeaseRef reference : renewal.getLeasesList()) {
       if (isHeld(reference)) {
+        if (renewal.getFinishingLeaseIdsList().contains(reference.getLeaseId())) {
+          finishingLeaseIds.add(reference.getLeaseId());
+        } else {
+          finishingLeaseIds.remove(reference.getLeaseId());
+        }
         leasesByExtentId.computeIfPresent(
             reference.getExtentId(),
             (_, lease) ->
@@ -51,6 +61,11 @@ final class LeaseManager {
       }
     }
     return response.build();
+  }
+
+  /** Returns whether the lease's worker expects its copy to end within seconds. */
+  boolean isFinishing(long leaseId) {
+    return finishingLeaseIds.contains(leaseId);
   }
 
   boolean isHeld(LeaseRef reference) {
@@ -71,6 +86,8 @@ final class LeaseManager {
                         .build())
             .toList();
     ended.forEach(this::revoke);
+    finishingLeaseIds.retainAll(
+        leasesByExtentId.values().stream().map(Lease::leaseId).collect(Collectors.toSet()));
   }
 
   private boolean hasEnded(Lease lease, long nowNanos) {

@@ -25,9 +25,12 @@ final class TaskPlanner {
   /** A sealed extent that has been pending for longer shows a backlog, which goes first. */
   private static final Duration MAX_BACKLOG_AGE_FOR_STREAMS = Duration.ofSeconds(5);
 
+  private static final Duration FINISHING_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
   private final LeasePlanner leasePlanner;
+  private final LeaseManager leases;
   private final ExtentBackoff backoff;
   private final OpenExtentReports reports;
   private final String homeRegion;
@@ -35,9 +38,11 @@ final class TaskPlanner {
   TaskPlanner(
       LeaderEnvironment environment,
       LeasePlanner leasePlanner,
+      LeaseManager leases,
       ExtentBackoff backoff,
       OpenExtentReports reports,
       String homeRegion) {
+    this.leases = leases;
     this.reports = reports;
     this.backoff = backoff;
     this.environment = environment;
@@ -100,9 +105,13 @@ final class TaskPlanner {
             : environment.settings().repairDelay();
     List<Replica> failed =
         listFailedReplicas(row, isAwaited ? Duration.ZERO : delay, silentReplicaIds);
-    return !failed.isEmpty() && canRepairInPlace(row, failed)
-        ? createTimedTask(row, Action.PREEMPT, 0)
-        : Optional.empty();
+    if (failed.isEmpty() || !canRepairInPlace(row, failed)) {
+      return Optional.empty();
+    }
+    boolean waitsForCopy = !isAwaited && leases.isFinishing(row.getLease().getLeaseId());
+    long recheckMillis =
+        environment.getScheduler().getEpochMillis() + FINISHING_CHECK_INTERVAL.toMillis();
+    return createTimedTask(row, Action.PREEMPT, waitsForCopy ? recheckMillis : 0);
   }
 
   /** A pending extent tries the headroom of full disks only once, since it can go home instead. */

@@ -49,6 +49,9 @@ final class TaskRunner {
   private static final int MAX_COMPLETION_ATTEMPTS = 10;
   private static final Duration COMPLETION_RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** A repair waits this long for a copy home, whose bytes would otherwise cross the link twice. */
+  private static final Duration MAX_FINISHING_TIME = Duration.ofSeconds(20);
+
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final ExtentCopier copier;
@@ -100,9 +103,14 @@ final class TaskRunner {
   void renewLeases() {
     Map<Integer, LeaseList.Builder> leasesByShardId = new TreeMap<>();
     for (LeaseRef lease : copiesByLease.keySet()) {
-      leasesByShardId
-          .computeIfAbsent(ExtentIds.getShardId(lease.getExtentId()), _ -> LeaseList.newBuilder())
-          .addLeases(lease);
+      LeaseList.Builder leases =
+          leasesByShardId.computeIfAbsent(
+              ExtentIds.getShardId(lease.getExtentId()), _ -> LeaseList.newBuilder());
+      leases.addLeases(lease);
+      copier
+          .estimateRemainingTime(lease.getExtentId())
+          .filter(remaining -> remaining.compareTo(MAX_FINISHING_TIME) <= 0)
+          .ifPresent(_ -> leases.addFinishingLeaseIds(lease.getLeaseId()));
     }
     leasesByShardId.forEach(
         (shardId, leases) ->

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   private final StorageClient client;
   private final ClusterExtentReader reader;
   private final Map<String, TransferQueue> queuesByRegion = new HashMap<>();
+  private final Map<Long, Transfer> transfersByExtentId = new HashMap<>();
 
   public PipelinedExtentCopier(RpcClient rpc, ClusterExtentReader reader) {
     this.rpc = rpc;
@@ -133,6 +135,12 @@ public final class PipelinedExtentCopier implements ExtentCopier {
                 }
               }
             });
+  }
+
+  @Override
+  public Optional<Duration> estimateRemainingTime(long extentId) {
+    return Optional.ofNullable(transfersByExtentId.get(extentId))
+        .flatMap(transfer -> transfer.estimateRemainingTime(scheduler.getNanoTime()));
   }
 
   private List<Unit> createRewriteUnits(
@@ -285,10 +293,12 @@ public final class PipelinedExtentCopier implements ExtentCopier {
 
   private <T> void runTransfer(
       ExtentLocation source, Transfer transfer, CompletableFuture<T> result, @Nullable T value) {
+    transfersByExtentId.put(source.getExtentId(), transfer);
     transfer
         .getResult()
         .whenComplete(
             (_, failure) -> {
+              transfersByExtentId.remove(source.getExtentId(), transfer);
               if (failure == null) {
                 result.complete(value);
               } else {

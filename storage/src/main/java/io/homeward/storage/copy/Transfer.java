@@ -1,5 +1,6 @@
 package io.homeward.storage.copy;
 
+import com.google.common.collect.EvictingQueue;
 import io.homeward.common.Futures;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.AppendStatus;
@@ -14,6 +15,8 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,6 +36,9 @@ final class Transfer {
   private static final CallOptions APPEND_OPTIONS =
       new CallOptions(TrafficClass.WRITE, Duration.ofSeconds(15));
 
+  private static final int RATE_SAMPLE_COUNT = 4;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(4);
+
   private final StorageClient client;
   private final long extentId;
   private final List<Replica> targets;
@@ -43,6 +49,9 @@ final class Transfer {
 
   /** Completes once the last started unit has been sent or dropped. */
   private CompletableFuture<?> lastSend = CompletableFuture.completedFuture(null);
+
+  /** When the last few units ended, after the start of the first. */
+  private final Queue<Long> progressNanos = EvictingQueue.create(RATE_SAMPLE_COUNT);
 
   private int nextUnitIndex;
   private long nextOffset;
@@ -113,6 +122,24 @@ final class Transfer {
 
   long getInFlightBytes() {
     return inFlightBytes;
+  }
+
+  /** Records the start of the first unit, or the end of any. */
+  void recordProgress(long nowNanos) {
+    progressNanos.add(nowNanos);
+  }
+
+  boolean hasStarted() {
+    return nextUnitIndex > 0;
+  }
+
+  /** Returns nothing for a transfer that has not started, or has stalled. */
+  Optional<Duration> estimateRemainingTime(long nowNanos) {
+    if (progressNanos.stream().allMatch(nanos -> nowNanos - nanos > STALL_TIMEOUT.toNanos())) {
+      return Optional.empty();
+    }
+    long unitNanos = (nowNanos - progressNanos.element()) / Math.max(1, progressNanos.size() - 1);
+    return Optional.of(Duration.ofNanos(unitNanos).multipliedBy(units.size() - syncedUnitCount));
   }
 
   boolean hasNextUnit() {

@@ -46,9 +46,13 @@ final class TransferQueue {
       long unitBytes = transfer.getNextUnitBytes();
       long startNanos = scheduler.getNanoTime();
       inFlightBytes += unitBytes;
+      if (!transfer.hasStarted()) {
+        transfer.recordProgress(startNanos);
+      }
       transfer
           .startNextUnit()
-          .thenAcceptAsync(isSynced -> finishUnit(unitBytes, startNanos, isSynced), scheduler);
+          .thenAcceptAsync(
+              isSynced -> finishUnit(transfer, unitBytes, startNanos, isSynced), scheduler);
     }
   }
 
@@ -66,8 +70,9 @@ final class TransferQueue {
     return transfers.isEmpty() ? null : transfers.getFirst();
   }
 
-  private void finishUnit(long unitBytes, long startNanos, boolean isSynced) {
+  private void finishUnit(Transfer transfer, long unitBytes, long startNanos, boolean isSynced) {
     if (isSynced) {
+      transfer.recordProgress(scheduler.getNanoTime());
       boolean isWindowInUse = inFlightBytes >= window.getBytes() / 2;
       window.recordCompletion(unitBytes, startNanos, scheduler.getNanoTime(), isWindowInUse);
     }
