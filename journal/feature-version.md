@@ -16,9 +16,11 @@ older replica applied the first and dropped the second.
 | Walk the parsed message by reflection | Generic, but `getAllFields` builds a sorted map for each nested message. |
 | Scan the encoded bytes against tables built from the descriptors | Generic, and allocates only the input stream. Chosen. |
 
-Only the last was built. Followers scan on JRaft's thread, not on the shard's event loop. The leader
-scans before it logs: it applies its own parsed copy, and protobuf keeps unknown fields, so one
-request from a newer gateway would otherwise stop the four other voters for good.
+Only the last was built. A 95-byte PutObject command takes 160 to 230 ns to scan and 270 to 390 ns
+to parse (thread CPU time, four warm rounds of 2 million, on a loaded AMD EPYC). Followers scan on
+JRaft's thread, not on the shard's event loop. The leader scans before it logs: it applies its own
+parsed copy, and protobuf keeps unknown fields, so one request from a newer gateway would otherwise
+stop the four other voters for good.
 
 ## Raising the version
 
