@@ -22,6 +22,12 @@ import org.slf4j.LoggerFactory;
 public final class QuicSession {
   private static final Logger LOG = LoggerFactory.getLogger(QuicSession.class);
 
+  /**
+   * Half of what RFC 9001, appendix B.1, allows under one AES-GCM key for small packets. Netty
+   * cannot start a key update, so a new session replaces this one.
+   */
+  private static final long MAX_PACKET_COUNT = 1L << 27;
+
   private final QuicTransport transport;
   private final QuicChannel channel;
   private final BatchExchange exchange;
@@ -99,6 +105,10 @@ public final class QuicSession {
     }
     Future<QuicConnectionPathStats> statistics = channel.collectPathStats(0);
     if (statistics.isSuccess()) {
+      if (statistics.getNow().sent() > MAX_PACKET_COUNT) {
+        close();
+        return;
+      }
       exchange.setRoundTripNanos(statistics.getNow().rtt());
     }
     if (expectedNodeId.isPresent()) {
