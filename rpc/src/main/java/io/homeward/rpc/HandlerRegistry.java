@@ -10,6 +10,7 @@ import io.homeward.rpc.auth.RefusalException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +19,9 @@ final class HandlerRegistry implements RpcServer {
   private static final Logger LOG = LoggerFactory.getLogger(HandlerRegistry.class);
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(
-      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+      RpcMethod<Q, R> method, @Nullable Scheduler scheduler, PayloadHandler<Q, R> handler) {
     CompletableFuture<Envelope<R>> invoke(int sourceNodeId, Envelope<Q> request) {
-      return scheduler.isCurrentThread()
+      return scheduler == null || scheduler.isCurrentThread()
           ? invokeHere(sourceNodeId, request)
           : Futures.startOn(scheduler, () -> invokeHere(sourceNodeId, request));
     }
@@ -56,8 +57,18 @@ final class HandlerRegistry implements RpcServer {
   @Override
   public <Q extends MessageLite, R extends MessageLite> void registerWithPayload(
       RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
-    if (registrations.putIfAbsent(method.id(), new Registration<>(method, scheduler, handler))
-        != null) {
+    addRegistration(new Registration<>(method, scheduler, handler));
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerOnAnyThread(
+      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+    addRegistration(new Registration<>(method, null, handler));
+  }
+
+  private void addRegistration(Registration<?, ?> registration) {
+    RpcMethod<?, ?> method = registration.method();
+    if (registrations.putIfAbsent(method.id(), registration) != null) {
       throw new IllegalStateException(
           "Method id=%d (%s) is already registered".formatted(method.id(), method.name()));
     }

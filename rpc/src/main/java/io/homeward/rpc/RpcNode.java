@@ -123,6 +123,12 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     handlers.registerWithPayload(method, scheduler, handler);
   }
 
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerOnAnyThread(
+      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+    handlers.registerOnAnyThread(method, scheduler, handler);
+  }
+
   /** Closes all connections. Must not run on an event loop. */
   @Override
   public void close() {

@@ -22,6 +22,15 @@ public interface RpcServer {
   <Q extends MessageLite, R extends MessageLite> void registerWithPayload(
       RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler);
 
+  /**
+   * Invokes the thread-safe {@code handler} on the thread that received the call, or else on {@code
+   * scheduler}.
+   */
+  default <Q extends MessageLite, R extends MessageLite> void registerOnAnyThread(
+      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+    registerWithPayload(method, scheduler, handler);
+  }
+
   default <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, Scheduler scheduler, Handler<Q, R> handler) {
     registerWithPayload(

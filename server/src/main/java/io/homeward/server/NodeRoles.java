@@ -79,7 +79,7 @@ final class NodeRoles {
             services.cluster().getGroups(),
             services.shardLoops().stream().map(this::createShardLoop).toList(),
             config.index());
-    index.start(services.rpcServer());
+    index.start(services.rpcServer(), services.eventLoops().getSchedulers());
     services.cluster().publishSettings(config.toSharedSettings());
     shutdown.addAsync("index", index::shutDown);
   }

@@ -7,7 +7,6 @@ import io.homeward.cluster.GroupRegistry;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
-import io.homeward.common.load.LoopDelayProbe;
 import io.homeward.consensus.GroupHost;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Shard;
@@ -19,9 +18,10 @@ import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcServer;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +47,8 @@ public final class IndexNode {
   private final List<ShardLoop> loops;
   private final IndexSettings settings;
   private final Scheduler scheduler;
-  private final List<LoopDelayProbe> loopDelays;
-  private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
+
+  private final Map<Integer, HostedShard> shardsById = new ConcurrentSkipListMap<>();
   private CompletableFuture<?> removals = CompletableFuture.completedFuture(null);
   private Cancellable mapSubscription = () -> {};
   private int openedCount;
@@ -66,22 +66,33 @@ public final class IndexNode {
     this.loops = List.copyOf(loops);
     this.settings = settings;
     scheduler = loops.getFirst().router().getScheduler();
-    loopDelays =
-        loops.stream()
-            .map(loop -> new LoopDelayProbe(loop.router().getScheduler(), _ -> {}))
-            .toList();
   }
 
-  /** Returns at once. Requests wait, briefly, until their shard has a leader. */
+  /** Like {@link #start(RpcServer, List)}, for connections on the shards' own loops. */
   public void start(RpcServer rpcServer) {
+    start(rpcServer, List.of());
+  }
+
+  /**
+   * Returns at once. Requests wait, briefly, until their shard has a leader.
+   *
+   * @param connectionLoops receive the requests, and pass each straight to its shard's loop
+   */
+  public void start(RpcServer rpcServer, List<? extends Scheduler> connectionLoops) {
+    var delays =
+        new LoopDelays(
+            Stream.concat(
+                    loops.stream().map(loop -> loop.router().getScheduler()),
+                    connectionLoops.stream())
+                .toList());
     ClusterView view = loops.getFirst().router().getClusterView();
     scheduler.dispatch(
         () -> {
           mapSubscription = view.addListener(scheduler, _ -> followMap(view.getSnapshot()));
           followMap(view.getSnapshot());
         });
-    rpcServer.registerWithPayload(
-        IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message()));
+    rpcServer.registerOnAnyThread(
+        IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message(), delays));
     rpcServer.register(IndexMethods.GET_LEADERS, scheduler, (_, _) -> getLeaders());
   }
 
@@ -100,25 +111,17 @@ public final class IndexNode {
         });
   }
 
-  private CompletableFuture<Envelope<ShardResponse>> callShard(ShardRequest request) {
+  private CompletableFuture<Envelope<ShardResponse>> callShard(
+      ShardRequest request, LoopDelays delays) {
     HostedShard shard = shardsById.get(request.getShardId());
     if (shard == null) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
     }
     long arrivalNanos = scheduler.getNanoTime();
-    long loopDelayNanos = pollLoopDelayNanos(arrivalNanos);
+    long loopDelayNanos = delays.pollNanos(arrivalNanos);
     return shard
         .call(replica -> replica.handleRequest(request))
         .thenApply(response -> addDelays(response, arrivalNanos, loopDelayNanos));
-  }
-
-  /** A request has passed the loop of its connection and the first loop before it is seen here. */
-  private long pollLoopDelayNanos(long nowNanos) {
-    long maxNanos = 0;
-    for (LoopDelayProbe probe : loopDelays) {
-      maxNanos = Math.max(maxNanos, probe.pollNanos(nowNanos));
-    }
-    return maxNanos;
   }
 
   private Envelope<ShardResponse> addDelays(

@@ -99,7 +99,7 @@ final class BenchmarkNode implements AutoCloseable {
             },
             shardLoops,
             IndexSettings.DEFAULTS);
-    indexNode.start(rpc);
+    indexNode.start(rpc, networkLoops.getSchedulers());
     var router = new IndexRouter(rpc.getClient(loops.getScheduler(SHARD_COUNT)), view, health);
     client = new ShardedIndexClient(router, meters);
   }
