@@ -7,7 +7,7 @@ are in the other journal entries.
 ## Figures
 
 One otherwise idle virtual machine with 32 AMD EPYC cores and one disk. Three runs, alternating with
-commit `0ab8b3a`, whose figures and command are in [performance.md](../docs/performance.md#the-main-job).
+commit `0ab8b3a`, whose figures and command are in [measurements-0.1.0.md](measurements-0.1.0.md#the-main-job).
 Latencies are milliseconds over the round trip. No request failed, and no answer was wrong.
 
 | Measure | Run 1 | Run 2 | Run 3 |
