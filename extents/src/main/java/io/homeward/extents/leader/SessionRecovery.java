@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Settles the extents of a session that has ended. Once every shard has fenced the session, its
@@ -16,6 +18,7 @@ import java.util.function.IntFunction;
  * two leaders at once.
  */
 final class SessionRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionRecovery.class);
   private static final int EXTENTS_PER_ROUND = 8;
 
   private final LeaderEnvironment environment;
@@ -61,7 +64,7 @@ final class SessionRecovery {
                   RecoverExtent.newBuilder().setExtentId(extentId).addAllOwnedRanges(owned);
               return log.propose(CatalogCommand.newBuilder().setRecoverExtent(recover));
             })
-        .thenApply(_ -> null);
+        .thenRun(() -> LOG.debug("Recovered extentId={}", "%016x".formatted(extentId)));
   }
 
   private <T> CompletableFuture<List<T>> callAllShards(IntFunction<CompletableFuture<T>> call) {

@@ -36,11 +36,12 @@ class GatewayFailureIT {
           "--set", "extents.session_timeout=10s",
           "--set", "extents.grace_period=5s",
           "--set", "extents.erase_deadline=10s",
+          "--set", "sin:log.debug_loggers=io.homeward.extents.leader.SessionRecovery",
           "--set", "usw-2:log.debug_loggers=io.homeward.gateway.upload.Upload",
           "--set", "usw-2:gateway.extent_idle_timeout=1h",
           "--set", "usw-2:gateway.max_extent_age=1h");
 
-  /** Seals no extent by time, so its bytes get home only after a recovery or a shutdown. */
+  /** Seals no extent by time, so only a recovery or a shutdown seals them. */
   private static final String GATEWAY = "usw-2";
 
   private static final int SIZE = 3_000_000;
@@ -210,10 +211,19 @@ class GatewayFailureIT {
         .count();
   }
 
+  /** The marker can be HOME before that, within the home prefix of its open extent. */
   private static void waitForRecovery() {
+    String message = "Recovered extentId=" + CLUSTER.locate("marker").at("/extents/0/id").asText();
     waitUntil(
         "the failed gateway's extents to be recovered",
-        () -> assertThat(CLUSTER.locate("marker").required("state").asText()).isEqualTo("HOME"));
+        () -> {
+          var logs = new StringBuilder();
+          for (String nodeName : CLUSTER.listNodeNames("sin")) {
+            logs.append(CLUSTER.readLog(nodeName));
+          }
+          assertThat(logs.indexOf(message)).as(message).isNotNegative();
+          assertThat(CLUSTER.locate("marker").required("state").asText()).isEqualTo("HOME");
+        });
   }
 
   private static void assertEachKeyIsWhole() {
