@@ -68,6 +68,15 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  Path getPath() {
+    return path;
+  }
+
+  /** Opens another directory of the same node, such as one on a further disk. */
+  synchronized DataDirectory openSibling(Path siblingPath) throws IOException {
+    return open(siblingPath, identity.clusterId(), identity.nodeId());
+  }
+
   /** Returns the subdirectory of one module, which survives a power loss from now on. */
   public Path createSubdirectory(String name) throws IOException {
     Path subdirectory = path.resolve(name);

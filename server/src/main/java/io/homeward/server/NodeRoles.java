@@ -17,7 +17,7 @@ import io.homeward.s3.S3Server;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.storage.ExtentStream;
-import io.homeward.storage.disk.FileSystemDisk;
+import io.homeward.storage.disk.Disk;
 import io.homeward.storage.node.StorageNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -43,9 +43,12 @@ final class NodeRoles {
 
   Supplier<DiskUsage> startStorage() throws IOException {
     NodeLoop loop = services.getStorageLoop();
-    var disk =
-        new FileSystemDisk(services.directory().createSubdirectory("extents"), loop.scheduler());
-    disk.setProtectedBytes(() -> services.groupHost().getDiskSpace().getProtectedBytes());
+    Disk disk =
+        shutdown
+            .add(
+                "storage directories",
+                new StorageDirectories(services.directory(), config.storage(), loop.scheduler()))
+            .openDisk(() -> services.groupHost().getDiskSpace().getProtectedBytes());
     StorageNode storage =
         StorageNode.start(
                 disk,

@@ -2,7 +2,10 @@ package io.homeward.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The tunables of the storage role.
@@ -14,16 +17,27 @@ import java.time.Duration;
  * @param scrubBytesPerSecond the most that the scrubber reads
  * @param scrubPause the least time between two passes of the scrubber
  * @param cacheRetention how long another region's bytes may stay in the read cache
+ * @param directories where new replicas go, one for each data disk; if empty, the data directory
+ * @param journalDirectory where the journal goes. On a device of its own, its syncs do not wait for
+ *     copies, compaction or deletions. See journal/data-disks.md.
  */
 public record StorageSettings(
     long capacityBytes,
     Duration syncInterval,
     long scrubBytesPerSecond,
     Duration scrubPause,
-    Duration cacheRetention) {
+    Duration cacheRetention,
+    List<Path> directories,
+    Optional<Path> journalDirectory) {
   public static final StorageSettings DEFAULTS =
       new StorageSettings(
-          0, Duration.ofMillis(2), 16 << 20, Duration.ofSeconds(30), Duration.ofMinutes(10));
+          0,
+          Duration.ofMillis(2),
+          16 << 20,
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(10),
+          List.of(),
+          Optional.empty());
 
   public StorageSettings {
     checkArgument(capacityBytes >= 0, "capacityBytes=%s must not be negative", capacityBytes);
@@ -37,11 +51,23 @@ public record StorageSettings(
 
   public StorageSettings withCapacityBytes(long bytes) {
     return new StorageSettings(
-        bytes, syncInterval, scrubBytesPerSecond, scrubPause, cacheRetention);
+        bytes,
+        syncInterval,
+        scrubBytesPerSecond,
+        scrubPause,
+        cacheRetention,
+        directories,
+        journalDirectory);
   }
 
   public StorageSettings withSyncInterval(Duration interval) {
     return new StorageSettings(
-        capacityBytes, interval, scrubBytesPerSecond, scrubPause, cacheRetention);
+        capacityBytes,
+        interval,
+        scrubBytesPerSecond,
+        scrubPause,
+        cacheRetention,
+        directories,
+        journalDirectory);
   }
 }

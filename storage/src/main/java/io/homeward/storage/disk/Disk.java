@@ -49,8 +49,11 @@ public interface Disk {
 
   CompletableFuture<Long> getFileSize(String name);
 
-  /** Returns the free space of the device, which other programs may share. */
+  /** Returns the free space of the device, which other programs may share. Fails if it is gone. */
   CompletableFuture<Long> getUsableBytes();
+
+  /** Has {@code listener} called with the name of each file whose device is found to be gone. */
+  default void setLossListener(Consumer<String> listener) {}
 
   /** Returns a writer that opens or creates the file on its first operation. */
   FileWriter openWriter(String name, WriteMode mode);

@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +29,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +49,8 @@ public final class FileSystemDisk implements Disk {
   private final Path directory;
   private final Scheduler scheduler;
   private final boolean usesDirectIo;
-  private volatile LongSupplier protectedBytes = () -> 0;
+  private final @Nullable Object directoryKey;
+  private volatile LongUnaryOperator spaceLimit = LongUnaryOperator.identity();
   private final Executor urgentExecutor = createExecutor("disk-journal", 1);
   private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
   private final Executor readExecutor = createExecutor("disk-read", READER_THREAD_COUNT);
@@ -69,6 +72,7 @@ public final class FileSystemDisk implements Disk {
     this.scheduler = scheduler;
     try {
       DurableFiles.createDirectories(this.directory);
+      directoryKey = readDirectoryKey();
       usesDirectIo = prefersDirectIo && supportsDirectIo();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the storage directory=" + directory, e);
@@ -127,16 +131,25 @@ public final class FileSystemDisk implements Disk {
     return submit(readExecutor, () -> Files.size(directory.resolve(name)));
   }
 
-  /** Hides part of the device's free space, which the node's index needs. */
-  public void setProtectedBytes(LongSupplier bytes) {
-    protectedBytes = bytes;
+  /** {@code limit} turns the device's free space into the part that this directory may use. */
+  public void setSpaceLimit(LongUnaryOperator limit) {
+    spaceLimit = limit;
   }
 
   @Override
   public CompletableFuture<Long> getUsableBytes() {
     return submit(
         readExecutor,
-        () -> Math.max(0, directory.toFile().getUsableSpace() - protectedBytes.getAsLong()));
+        () -> {
+          if (!Objects.equals(directoryKey, readDirectoryKey())) {
+            throw new IOException("Another directory has replaced directory=" + directory);
+          }
+          return Math.max(0, spaceLimit.applyAsLong(directory.toFile().getUsableSpace()));
+        });
+  }
+
+  private @Nullable Object readDirectoryKey() throws IOException {
+    return Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
   }
 
   @Override

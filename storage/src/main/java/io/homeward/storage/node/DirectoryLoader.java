@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the replicas of a storage directory at start-up. Each replica that was open is cut to its
  * verified prefix, extended from the journal and sealed, so it never takes another append.
+ *
+ * <p>While a disk is absent, the journal can recreate the start of a replica on another one. Of a
+ * replica's files, the longest therefore counts.
  */
 final class DirectoryLoader {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryLoader.class);
@@ -73,8 +76,10 @@ final class DirectoryLoader {
     for (String name : names) {
       switch (FileName.parse(name)) {
         case FileName.Format format -> checkFormat(format);
-        case FileName.SealedReplica(var id, var length) ->
-            replicas.computeIfAbsent(id, StoredReplica::new).sealedLength = length;
+        case FileName.SealedReplica(var id, var length) -> {
+          StoredReplica replica = replicas.computeIfAbsent(id, StoredReplica::new);
+          replica.sealedLength = Math.max(replica.sealedLength, length);
+        }
         case FileName.OpenReplica(var id) -> openFiles.add(id);
         case FileName.JournalSegment segment -> segments.add(segment);
         case FileName.Cache _, FileName.Free _ -> temporaryFiles.add(name);
@@ -133,11 +138,8 @@ final class DirectoryLoader {
 
   private CompletableFuture<Void> recoverReplica(ReplicaId id) {
     String name = new FileName.OpenReplica(id).toString();
-    if (replicas.containsKey(id)) {
+    if (replicas.containsKey(id) && !openFiles.contains(id)) {
       // The file was sealed after its last flush, so the journal has nothing to add.
-      if (openFiles.contains(id)) {
-        LOG.warn("Ignoring file={}, since the replica is also present as a sealed file", name);
-      }
       return CompletableFuture.completedFuture(null);
     }
     FileWriter file = disk.openWriter(name, WriteMode.SYNCED);
@@ -218,9 +220,16 @@ final class DirectoryLoader {
             Buffers.copyOf(entry.data().nioBuffer((int) presentLength, (int) newLength)));
       }
     }
+    StoredReplica sealed = replicas.get(id);
+    if (sealed != null && sealed.sealedLength >= writer.getLength()) {
+      writer.discard();
+      return;
+    }
     replayFlushes.add(writer.flush());
     writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
-    replicas.computeIfAbsent(id, StoredReplica::new).writer = writer;
+    var replica = new StoredReplica(id);
+    replica.writer = writer;
+    replicas.put(id, replica);
   }
 
   private NavigableMap<ReplicaId, StoredReplica> finishLoading() {

@@ -216,6 +216,13 @@ final class Journal {
     segment.file.delete().whenComplete((_, _) -> segmentCount--);
   }
 
+  /** Has every journaled append written to its replica's file. Retired segments already do. */
+  void flushActiveSegment() {
+    if (activeSegment != null) {
+      List.copyOf(activeSegment.writers).forEach(ReplicaWriter::flush);
+    }
+  }
+
   /** Deletes the segments that no recent append has overwritten. */
   void expireSegments() {
     if (!isBusy && activeSegment != null && isExpired(activeSegment)) {

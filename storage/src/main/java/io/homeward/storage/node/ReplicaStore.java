@@ -78,6 +78,27 @@ final class ReplicaStore {
         attachWriter(replica, replica.writer);
       }
     }
+    disk.setLossListener(this::handleLostFile);
+  }
+
+  private void handleLostFile(String name) {
+    switch (FileName.parse(name)) {
+      case FileName.OpenReplica(var id) -> markReplicaLost(id);
+      case FileName.SealedReplica(var id, _) -> markReplicaLost(id);
+      case FileName.JournalSegment _ -> journal.flushActiveSegment();
+      default -> {}
+    }
+  }
+
+  /** The inventory reports the replica as corrupt, and so has it repaired. */
+  private void markReplicaLost(ReplicaId id) {
+    StoredReplica replica = replicas.get(id);
+    if (replica != null) {
+      replica.isCorrupt = true;
+      if (replica.writer != null) {
+        replica.writer.seal(AppendStatus.APPEND_STATUS_IO_ERROR);
+      }
+    }
   }
 
   SpaceLedger getSpace() {

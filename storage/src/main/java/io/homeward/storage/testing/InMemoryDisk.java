@@ -60,6 +60,7 @@ public final class InMemoryDisk implements Disk {
   private long deviceSize = Long.MAX_VALUE;
   private boolean isFailingWrites;
   private boolean hasPower = true;
+  private boolean hasDirectory = true;
   private int syncCount;
 
   public InMemoryDisk(Scheduler scheduler, RandomGenerator random) {
@@ -107,6 +108,20 @@ public final class InMemoryDisk implements Disk {
     this.isFailingWrites = isFailingWrites;
   }
 
+  /** Deletes all files with their directory. Writes still succeed, as they do to an open file. */
+  public void deleteDirectory() {
+    hasDirectory = false;
+    files.clear();
+    durableFiles.clear();
+  }
+
+  private <T> T requireDirectory(T result) throws NoSuchFileException {
+    if (!hasDirectory) {
+      throw new NoSuchFileException(".");
+    }
+    return result;
+  }
+
   public int getSyncCount() {
     return syncCount;
   }
@@ -133,7 +148,7 @@ public final class InMemoryDisk implements Disk {
 
   @Override
   public CompletableFuture<List<String>> listFiles() {
-    return runLater(this::getFileNames);
+    return runLater(() -> requireDirectory(getFileNames()));
   }
 
   @Override
@@ -143,7 +158,7 @@ public final class InMemoryDisk implements Disk {
 
   @Override
   public CompletableFuture<Long> getUsableBytes() {
-    return runLater(() -> deviceSize - getUsedBytes());
+    return runLater(() -> requireDirectory(deviceSize - getUsedBytes()));
   }
 
   @Override

@@ -1,0 +1,77 @@
+package io.homeward.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.common.EventLoops;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.server.config.RecordBinder;
+import io.homeward.server.config.Section;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.disk.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StorageDirectoriesTest {
+  @AutoClose private final EventLoops loops = new EventLoops("test", 1);
+  @TempDir private Path root;
+
+  private List<String> listFiles(Map<String, String> values) throws IOException {
+    Scheduler scheduler = loops.getScheduler(0);
+    StorageSettings settings =
+        new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
+    try (var data = DataDirectory.open(root.resolve("data"), "cluster", 1);
+        var directories = new StorageDirectories(data, settings, scheduler)) {
+      Disk disk = directories.openDisk(() -> 0);
+      return Futures.startOn(scheduler, disk::listFiles).join();
+    }
+  }
+
+  @Test
+  void readsDirectoriesThatHaveLeftTheConfiguration() throws IOException {
+    listFiles(Map.of("directories", "a, b", "journal_directory", "journal"));
+    List<String> names = List.of("data", "a", "b", "journal");
+    for (String name : names) {
+      Files.createFile(root.resolve(name).resolve("extents").resolve(name));
+    }
+
+    assertThat(listFiles(Map.of())).containsExactlyInAnyOrderElementsOf(names);
+    Files.move(root.resolve("b"), root.resolve("unmounted"));
+    assertThat(listFiles(Map.of())).containsExactlyInAnyOrder("data", "a", "journal");
+    assertThat(root.resolve("b")).doesNotExist();
+  }
+
+  @Test
+  void raisesTheFormatVersionOnlyForFurtherDirectories() throws IOException {
+    Path identity = root.resolve("data").resolve(DataDirectory.IDENTITY_FILE_NAME);
+
+    listFiles(Map.of("directories", "data"));
+    assertThat(identity).content().containsPattern("format_version: .?1");
+    listFiles(Map.of("journal_directory", "journal"));
+    assertThat(identity).content().containsPattern("format_version: .?2");
+  }
+
+  @Test
+  void refusesTheDirectoryOfAnotherNode() throws IOException {
+    DataDirectory.open(root.resolve("a"), "cluster", 2).close();
+
+    assertThatThrownBy(() -> listFiles(Map.of("directories", "a,b")))
+        .hasMessageContaining("belongs to node_id=2");
+  }
+
+  @Test
+  void startsWithoutAnUnusableDirectoryUnlessItIsTheOnlyOne() throws IOException {
+    Files.createFile(root.resolve("file"));
+
+    assertThat(listFiles(Map.of("directories", "file/a,b"))).isEmpty();
+    assertThatThrownBy(() -> listFiles(Map.of("directories", "file/a")))
+        .hasMessageContaining("None of storage.directories");
+  }
+}

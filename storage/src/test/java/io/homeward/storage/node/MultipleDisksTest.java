@@ -1,0 +1,245 @@
+package io.homeward.storage.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.protocol.storage.AppendRequest;
+import io.homeward.protocol.storage.AppendStatus;
+import io.homeward.protocol.storage.ListReplicasRequest;
+import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.protocol.storage.ReadStatus;
+import io.homeward.storage.Placements;
+import io.homeward.storage.StorageSettings;
+import io.homeward.storage.disk.DiskSet;
+import io.homeward.storage.testing.InMemoryDisk;
+import io.homeward.testkit.SimulatedScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node with a journal disk and two data disks. */
+class MultipleDisksTest {
+  private static final int JOURNAL = 0;
+  private static final int SMALL_BYTES = 10_000;
+  private static final int LARGE_BYTES = 1_200_000;
+
+  private final SimulatedScheduler scheduler = new SimulatedScheduler();
+  private final Random random = new Random(1);
+  private final byte[] content = new byte[2 * LARGE_BYTES];
+  private final List<InMemoryDisk> disks = new ArrayList<>();
+  private int firstWritableIndex = 1;
+  private ReplicaStore store;
+  private ReplicaReadService reads;
+
+  @BeforeEach
+  void startWithEmptyDisks() {
+    random.nextBytes(content);
+    for (int i = 0; i < 3; i++) {
+      disks.add(createDisk());
+    }
+    startNode();
+  }
+
+  private InMemoryDisk createDisk() {
+    return new InMemoryDisk(scheduler, random);
+  }
+
+  private void startNode() {
+    List<DiskSet.Member> members = new ArrayList<>();
+    for (InMemoryDisk disk : disks) {
+      int index = members.size();
+      disk.setDeviceSize(8L << 30);
+      members.add(
+          new DiskSet.Member("disk-" + index, disk, index >= firstWritableIndex, index == JOURNAL));
+    }
+    var disk = new DiskSet(members, scheduler);
+    var meters = new SimpleMeterRegistry();
+    store =
+        new ReplicaStore(
+            disk,
+            scheduler,
+            scheduler.await(DirectoryLoader.loadReplicas(disk, scheduler)),
+            scheduler.await(disk.getUsableBytes()),
+            StorageSettings.DEFAULTS,
+            meters);
+    reads = new ReplicaReadService(store, disk, scheduler, meters);
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private void losePower() {
+    disks.replaceAll(disk -> disk.losePower(scheduler));
+  }
+
+  private void runPeriodicTasks() {
+    store.runPeriodicTasks();
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private AppendStatus append(int replicaId, int offset, int length) {
+    var request =
+        AppendRequest.newBuilder().setExtentId(1).setReplicaId(replicaId).setOffset(offset).build();
+    return scheduler
+        .await(store.append(request, Unpooled.wrappedBuffer(content, offset, length)))
+        .getStatus();
+  }
+
+  private void appendSuccessfully(int replicaId, int offset, int length) {
+    assertThat(append(replicaId, offset, length)).isEqualTo(AppendStatus.APPEND_STATUS_OK);
+  }
+
+  private ReadStatus readPrefix(int replicaId, int length) {
+    var request =
+        ReadRequest.newBuilder()
+            .setKey(Placements.createKey(1, replicaId))
+            .addRanges(Placements.createRange(0, length))
+            .build();
+    var response = scheduler.await(reads.handleRead(request));
+    ByteBuf payload = response.payload();
+    if (response.message().getStatus() == ReadStatus.READ_STATUS_OK) {
+      assertThat(ByteBufUtil.getBytes(payload)).isEqualTo(Arrays.copyOf(content, length));
+    }
+    payload.release();
+    return response.message().getStatus();
+  }
+
+  private long countFiles(int diskIndex, String pattern) {
+    return disks.get(diskIndex).getFileNames().stream()
+        .filter(name -> name.matches(pattern))
+        .count();
+  }
+
+  private int findDiskIndex(int replicaId) {
+    return countFiles(1, "(open|replica)-1-" + replicaId + "(-.*)?") > 0 ? 1 : 2;
+  }
+
+  @Test
+  void spreadsReplicasAndKeepsEveryByteAcrossAPowerLoss() {
+    for (int id = 0; id < 8; id++) {
+      appendSuccessfully(id, 0, LARGE_BYTES);
+      appendSuccessfully(id, LARGE_BYTES, SMALL_BYTES);
+    }
+
+    assertThat(disks.get(JOURNAL).getFileNames()).singleElement().asString().startsWith("journal-");
+    assertThat(List.of(countFiles(1, "open-.*"), countFiles(2, "open-.*"))).containsExactly(4L, 4L);
+    losePower();
+    startNode();
+    for (int id = 0; id < 8; id++) {
+      assertThat(readPrefix(id, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    }
+  }
+
+  @Test
+  void reportsBytesOfALostJournalAsMissing() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+
+    losePower();
+    disks.set(JOURNAL, createDisk());
+    startNode();
+
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    assertThat(readPrefix(0, LARGE_BYTES + 1)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+    assertThat(append(0, LARGE_BYTES, 1)).isEqualTo(AppendStatus.APPEND_STATUS_CLOSED);
+  }
+
+  @Test
+  void prefersTheLongerFileOfADiskThatReturns() {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    appendSuccessfully(0, SMALL_BYTES, LARGE_BYTES);
+    int index = findDiskIndex(0);
+    losePower();
+    InMemoryDisk absentDisk = disks.set(index, createDisk());
+    disks.get(index).deleteDirectory();
+
+    startNode();
+    assertThat(readPrefix(0, SMALL_BYTES + 1)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+    disks.set(index, absentDisk);
+
+    // The first start finds an open and a sealed file, and the second finds two sealed ones.
+    for (int i = 0; i < 2; i++) {
+      disks.replaceAll(disk -> disk.takeSnapshot(scheduler));
+      startNode();
+      assertThat(readPrefix(0, SMALL_BYTES + LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    }
+  }
+
+  @Test
+  void reportsReplicasOfAVanishedDiskAsCorruptAndAvoidsIt() {
+    IntStream.range(0, 4).forEach(id -> appendSuccessfully(id, 0, LARGE_BYTES));
+    List<Integer> lostIds =
+        IntStream.range(0, 4).filter(id -> findDiskIndex(id) == 1).boxed().toList();
+    store.sealReplica(new ReplicaId(1, lostIds.getFirst()));
+    runPeriodicTasks();
+
+    disks.get(1).deleteDirectory();
+    runPeriodicTasks();
+
+    var request = ListReplicasRequest.newBuilder().setOnlyCorrupt(true).build();
+    assertThat(store.listReplicas(request).getReplicasList())
+        .extracting(replica -> (int) replica.getKey().getReplicaId())
+        .isEqualTo(lostIds);
+    assertThat(append(lostIds.getLast(), LARGE_BYTES, SMALL_BYTES))
+        .isNotEqualTo(AppendStatus.APPEND_STATUS_OK);
+    IntStream.range(4, 8).forEach(id -> appendSuccessfully(id, 0, LARGE_BYTES));
+    assertThat(countFiles(2, "open-.*")).isEqualTo(6);
+  }
+
+  @Test
+  void keepsAppendsDurableAfterTheJournalVanishes() {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    appendSuccessfully(1, 0, SMALL_BYTES);
+
+    disks.get(JOURNAL).deleteDirectory();
+    runPeriodicTasks();
+    losePower();
+    startNode();
+    assertThat(readPrefix(0, SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+
+    appendSuccessfully(2, 0, SMALL_BYTES);
+    disks.get(JOURNAL).deleteDirectory();
+    runPeriodicTasks();
+    appendSuccessfully(2, SMALL_BYTES, SMALL_BYTES);
+    appendSuccessfully(2, 2 * SMALL_BYTES, SMALL_BYTES);
+    losePower();
+    disks.set(JOURNAL, createDisk());
+    startNode();
+    assertThat(readPrefix(2, 3 * SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @Test
+  void avoidsADiskAfterAFailedWrite() {
+    disks.get(1).setFailingWrites(true);
+
+    List<AppendStatus> statuses =
+        IntStream.range(0, 8).mapToObj(id -> append(id, 0, LARGE_BYTES)).toList();
+
+    assertThat(statuses).containsOnlyOnce(AppendStatus.APPEND_STATUS_IO_ERROR);
+    assertThat(countFiles(2, "open-.*")).isEqualTo(7);
+  }
+
+  @Test
+  void readsButNeverRefillsARetiredDisk() {
+    IntStream.range(0, 2).forEach(id -> appendSuccessfully(id, 0, LARGE_BYTES));
+    losePower();
+    firstWritableIndex = 2;
+    startNode();
+
+    for (int id = 0; id < 2; id++) {
+      assertThat(readPrefix(id, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+      store.deleteReplica(new ReplicaId(1, id));
+    }
+    runPeriodicTasks();
+    IntStream.range(2, 6).forEach(id -> appendSuccessfully(id, 0, LARGE_BYTES));
+
+    assertThat(countFiles(1, "(open|replica|free)-.*")).isZero();
+    assertThat(countFiles(2, "open-.*")).isEqualTo(4);
+  }
+}
