@@ -42,16 +42,18 @@ final class NodeRoles {
   }
 
   Supplier<DiskUsage> startStorage() throws IOException {
-    NodeLoop loop = services.getStorageLoop();
+    NodeLoop loop = services.copyLoop();
     Disk disk =
         shutdown
             .add(
                 "storage directories",
-                new StorageDirectories(services.directory(), config.storage(), loop.scheduler()))
+                new StorageDirectories(
+                    services.directory(), config.storage(), services.replicaScheduler()))
             .openDisk(() -> services.groupHost().getDiskSpace().getProtectedBytes());
     StorageNode storage =
         StorageNode.start(
                 disk,
+                services.replicaScheduler(),
                 services.rpcServer(),
                 loop.rpc(),
                 services.topology(),

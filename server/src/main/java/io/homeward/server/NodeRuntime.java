@@ -160,6 +160,10 @@ public final class NodeRuntime implements AutoCloseable {
     // Their threads start with their first task, so a node without the index role has none of them.
     EventLoops shardLoops = startLoops("shard", config.hasRole(NodeRole.INDEX) ? loopCount : 1);
     EventLoopScheduler consensusLoop = startLoops("consensus", 1).getScheduler(0);
+    // A node with one event loop has too few cores to gain from further threads.
+    boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
+    EventLoops replicaLoops = hasStorageThreads ? startLoops("storage", 1) : eventLoops;
+    EventLoops copyLoops = hasStorageThreads ? startLoops("copy", 1) : eventLoops;
     PeerDirectory allPeers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
     // A node that can list no neighbors coordinates its own links.
     @SuppressWarnings("UnnecessaryMethodReference") // The reference drops listPeers.
@@ -207,10 +211,13 @@ public final class NodeRuntime implements AutoCloseable {
     cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
 
     var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
+    List<NodeLoop> loops = createNodeLoops(eventLoops, rpc, cluster, topology);
     return new NodeServices(
         directory,
         eventLoops,
-        createNodeLoops(eventLoops, rpc, cluster, topology),
+        loops,
+        replicaLoops.getScheduler(0),
+        (hasStorageThreads ? createNodeLoops(copyLoops, rpc, cluster, topology) : loops).getFirst(),
         config.hasRole(NodeRole.INDEX)
             ? createNodeLoops(shardLoops, rpc, cluster, topology)
             : List.of(),

@@ -2,6 +2,7 @@ package io.homeward.server;
 
 import io.homeward.cluster.ClusterNode;
 import io.homeward.common.EventLoops;
+import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.rpc.RpcServer;
 import io.homeward.storage.StorageTopology;
@@ -11,24 +12,23 @@ import java.util.List;
 /**
  * What every node has, whatever its roles.
  *
+ * @param replicaScheduler owns the replicas and the disks, and acknowledges appends
+ * @param copyLoop runs relocations with their coding, and the read cache
  * @param shardLoops run only index shards, and are empty without the index role
  */
 record NodeServices(
     DataDirectory directory,
     EventLoops eventLoops,
     List<NodeLoop> loops,
+    Scheduler replicaScheduler,
+    NodeLoop copyLoop,
     List<NodeLoop> shardLoops,
     RpcServer rpcServer,
     GroupHost groupHost,
     ClusterNode cluster,
     StorageTopology topology,
     PrometheusMeterRegistry meters) {
-  /** Returns the loop of the storage role. */
-  NodeLoop getStorageLoop() {
-    return loops.getFirst();
-  }
-
-  /** Returns the loop of heartbeats and the cluster map, away from bulk copies if possible. */
+  /** Returns the loop of heartbeats and the cluster map. */
   NodeLoop getControlLoop() {
     return loops.getLast();
   }

@@ -82,6 +82,7 @@ public final class CacheFiles {
 
   /** Stores a copy of {@code data}, or fails. {@code onEvicted} runs before its file is deleted. */
   CompletableFuture<Address> store(ByteBuf data, Runnable onEvicted) {
+    scheduler.checkOwnership("the read cache");
     long size = BlockFormat.getFileSize(data.readableBytes());
     if (unwrittenBytes + size > maxUnwrittenBytes || !hasDeviceSpace.getAsBoolean()) {
       return CompletableFuture.failedFuture(new IllegalStateException("The cache is full"));

@@ -153,6 +153,7 @@ final class Journal {
   }
 
   private void finishGroup(List<Submission> group, boolean isSynced) {
+    scheduler.checkOwnership("the journal");
     for (Submission submission : group) {
       submission.entry().data().release();
       if (isSynced) {

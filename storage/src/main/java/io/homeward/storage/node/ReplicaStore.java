@@ -106,6 +106,7 @@ final class ReplicaStore {
   }
 
   @Nullable StoredReplica findReplica(ReplicaId id) {
+    scheduler.checkOwnership("the replicas");
     return replicas.get(id);
   }
 
@@ -118,6 +119,7 @@ final class ReplicaStore {
   }
 
   DiskUsage getDiskUsage() {
+    scheduler.checkOwnership("the replicas");
     long storedBytes = sealedBytes;
     for (StoredReplica replica : openReplicas.values()) {
       storedBytes += replica.getLength();
@@ -143,6 +145,7 @@ final class ReplicaStore {
   }
 
   private CompletableFuture<AppendStatus> admitAppend(AppendRequest request, ByteBuf data) {
+    scheduler.checkOwnership("the replicas");
     var id = new ReplicaId(request.getExtentId(), request.getReplicaId());
     StoredReplica replica = openReplicas.get(id);
     if (replica == null && request.getOffset() == 0 && !replicas.containsKey(id)) {
@@ -244,6 +247,7 @@ final class ReplicaStore {
   }
 
   void sealReplica(ReplicaId id) {
+    scheduler.checkOwnership("the replicas");
     StoredReplica replica = openReplicas.get(id);
     if (replica != null && replica.writer != null) {
       replica.writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
@@ -252,6 +256,7 @@ final class ReplicaStore {
 
   /** Forgets the replica at once. Its space is free when the file is gone. */
   void deleteReplica(ReplicaId id) {
+    scheduler.checkOwnership("the replicas");
     StoredReplica replica = replicas.remove(id);
     if (replica == null) {
       return;
@@ -272,6 +277,7 @@ final class ReplicaStore {
   }
 
   ListReplicasResponse listReplicas(ListReplicasRequest request) {
+    scheduler.checkOwnership("the replicas");
     int limit =
         request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
     Map<ReplicaId, StoredReplica> remaining =

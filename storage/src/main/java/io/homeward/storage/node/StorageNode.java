@@ -23,6 +23,7 @@ import io.homeward.storage.cache.CacheFiles;
 import io.homeward.storage.cache.RegionalCache;
 import io.homeward.storage.copy.PipelinedExtentCopier;
 import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.ForwardingDisk;
 import io.homeward.storage.read.ClusterExtentReader;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -31,11 +32,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** The storage role. It runs on the scheduler of its {@link RpcClient}, as its disk must. */
+/**
+ * The storage role. Its replicas and its disk belong to one scheduler, which acknowledges appends
+ * and computes no checksum. Whatever reads from other nodes belongs to the scheduler of the {@link
+ * RpcClient}: the reader, the copier with its coding, and the read cache.
+ */
 public final class StorageNode implements AutoCloseable {
   private static final Duration TICK_PERIOD = Duration.ofSeconds(2);
 
-  private final Scheduler scheduler;
+  private final Scheduler replicaScheduler;
+  private final Scheduler copyScheduler;
   private final ReplicaStore store;
   private final ReplicaReadService reads;
   private final Scrubber scrubber;
@@ -43,39 +49,43 @@ public final class StorageNode implements AutoCloseable {
   private final ClusterExtentReader reader;
   private final ExtentCopier copier;
   private final Cancellable ticker;
+  private final Cancellable cacheTicker;
   private volatile DiskUsage diskUsage;
+  private volatile boolean hasCacheSpace;
   private boolean isUsageUpdateScheduled;
 
   private StorageNode(
       ReplicaStore store,
       Disk disk,
+      Scheduler replicaScheduler,
       RpcClient rpc,
       StorageTopology topology,
       StorageSettings settings,
       MeterRegistry meters) {
     this.store = store;
-    scheduler = rpc.getScheduler();
-    reads = new ReplicaReadService(store, disk, scheduler, meters);
-    scrubber = new Scrubber(store, reads, scheduler, settings);
+    this.replicaScheduler = replicaScheduler;
+    copyScheduler = rpc.getScheduler();
+    reads = new ReplicaReadService(store, disk, replicaScheduler, meters);
+    scrubber = new Scrubber(store, reads, replicaScheduler, settings);
     reader = new ClusterExtentReader(rpc, topology);
     copier = new PipelinedExtentCopier(rpc, reader);
-    SpaceLedger space = store.getSpace();
     var cacheFiles =
         new CacheFiles(
-            disk,
-            scheduler,
-            space.getCacheBytes(),
+            copyScheduler.equals(replicaScheduler)
+                ? disk
+                : new ForwardingDisk(disk, replicaScheduler, copyScheduler),
+            copyScheduler,
+            store.getSpace().getCacheBytes(),
             settings.cacheRetention(),
-            space::hasCacheSpace);
+            () -> hasCacheSpace);
     cache = new RegionalCache(reader.getPlacementReader(), cacheFiles, meters);
     diskUsage = store.getDiskUsage();
-    ticker = scheduler.scheduleRepeatedly(TICK_PERIOD, this::runPeriodicTasks);
+    hasCacheSpace = store.getSpace().hasCacheSpace();
+    cacheTicker = copyScheduler.scheduleRepeatedly(TICK_PERIOD, cache::runPeriodicTasks);
+    ticker = replicaScheduler.scheduleRepeatedly(TICK_PERIOD, this::runPeriodicTasks);
   }
 
-  /**
-   * Recovers the replicas on {@code disk}, then serves them. Any thread may call it. It fails if
-   * the directory has another format version.
-   */
+  /** Starts a node that runs entirely on the scheduler of {@code rpc}, as {@code disk} must. */
   public static CompletableFuture<StorageNode> start(
       Disk disk,
       RpcServer server,
@@ -83,25 +93,40 @@ public final class StorageNode implements AutoCloseable {
       StorageTopology topology,
       StorageSettings settings,
       MeterRegistry meters) {
-    Scheduler scheduler = rpc.getScheduler();
+    return start(disk, rpc.getScheduler(), server, rpc, topology, settings, meters);
+  }
+
+  /**
+   * Recovers the replicas on {@code disk}, which belongs to {@code replicaScheduler}, then serves
+   * them. Any thread may call it. It fails if the directory has another format version.
+   */
+  public static CompletableFuture<StorageNode> start(
+      Disk disk,
+      Scheduler replicaScheduler,
+      RpcServer server,
+      RpcClient rpc,
+      StorageTopology topology,
+      StorageSettings settings,
+      MeterRegistry meters) {
     return Futures.startOn(
-            scheduler,
+            replicaScheduler,
             () ->
-                DirectoryLoader.loadReplicas(disk, scheduler)
+                DirectoryLoader.loadReplicas(disk, replicaScheduler)
                     .thenCombine(
                         disk.getUsableBytes(),
                         (replicas, freeBytes) ->
                             new ReplicaStore(
-                                disk, scheduler, replicas, freeBytes, settings, meters)))
+                                disk, replicaScheduler, replicas, freeBytes, settings, meters)))
         .thenApplyAsync(
             store -> {
-              var node = new StorageNode(store, disk, rpc, topology, settings, meters);
+              var node =
+                  new StorageNode(store, disk, replicaScheduler, rpc, topology, settings, meters);
               node.registerHandlers(server);
               node.registerGauges(meters);
               node.scrubber.start();
               return node;
             },
-            scheduler);
+            replicaScheduler);
   }
 
   /** Any thread may call it. */
@@ -121,48 +146,49 @@ public final class StorageNode implements AutoCloseable {
   @Override
   public void close() {
     ticker.cancel();
-    scheduler.dispatch(scrubber::stop);
+    cacheTicker.cancel();
+    replicaScheduler.dispatch(scrubber::stop);
   }
 
   private void registerHandlers(RpcServer server) {
     server.registerWithPayload(
         StorageMethods.APPEND,
-        scheduler,
+        replicaScheduler,
         (_, request) -> {
           scheduleUsageUpdate();
           return store.append(request.message(), request.payload()).thenApply(Envelope::of);
         });
     server.register(
         StorageMethods.SEAL,
-        scheduler,
+        replicaScheduler,
         (_, request) -> {
           store.sealReplica(ReplicaId.of(request.getKey()));
           return completedFuture(SealResponse.getDefaultInstance());
         });
     server.registerWithPayload(
         StorageMethods.READ,
-        scheduler,
+        replicaScheduler,
         (_, request) -> {
           request.payload().release();
           return reads.handleRead(request.message());
         });
     server.registerWithPayload(
         StorageMethods.READ_CACHED,
-        scheduler,
+        copyScheduler,
         (_, request) -> {
           request.payload().release();
           return cache.handleRead(request.message());
         });
     server.registerWithPayload(
         StorageMethods.RECONSTRUCT,
-        scheduler,
+        copyScheduler,
         (_, request) -> {
           request.payload().release();
           return reader.getPlacementReader().handleReconstruction(request.message());
         });
     server.register(
         StorageMethods.DELETE,
-        scheduler,
+        replicaScheduler,
         (_, request) -> {
           request.getKeysList().forEach(key -> store.deleteReplica(ReplicaId.of(key)));
           scheduleUsageUpdate();
@@ -170,9 +196,10 @@ public final class StorageNode implements AutoCloseable {
         });
     server.register(
         StorageMethods.LIST,
-        scheduler,
+        replicaScheduler,
         (_, request) -> completedFuture(store.listReplicas(request)));
-    server.register(StorageMethods.INSPECT, scheduler, (_, request) -> inspectReplicas(request));
+    server.register(
+        StorageMethods.INSPECT, replicaScheduler, (_, request) -> inspectReplicas(request));
   }
 
   private CompletableFuture<InspectReplicasResponse> inspectReplicas(
@@ -185,7 +212,8 @@ public final class StorageNode implements AutoCloseable {
     CompletableFuture<Void> verified = completedFuture(null);
     if (request.getVerify()) {
       for (StoredReplica replica : replicas) {
-        verified = verified.thenComposeAsync(_ -> scrubber.verifyReplica(replica), scheduler);
+        verified =
+            verified.thenComposeAsync(_ -> scrubber.verifyReplica(replica), replicaScheduler);
       }
     }
     return verified.thenApply(
@@ -196,7 +224,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private ReplicaInfo describeReplica(StoredReplica replica) {
-    long nowNanos = scheduler.getNanoTime();
+    long nowNanos = replicaScheduler.getNanoTime();
     Duration age = Duration.ofNanos(nowNanos - replica.firstAppendNanos.orElse(nowNanos));
     return replica.toInfo().toBuilder().setAgeMillis(age.toMillis()).build();
   }
@@ -212,18 +240,22 @@ public final class StorageNode implements AutoCloseable {
   private void scheduleUsageUpdate() {
     if (!isUsageUpdateScheduled) {
       isUsageUpdateScheduled = true;
-      scheduler.schedule(
+      replicaScheduler.schedule(
           Duration.ofMillis(100),
           () -> {
             isUsageUpdateScheduled = false;
-            diskUsage = store.getDiskUsage();
+            publishUsage();
           });
     }
   }
 
+  private void publishUsage() {
+    diskUsage = store.getDiskUsage();
+    hasCacheSpace = store.getSpace().hasCacheSpace();
+  }
+
   private void runPeriodicTasks() {
     store.runPeriodicTasks();
-    cache.runPeriodicTasks();
-    diskUsage = store.getDiskUsage();
+    publishUsage();
   }
 }
