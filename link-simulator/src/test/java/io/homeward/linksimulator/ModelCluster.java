@@ -65,6 +65,7 @@ final class ModelCluster implements PeerDirectory {
   private final List<ModelNode> nodes = new ArrayList<>();
   private final Map<Integer, Long> lastArrivalNanosBySource = new HashMap<>();
   private final List<Double> queueMillis = new ArrayList<>();
+  private final Map<Integer, Long> offeredBytesByNodeId = new HashMap<>();
   private double offeredBytes;
   private double droppedBytes;
 
@@ -87,7 +88,7 @@ final class ModelCluster implements PeerDirectory {
   /** Gives every sender an endless backlog. */
   ModelCluster startBacklog() {
     for (int nodeId = 1; nodeId <= senderCount; nodeId++) {
-      getNode(nodeId).startTransfer(Long.MAX_VALUE / 1024, /* isRead= */ false, () -> {});
+      getNode(nodeId).startBacklog(/* isRead= */ false);
     }
     return this;
   }
@@ -100,6 +101,7 @@ final class ModelCluster implements PeerDirectory {
 
   Score runFor(double seconds) {
     offeredBytes = 0;
+    offeredBytesByNodeId.clear();
     droppedBytes = 0;
     queueMillis.clear();
     clock.runFor(toDuration(seconds));
@@ -110,10 +112,16 @@ final class ModelCluster implements PeerDirectory {
         droppedBytes / Math.max(1, offeredBytes));
   }
 
+  /** Returns a node's part of the bytes of the last {@link #runFor}. */
+  double getSentFraction(int nodeId) {
+    return offeredBytesByNodeId.getOrDefault(nodeId, 0L) / offeredBytes;
+  }
+
   /** Puts bulk bytes on the link, and returns how many of them are lost. */
   int transmit(int nodeId, int sizeBytes) {
     double dropped = link.send(nodeId, sizeBytes).droppedBytes();
     offeredBytes += sizeBytes;
+    offeredBytesByNodeId.merge(nodeId, (long) sizeBytes, Long::sum);
     droppedBytes += dropped;
     double packetCount = (sizeBytes - dropped) / 1500;
     return (int) dropped + 1500 * (int) (packetCount * link.lossFraction + random.nextDouble());

@@ -5,6 +5,7 @@ import static io.homeward.linksimulator.ModelCluster.toDuration;
 import io.homeward.linksimulator.ModelCluster.Stalls;
 import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.pacing.LinkPacer;
+import io.homeward.rpc.pacing.PacedStream;
 import io.homeward.rpc.pacing.SendBudget;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 /** A node of a {@link ModelCluster}: its pacer, a thread that writes, and a model of TCP. */
 final class ModelNode {
   private static final int CONNECTIONS_PER_TRANSFER = 4;
+  private static final long MAX_HELD_BYTES = 8 << 20;
 
   private final ModelCluster cluster;
   private final int nodeId;
@@ -48,11 +50,30 @@ final class ModelNode {
     for (int i = 0; i < CONNECTIONS_PER_TRANSFER; i++) {
       var connection =
           new Connection(
-              pacer.createBudget(ModelCluster.TARGET_REGION, targetId, isRead),
+              pacer.createBudget(ModelCluster.TARGET_REGION, targetId, isRead, writerThread),
               sizeBytes / CONNECTIONS_PER_TRANSFER,
               i == 0 ? onSent : () -> {});
-      writerThread.execute(connection::requestGrants);
+      writerThread.execute(connection::requestTurns);
     }
+  }
+
+  void startBacklog(boolean isRead) {
+    startTransfer(Long.MAX_VALUE / 1024, isRead, () -> {});
+  }
+
+  void pause(Duration duration) {
+    extendPause(pacerThread, duration);
+    extendPause(writerThread, duration);
+  }
+
+  void stallRepeatedly(Stalls stalls) {
+    scheduleStall(() -> stalls, List.of(pacerThread, writerThread));
+  }
+
+  void stop() {
+    pacerThread.stop();
+    writerThread.stop();
+    cluster.network.removeNode(nodeId);
   }
 
   private void scheduleStall(Supplier<Stalls> source, List<SimulatedScheduler> threads) {
@@ -76,43 +97,39 @@ final class ModelNode {
   }
 
   /** Resends lost bytes after a round trip, and accepts no more while too many are missing. */
-  private final class Connection {
+  private final class Connection implements PacedStream {
     private final SendBudget budget;
     private final Runnable onSent;
     private long unsentBytes;
-    private long unrequestedBytes;
     private long missingBytes;
-    private int requestCount;
 
     Connection(SendBudget budget, long sizeBytes, Runnable onSent) {
       this.budget = budget;
       this.onSent = onSent;
       unsentBytes = sizeBytes;
-      unrequestedBytes = sizeBytes;
     }
 
-    void requestGrants() {
-      while (requestCount < 2 && unrequestedBytes > 0 && isWritable()) {
-        int sizeBytes = (int) Math.min(unrequestedBytes, budget.getGrantSize());
-        unrequestedBytes -= sizeBytes;
-        requestCount++;
-        budget.requestGrant(sizeBytes, () -> writerThread.execute(() -> sendGranted(sizeBytes)));
+    void requestTurns() {
+      if (getSendableBytes() > 0) {
+        budget.offer(this);
       }
     }
 
-    private boolean isWritable() {
+    @Override
+    public long getSendableBytes() {
       double windowBytes = cluster.link.bytesPerSecond * cluster.link.roundTripSeconds;
-      return missingBytes < windowBytes / CONNECTIONS_PER_TRANSFER / cluster.senderCount;
+      boolean isWritable =
+          missingBytes < windowBytes / CONNECTIONS_PER_TRANSFER / cluster.senderCount;
+      return isWritable ? Math.min(unsentBytes, MAX_HELD_BYTES) : 0;
     }
 
-    private void sendGranted(int sizeBytes) {
-      requestCount--;
+    @Override
+    public void send(int sizeBytes) {
       unsentBytes -= sizeBytes;
       transmit(sizeBytes);
       if (unsentBytes == 0) {
         onSent.run();
       }
-      requestGrants();
     }
 
     private void transmit(int sizeBytes) {
@@ -123,8 +140,9 @@ final class ModelNode {
             toDuration(cluster.link.roundTripSeconds * cluster.random.nextDouble(1, 1.25)),
             () -> {
               missingBytes -= lostBytes;
+              budget.recordRetransmission(lostBytes);
               transmit(lostBytes);
-              writerThread.execute(this::requestGrants);
+              writerThread.execute(this::requestTurns);
             });
       }
     }

@@ -109,16 +109,20 @@ enum PacerScenario {
 
   /** Prints the worst figures of three seeds for the named scenarios, or for all. */
   public static void main(String[] names) {
-    for (PacerScenario scenario : values()) {
-      if (names.length == 0 || Arrays.asList(names).contains(scenario.name())) {
-        List<Result> results = LongStream.rangeClosed(1, 3).mapToObj(scenario::run).toList();
-        System.out.printf(
-            "%-30s steady %s | fourth second %s%n",
-            scenario,
+    Arrays.stream(values())
+        .parallel()
+        .filter(scenario -> names.length == 0 || Arrays.asList(names).contains(scenario.name()))
+        .map(PacerScenario::describeResults)
+        .forEachOrdered(System.out::println);
+  }
+
+  private String describeResults() {
+    List<Result> results = LongStream.rangeClosed(1, 3).mapToObj(this::run).toList();
+    return "%-30s steady %s | fourth second %s"
+        .formatted(
+            this,
             findWorst(results.stream().map(Result::steady).toList()),
             findWorst(results.stream().map(Result::adapted).toList()));
-      }
-    }
   }
 
   private static Score findWorst(List<Score> scores) {

@@ -2,6 +2,7 @@ package io.homeward.rpc;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import io.homeward.rpc.pacing.PacedStream;
 import io.homeward.rpc.pacing.SendBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,12 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one connection's frames, with one flush per pass of its event loop. Small frames share a
  * buffer and a TLS record, and large payloads are encrypted without a copy. On a paced connection
- * it holds bytes back until the link's coordinator grants them. Used only on that event loop.
+ * it holds bytes back until the pacer gives it a turn. Used only on that event loop.
  */
-final class FrameWriter {
-  /** A second request keeps the link busy while the first grant is on its way. */
-  private static final int MAX_GRANT_REQUESTS = 2;
-
+final class FrameWriter implements PacedStream {
+  private static final long LOSS_CHECK_INTERVAL_NANOS = 20_000_000;
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
 
   /** The size of one TLS record. */
@@ -28,18 +27,19 @@ final class FrameWriter {
 
   private final Channel channel;
   private final @Nullable SendBudget budget;
+  private final RetransmissionCounter retransmissions;
   private final ArrayDeque<ByteBuf> heldBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private @Nullable ByteBuf batch;
   private long heldBytes;
-  private long requestedBytes;
-  private int grantRequestCount;
+  private long nextLossCheckNanos = System.nanoTime();
   private boolean isFlushScheduled;
 
   /** {@code budget} is null for a connection that is not paced. */
   FrameWriter(Channel channel, @Nullable SendBudget budget) {
     this.channel = channel;
     this.budget = budget;
+    retransmissions = new RetransmissionCounter(channel);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       // This class joins small writes, so the handler need not copy and cut them into records.
@@ -74,7 +74,7 @@ final class FrameWriter {
         output.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
         payload.release();
       } else {
-        send(payload);
+        writeBuffer(payload);
       }
       scheduleFlush();
       return;
@@ -82,33 +82,28 @@ final class FrameWriter {
     heldBuffers.add(Frame.encodePrefix(channel.alloc(), type, methodId, callId, content));
     heldBuffers.add(payload);
     heldBytes += size;
-    requestGrants();
+    requestTurns();
   }
 
-  /** Asks only while the socket accepts bytes, since a grant that waits in it becomes a burst. */
-  void requestGrants() {
-    while (budget != null
-        && grantRequestCount < MAX_GRANT_REQUESTS
-        && requestedBytes < heldBytes
-        && channel.isWritable()) {
-      int size = (int) Math.min(heldBytes - requestedBytes, budget.getGrantSize());
-      requestedBytes += size;
-      grantRequestCount++;
-      budget.requestGrant(size, () -> channel.eventLoop().execute(() -> sendGranted(size)));
+  /** Asks the pacer for turns. Call it when the socket accepts bytes again. */
+  void requestTurns() {
+    if (budget != null && getSendableBytes() > 0) {
+      budget.offer(this);
     }
   }
 
-  private void sendGranted(int grantedBytes) {
-    if (!channel.isOpen()) {
-      return;
-    }
-    requestedBytes -= grantedBytes;
-    heldBytes -= grantedBytes;
-    grantRequestCount--;
-    int remainingBytes = grantedBytes;
+  @Override
+  public long getSendableBytes() {
+    return channel.isWritable() ? heldBytes : 0;
+  }
+
+  @Override
+  public void send(int sizeBytes) {
+    heldBytes -= sizeBytes;
+    int remainingBytes = sizeBytes;
     while (!heldBuffers.isEmpty() && heldBuffers.element().readableBytes() <= remainingBytes) {
       remainingBytes -= heldBuffers.element().readableBytes();
-      send(heldBuffers.remove());
+      writeBuffer(heldBuffers.remove());
     }
     if (remainingBytes > 0) {
       // Slices leave the indexes of the caller's buffer as they are.
@@ -116,10 +111,18 @@ final class FrameWriter {
       int start = head.readerIndex();
       heldBuffers.addFirst(
           head.slice(start + remainingBytes, head.readableBytes() - remainingBytes));
-      send(head.retainedSlice(start, remainingBytes));
+      writeBuffer(head.retainedSlice(start, remainingBytes));
     }
     channel.flush();
-    requestGrants();
+    reportRetransmissions();
+  }
+
+  private void reportRetransmissions() {
+    long nowNanos = System.nanoTime();
+    if (budget != null && nowNanos - nextLossCheckNanos >= 0) {
+      nextLossCheckNanos = nowNanos + LOSS_CHECK_INTERVAL_NANOS;
+      budget.recordRetransmission(retransmissions.takeResentBytes());
+    }
   }
 
   /** Returns the buffer of small frames, with room for {@code size} more bytes. */
@@ -141,7 +144,7 @@ final class FrameWriter {
     }
   }
 
-  private void send(ByteBuf buffer) {
+  private void writeBuffer(ByteBuf buffer) {
     sendBatch();
     // Slices, because the TLS handler advances the reader index.
     for (int index = buffer.readerIndex(); index < buffer.writerIndex(); index += MAX_WRITE_BYTES) {

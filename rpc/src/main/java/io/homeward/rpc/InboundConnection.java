@@ -209,7 +209,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (writer != null) {
-      writer.requestGrants();
+      writer.requestTurns();
     }
   }
 

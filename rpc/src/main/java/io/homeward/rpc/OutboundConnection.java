@@ -304,7 +304,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (writer != null) {
-      writer.requestGrants();
+      writer.requestTurns();
     }
   }
 

@@ -34,6 +34,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
   private final Map<TrafficClass, EventLoopScheduler> servingLoops = new ConcurrentHashMap<>();
   private final ChannelGroup serverChannels;
+  private final EventLoops pacingLoop = new EventLoops("pacer", 1);
   private final LinkPacer pacer;
   private final QuicTransport quic;
   private volatile int port;
@@ -59,7 +60,12 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     this.peers = peers;
     this.eventLoops = eventLoops;
     quic = new QuicTransport(options, this::getPort, authorizer, metrics);
-    EventLoopScheduler pacingScheduler = eventLoops.getSchedulers().getLast();
+    // It ends last, because connections on the other loops may still call it.
+    eventLoops
+        .getGroup()
+        .terminationFuture()
+        .addListener(_ -> pacingLoop.getGroup().shutdownGracefully());
+    EventLoopScheduler pacingScheduler = pacingLoop.getScheduler(0);
     serverChannels = new DefaultChannelGroup(pacingScheduler.eventLoop(), /* stayClosed= */ true);
     pacer = new LinkPacer(options, peers, getClient(pacingScheduler), handlers, metrics);
   }
@@ -178,7 +184,11 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     return new FrameWriter(
         channel,
         isPaced
-            ? pacer.createBudget(peerRegion, peerNodeId, trafficClass == TrafficClass.READ)
+            ? pacer.createBudget(
+                peerRegion,
+                peerNodeId,
+                trafficClass == TrafficClass.READ,
+                new EventLoopScheduler(channel.eventLoop(), Duration.ZERO))
             : null);
   }
 }

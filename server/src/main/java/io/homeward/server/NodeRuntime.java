@@ -164,10 +164,7 @@ public final class NodeRuntime implements AutoCloseable {
     boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
     EventLoops replicaLoops = hasStorageThreads ? startLoops("storage", 1) : eventLoops;
     EventLoops copyLoops = hasStorageThreads ? startLoops("copy", 1) : eventLoops;
-    PeerDirectory allPeers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
-    // A node that can list no neighbors coordinates its own links.
-    @SuppressWarnings("UnnecessaryMethodReference") // The reference drops listPeers.
-    PeerDirectory peers = config.network().pacePerNode() ? allPeers::findPeer : allPeers;
+    PeerDirectory peers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
     RpcNodeOptions rpcOptions = createRpcOptions();
     var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot);
     RpcNode rpc =

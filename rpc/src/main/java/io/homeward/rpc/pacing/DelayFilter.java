@@ -1,40 +1,79 @@
 package io.homeward.rpc.pacing;
 
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /**
- * Turns one-way delays, which include an unknown clock offset and scheduling noise, into queueing
- * delays: the excess over the lowest delay of the last 10 to 20 seconds.
+ * Turns the one-way delays of probes, which include a clock offset, into a queueing delay.
+ *
+ * <p>A stall can only lengthen a delay, so only the lowest of the latest ones counts. However long
+ * a receiver stalls or a lost packet blocks the connection, the last probe behind it has waited for
+ * at most one probe interval.
  */
 final class DelayFilter {
-  private static final long BUCKET_NANOS = 10_000_000_000L;
-  private static final double MAX_NOISE_SAMPLE_NANOS = 10e6;
-  private static final double NOISE_GAIN = 0.05;
+  private static final long WINDOW_NANOS = 50_000_000;
+  private static final int MIN_SAMPLE_COUNT = 3;
 
-  private long currentMinimum = Long.MAX_VALUE;
-  private long previousMinimum = Long.MAX_VALUE;
-  private long bucketStartNanos;
-  private double noiseNanos = 500_000;
+  /** The noise is the mean gap between a window's two lowest delays. */
+  private static final double NOISE_GAIN = 0.01;
 
-  /** Records the lowest and the mean delay of one window, and returns its queueing delay. */
-  long recordWindow(long minimumDelayNanos, double meanExcessNanos, long nowNanos) {
-    long bucketAgeNanos = nowNanos - bucketStartNanos;
-    if (bucketAgeNanos > BUCKET_NANOS) {
-      // After a long idle time the clocks have drifted apart, so the old minimum is void.
-      previousMinimum = bucketAgeNanos > 2 * BUCKET_NANOS ? Long.MAX_VALUE : currentMinimum;
-      currentMinimum = Long.MAX_VALUE;
-      bucketStartNanos = nowNanos;
+  private static final double MAX_NOISE_NANOS = 4e6;
+  private static final double NOISE_ALLOWANCE_FACTOR = 2;
+
+  /** An outage ages the path's delay only by this much, because a full queue follows it. */
+  private static final long MAX_GAP_NANOS = 250_000_000;
+
+  /** After a longer one, the clocks have drifted too far apart. */
+  private static final long MAX_OUTAGE_NANOS = 120_000_000_000L;
+
+  private record Sample(long sentNanos, long delayNanos) {}
+
+  private final ArrayDeque<Sample> window = new ArrayDeque<>();
+
+  private final SlidingMinimum pathDelay = new SlidingMinimum();
+  private long observedNanos;
+  private double noiseNanos;
+  private Optional<QueueSample> queue = Optional.empty();
+
+  /** A delay that lasts for {@code baseWindowNanos} counts as the path's own. */
+  void recordProbe(long sentNanos, long receivedNanos, long baseWindowNanos) {
+    if (!window.isEmpty() && sentNanos <= window.getLast().sentNanos()) {
+      return;
     }
-    currentMinimum = Math.min(currentMinimum, minimumDelayNanos);
-    noiseNanos += NOISE_GAIN * (Math.min(meanExcessNanos, MAX_NOISE_SAMPLE_NANOS) - noiseNanos);
-    return minimumDelayNanos - Math.min(currentMinimum, previousMinimum);
+    var sample = new Sample(sentNanos, receivedNanos - sentNanos);
+    long gapNanos = window.isEmpty() ? 0 : sentNanos - window.getLast().sentNanos();
+    observedNanos += gapNanos > MAX_OUTAGE_NANOS ? gapNanos : Math.min(gapNanos, MAX_GAP_NANOS);
+    pathDelay.record((double) sample.delayNanos(), observedNanos, baseWindowNanos);
+    // Probes that arrive together have waited outside the link, and more of them may follow.
+    boolean isBatched =
+        !window.isEmpty()
+            && window.getLast().delayNanos() - sample.delayNanos()
+                > (sentNanos - window.getLast().sentNanos()) * 0.9;
+    window.add(sample);
+    while (window.size() > MIN_SAMPLE_COUNT
+        && sentNanos - window.getFirst().sentNanos() > WINDOW_NANOS) {
+      window.removeFirst();
+    }
+    if (window.size() >= MIN_SAMPLE_COUNT && !isBatched) {
+      updateQueue();
+    }
   }
 
-  /** Returns how far the delays within a window typically lie above its lowest. */
-  double getNoiseNanos() {
-    return noiseNanos;
+  /** Returns the latest queueing delay. */
+  Optional<QueueSample> findQueue() {
+    return queue;
   }
 
-  void forgetMinimum() {
-    currentMinimum = Long.MAX_VALUE;
-    previousMinimum = Long.MAX_VALUE;
+  private void updateQueue() {
+    List<Sample> ascending =
+        window.stream().sorted(Comparator.comparingLong(Sample::delayNanos)).toList();
+    Sample lowest = ascending.getFirst();
+    double gapNanos = (double) (ascending.get(1).delayNanos() - lowest.delayNanos());
+    noiseNanos += NOISE_GAIN * (Math.min(gapNanos, MAX_NOISE_NANOS) - noiseNanos);
+    long excessNanos = lowest.delayNanos() - (long) pathDelay.getMinimum();
+    long queueNanos = Math.max(0, excessNanos - (long) (NOISE_ALLOWANCE_FACTOR * noiseNanos));
+    queue = Optional.of(new QueueSample(lowest.sentNanos(), queueNanos / 1e9));
   }
 }

@@ -1,190 +1,115 @@
 package io.homeward.rpc.pacing;
 
+import static io.homeward.rpc.pacing.TrafficHistory.REPORT_DELAY_NANOS;
+
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.rpc.GrantRequest;
-import io.homeward.protocol.rpc.GrantResponse;
-import io.homeward.protocol.rpc.ProbeRequest;
-import io.homeward.rpc.CallOptions;
-import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.TrafficClass;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
+import io.homeward.protocol.rpc.ShareRequest;
+import io.homeward.protocol.rpc.ShareResponse;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
- * Gives out one link's time to all senders of a region, at the rate of a {@link RateController},
- * which it feeds with delay probes. Reads go first, but under contention get a sixth of the link.
+ * Divides one link's rate fairly among a region's senders. The rate comes from a {@link
+ * RateController}, fed with the queue that the median byte meets, so neither one stalled node nor
+ * one machine's own queue can lower it.
  */
 final class LinkCoordinator {
-  private static final Duration PROBE_PERIOD = Duration.ofMillis(10);
-  private static final CallOptions PROBE_CALL =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
-  private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
+  /** Reads go first, but under contention get only this share. */
+  static final double READ_SHARE = 1.0 / 6;
 
-  /** Time lost to a late timer is made up to this limit. */
-  private static final long MAX_CATCH_UP_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long UPDATE_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final long MAX_TIMER_NANOS = Duration.ofMillis(20).toNanos();
-  private static final double READ_BYTES_PER_BULK_BYTE = 0.2;
-  private static final double MAX_READ_CREDIT_SECONDS = 0.05;
+  /** Senders on busy CPUs miss turns. If they use less of their rates, they are given more. */
+  private static final double MIN_USED_FRACTION = 0.91;
 
-  private record Waiter(
-      int sizeBytes, int targetNodeId, CompletableFuture<GrantResponse> response) {}
+  private static final double MAX_OVERBOOKING = 1.5;
+  private static final double OVERBOOKING_SECONDS = 1;
 
-  private final RpcClient client;
   private final Scheduler scheduler;
   private final OptionalLong fixedBitsPerSecond;
+  private final TrafficHistory history;
   private final RateController controller;
-  private final Counter grantedBytes;
-  private final ArrayDeque<Waiter> readWaiters = new ArrayDeque<>();
-  private final ArrayDeque<Waiter> bulkWaiters = new ArrayDeque<>();
-  private double readCreditBytes;
-  private long nextGrantNanos;
-  private boolean isTimerArmed;
-  private boolean isProbing;
-  private int probeTargetNodeId;
-  private int probeGeneration;
+  private final SenderTable senders;
+  private final ShareDelay shareDelay = new ShareDelay();
+  private double queueSeconds;
+  private double bytesPerSecond;
+  private double overbooking = 1;
+  private long updatedNanos;
 
-  /** Bulk bytes wait for a probe response, or the controller would take a full queue for empty. */
-  private boolean isBulkAllowed;
-
-  LinkCoordinator(
-      GrantRequest firstRequest,
-      OptionalLong fixedBitsPerSecond,
-      RpcClient client,
-      MeterRegistry metrics) {
-    this.client = client;
-    this.scheduler = client.getScheduler();
+  LinkCoordinator(long knownBytesPerSecond, OptionalLong fixedBitsPerSecond, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.fixedBitsPerSecond = fixedBitsPerSecond;
-    nextGrantNanos = scheduler.getNanoTime();
-    controller = new RateController(firstRequest.getKnownBytesPerSecond(), nextGrantNanos);
-    isBulkAllowed = fixedBitsPerSecond.isPresent();
-    probeTargetNodeId = firstRequest.getTargetNodeId();
-    Tags tags = Tags.of("target_region", firstRequest.getTargetRegion());
-    grantedBytes = metrics.counter("homeward.link.paced.bytes", tags);
-    metrics.gauge(
-        "homeward.link.rate.bytes.per.second", tags, this, LinkCoordinator::getBytesPerSecond);
-    metrics.gauge("homeward.link.queue.seconds", tags, controller, RateController::getQueueSeconds);
+    updatedNanos = scheduler.getNanoTime() - UPDATE_INTERVAL_NANOS;
+    history = new TrafficHistory(updatedNanos);
+    controller = new RateController((double) knownBytesPerSecond, history);
+    senders = new SenderTable(updatedNanos);
   }
 
-  CompletableFuture<GrantResponse> enqueue(GrantRequest request) {
-    var waiter =
-        new Waiter(request.getSizeBytes(), request.getTargetNodeId(), new CompletableFuture<>());
-    (request.getIsRead() ? readWaiters : bulkWaiters).add(waiter);
-    if (!isProbing && fixedBitsPerSecond.isEmpty()) {
-      sendProbe();
-    }
-    if (!isTimerArmed) {
-      grantDue();
-    }
-    return waiter.response();
+  double getBytesPerSecond() {
+    return bytesPerSecond;
   }
 
-  private double getBytesPerSecond() {
-    return fixedBitsPerSecond.isPresent()
-        ? fixedBitsPerSecond.getAsLong() / 8.0
-        : controller.getBytesPerSecond();
-  }
-
-  private boolean hasWaiters() {
-    return !readWaiters.isEmpty() || !bulkWaiters.isEmpty();
-  }
-
-  private void grantDue() {
-    // Set first, because completing a response may enqueue the next request.
-    isTimerArmed = true;
+  ShareResponse assignShare(int nodeId, ShareRequest request) {
     long nowNanos = scheduler.getNanoTime();
-    nextGrantNanos = Math.max(nextGrantNanos, nowNanos - MAX_CATCH_UP_NANOS);
-    while (!readWaiters.isEmpty() || (isBulkAllowed && !bulkWaiters.isEmpty())) {
-      long dueNanos = Math.max(nextGrantNanos, controller.getResumeNanos());
-      if (dueNanos > nowNanos) {
-        scheduler.schedule(
-            Duration.ofNanos(Math.min(dueNanos - nowNanos, MAX_TIMER_NANOS)), this::grantDue);
-        return;
-      }
-      double rate = getBytesPerSecond();
-      Waiter waiter = takeNextWaiter(rate);
-      nextGrantNanos = dueNanos + (long) (waiter.sizeBytes() * 1e9 / rate);
-      controller.recordGrant(waiter.sizeBytes());
-      grantedBytes.increment(waiter.sizeBytes());
-      waiter.response().complete(GrantResponse.newBuilder().setBytesPerSecond((long) rate).build());
+    long createdNanos = senders.recordReport(nodeId, request, nowNanos);
+    history.recordTraffic(
+        request.getSentBytes(),
+        request.getResentBytes(),
+        createdNanos - request.getIntervalNanos(),
+        createdNanos);
+    // After a stall, the reports that have waited are all recorded first.
+    if (createdNanos - updatedNanos >= UPDATE_INTERVAL_NANOS
+        && nowNanos - createdNanos < REPORT_DELAY_NANOS) {
+      updateRate(nowNanos);
     }
-    isTimerArmed = false;
+    double budget = bytesPerSecond * overbooking;
+    double readBudget =
+        Math.max(budget * READ_SHARE, budget - senders.collect(ShareRequest::getBulkDemand).sum());
+    double readLevel =
+        FairShare.computeLevel(readBudget, senders.collect(ShareRequest::getReadDemand));
+    double readRate =
+        senders.collect(each -> Math.min(readLevel, (double) each.getReadDemand())).sum();
+    double bulkBudget = Math.max(0, budget - readRate);
+    double bulkShare =
+        FairShare.computeLevel(
+            1, senders.collect(each -> each.getBulkDemand() / Math.max(1, bulkBudget)));
+    double bulkLevel = bulkBudget * shareDelay.limitShare(bulkShare, nowNanos);
+    return ShareResponse.newBuilder()
+        .setReadBytesPerSecond(Math.min((long) readLevel, request.getReadDemand()))
+        .setBulkBytesPerSecond(Math.min((long) bulkLevel, request.getBulkDemand()))
+        .setLinkBytesPerSecond(
+            (long) (fixedBitsPerSecond.isPresent() ? bytesPerSecond : controller.getCapacity()))
+        .setSenderCount(senders.getSenderCount())
+        .setQueueSeconds(queueSeconds)
+        .setIsLossy(controller.isLossy())
+        .build();
   }
 
-  private Waiter takeNextWaiter(double rate) {
-    if (bulkWaiters.isEmpty() || !isBulkAllowed) {
-      return readWaiters.remove();
+  private void updateRate(long nowNanos) {
+    if (fixedBitsPerSecond.isPresent()) {
+      bytesPerSecond = fixedBitsPerSecond.getAsLong() / 8.0;
+      return;
     }
-    if (!readWaiters.isEmpty() && readCreditBytes >= 0) {
-      readCreditBytes -= readWaiters.element().sizeBytes();
-      return readWaiters.remove();
-    }
-    double earnedBytes = bulkWaiters.element().sizeBytes() * READ_BYTES_PER_BULK_BYTE;
-    readCreditBytes = Math.min(readCreditBytes + earnedBytes, rate * MAX_READ_CREDIT_SECONDS);
-    return bulkWaiters.remove();
-  }
-
-  private void sendProbe() {
-    RateController.Probe probe = controller.startProbe(scheduler.getNanoTime());
-    int generation = probeGeneration;
-    client
-        .call(probeTargetNodeId, LinkPacer.PROBE, ProbeRequest.getDefaultInstance(), PROBE_CALL)
-        .whenComplete(
-            (response, failure) -> {
-              if (generation != probeGeneration) {
-                return;
-              }
-              if (failure == null) {
-                controller.recordProbe(probe, response.getReceivedNanos(), scheduler.getNanoTime());
-                if (!isBulkAllowed) {
-                  allowBulk();
-                }
-              } else {
-                replaceProbeTarget();
-              }
+    double sentRate =
+        history.getSentRate(nowNanos - 2 * REPORT_DELAY_NANOS, nowNanos - REPORT_DELAY_NANOS);
+    double demand =
+        senders.collect(each -> (double) (each.getReadDemand() + each.getBulkDemand())).sum();
+    boolean isBacklogged = demand > bytesPerSecond * overbooking && bytesPerSecond > 0;
+    double shortfall =
+        isBacklogged ? MIN_USED_FRACTION - sentRate / bytesPerSecond : 1 - overbooking;
+    double seconds = Math.min(nowNanos - updatedNanos, REPORT_DELAY_NANOS) / 1e9;
+    overbooking =
+        Math.clamp(overbooking + shortfall * seconds / OVERBOOKING_SECONDS, 1, MAX_OVERBOOKING);
+    shareDelay.recordQueues(senders.summarizeQueues(), seconds);
+    history.recordAllowance(bytesPerSecond, demand, updatedNanos, nowNanos);
+    updatedNanos = nowNanos;
+    senders
+        .findMedianQueue()
+        .ifPresent(
+            sample -> {
+              queueSeconds = sample.queueSeconds();
+              controller.recordQueue(sample, nowNanos);
             });
-    isProbing = true;
-    scheduler.schedule(PROBE_PERIOD, this::continueProbing);
-  }
-
-  private void allowBulk() {
-    isBulkAllowed = true;
-    if (!isTimerArmed) {
-      grantDue();
-    }
-  }
-
-  private void replaceProbeTarget() {
-    probeGeneration++;
-    controller.recordOutage();
-    isBulkAllowed = false;
-    List<Integer> candidates =
-        Stream.concat(readWaiters.stream(), bulkWaiters.stream())
-            .map(Waiter::targetNodeId)
-            .distinct()
-            .toList();
-    if (!candidates.isEmpty()) {
-      int nextNodeId =
-          candidates.get((candidates.indexOf(probeTargetNodeId) + 1) % candidates.size());
-      if (nextNodeId != probeTargetNodeId) {
-        // Delays to different nodes are measured against different clocks.
-        controller.forgetDelays();
-      }
-      probeTargetNodeId = nextNodeId;
-    }
-  }
-
-  private void continueProbing() {
-    isProbing = false;
-    if (hasWaiters() || scheduler.getNanoTime() - nextGrantNanos < IDLE_NANOS) {
-      sendProbe();
-    }
+    bytesPerSecond = controller.getBytesPerSecond(nowNanos);
   }
 }

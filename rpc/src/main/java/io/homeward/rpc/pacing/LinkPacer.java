@@ -1,16 +1,21 @@
 package io.homeward.rpc.pacing;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.rpc.GrantRequest;
 import io.homeward.protocol.rpc.GrantResponse;
 import io.homeward.protocol.rpc.ProbeRequest;
 import io.homeward.protocol.rpc.ProbeResponse;
+import io.homeward.protocol.rpc.ShareRequest;
+import io.homeward.protocol.rpc.ShareResponse;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.auth.Callers;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,12 +27,18 @@ import java.util.concurrent.ConcurrentHashMap;
  * of the region is the {@link LinkCoordinator}, and every node is a {@link LinkSender}.
  */
 public final class LinkPacer {
-  static final RpcMethod<GrantRequest, GrantResponse> GRANT =
+  public static final RpcMethod<GrantRequest, GrantResponse> GRANT =
       new RpcMethod<>(
           1, "pacer.grant", Callers.MEMBERS, GrantRequest.parser(), GrantResponse.parser());
-  static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
+  public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>(
           2, "pacer.probe", Callers.MEMBERS, ProbeRequest.parser(), ProbeResponse.parser());
+  static final RpcMethod<ShareRequest, ShareResponse> SHARE =
+      new RpcMethod<>(
+          5, "pacer.share", Callers.MEMBERS, ShareRequest.parser(), ShareResponse.parser());
+  static final String REGION_TAG = "target_region";
+
+  private record GrantKey(String targetRegion, boolean isRead) {}
 
   private final RpcNodeOptions options;
   private final PeerDirectory peers;
@@ -35,7 +46,9 @@ public final class LinkPacer {
   private final MeterRegistry metrics;
   private final Map<String, LinkSender> senders = new ConcurrentHashMap<>();
   private final Map<String, LinkCoordinator> coordinators = new HashMap<>();
+  private final Map<GrantKey, GrantServer> grantServers = new HashMap<>();
 
+  /** {@code client} should have a thread of its own, so that probes leave when they are stamped. */
   public LinkPacer(
       RpcNodeOptions options,
       PeerDirectory peers,
@@ -47,26 +60,59 @@ public final class LinkPacer {
     this.client = client;
     this.metrics = metrics;
     Scheduler scheduler = client.getScheduler();
-    server.register(GRANT, scheduler, (_, request) -> getCoordinator(request).enqueue(request));
+    server.register(
+        SHARE,
+        scheduler,
+        (nodeId, request) -> completedFuture(getCoordinator(request).assignShare(nodeId, request)));
+    server.register(GRANT, scheduler, (_, request) -> enqueueGrant(request));
     server.register(
         PROBE,
-        scheduler,
+        new CallingThreadScheduler(scheduler),
         (_, _) ->
-            CompletableFuture.completedFuture(
+            completedFuture(
                 ProbeResponse.newBuilder().setReceivedNanos(scheduler.getNanoTime()).build()));
   }
 
-  public SendBudget createBudget(String targetRegion, int targetNodeId, boolean isRead) {
-    return senders
-        .computeIfAbsent(
-            targetRegion,
-            _ -> new LinkSender(options.nodeId(), options.region(), targetRegion, peers, client))
-        .createBudget(targetNodeId, isRead);
+  /** Returns the budget of a connection that lives on {@code thread}. */
+  public SendBudget createBudget(
+      String targetRegion, int targetNodeId, boolean isRead, Scheduler thread) {
+    return getSender(targetRegion).createBudget(targetNodeId, isRead, thread);
   }
 
-  private LinkCoordinator getCoordinator(GrantRequest request) {
+  private LinkSender getSender(String targetRegion) {
+    return senders.computeIfAbsent(
+        targetRegion, _ -> new LinkSender(options, targetRegion, peers, client, metrics));
+  }
+
+  private LinkCoordinator getCoordinator(ShareRequest request) {
     return coordinators.computeIfAbsent(
         request.getTargetRegion(),
-        _ -> new LinkCoordinator(request, options.fixedLinkBitsPerSecond(), client, metrics));
+        region -> {
+          var coordinator =
+              new LinkCoordinator(
+                  request.getKnownBytesPerSecond(),
+                  options.fixedLinkBitsPerSecond(),
+                  client.getScheduler());
+          Gauge.builder(
+                  "homeward.link.rate.bytes.per.second",
+                  coordinator,
+                  LinkCoordinator::getBytesPerSecond)
+              .description("The rate at which this node, as coordinator, lets its region send")
+              .tag(REGION_TAG, region)
+              .register(metrics);
+          return coordinator;
+        });
+  }
+
+  private CompletableFuture<GrantResponse> enqueueGrant(GrantRequest request) {
+    LinkSender sender = getSender(request.getTargetRegion());
+    return grantServers
+        .computeIfAbsent(
+            new GrantKey(request.getTargetRegion(), request.getIsRead()),
+            _ -> new GrantServer(sender::getLinkBytesPerSecond))
+        .enqueue(
+            request,
+            sender.createBudget(
+                request.getTargetNodeId(), request.getIsRead(), client.getScheduler()));
   }
 }

@@ -1,193 +1,286 @@
 package io.homeward.rpc.pacing;
 
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.rpc.GrantRequest;
-import io.homeward.protocol.rpc.ProbeRequest;
-import io.homeward.rpc.CallOptions;
-import io.homeward.rpc.Peer;
+import io.homeward.protocol.rpc.ShareRequest;
+import io.homeward.protocol.rpc.ShareResponse;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.RpcException;
+import io.homeward.rpc.RpcNodeOptions;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Obtains one node's grants for one link. Every node of a region ranks the candidates for
- * coordinator alike and uses the first that answers. Two coordinators at once cost only precision.
+ * Paces one node's bytes on one link. Every few milliseconds it probes the link, reports to the
+ * coordinator and receives its rates. They hold until the next answer, so a stalled coordinator
+ * does not stop the link.
  */
 final class LinkSender {
-  private static final double GRANT_SECONDS = 0.0015;
-  private static final double OVERDRAFT_SECONDS = 0.004;
-  private static final int MIN_GRANT_BYTES = 8 << 10;
-  private static final int MAX_GRANT_BYTES = 2 << 20;
-
   /** Frames up to this size, such as requests for bytes, are not worth pacing. */
   private static final int MAX_UNPACED_BYTES = 2 << 10;
 
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(200);
-  private static final CallOptions CHECK_CALL =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(800));
-  private static final CallOptions GRANT_CALL =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofMinutes(1));
+  /** Reads may leave this far ahead of their rate. */
+  private static final double OVERDRAFT_SECONDS = 0.004;
 
-  private static final class Waiter {
-    final GrantRequest request;
-    final Runnable onGranted;
+  private static final int MIN_OVERDRAFT_BYTES = 32 << 10;
 
-    Waiter(GrantRequest request, Runnable onGranted) {
-      this.request = request;
-      this.onGranted = onGranted;
-    }
-  }
+  /** The interval between reports is a millisecond per sender, within these bounds. */
+  private static final int MIN_INTERVAL_MILLIS = 10;
 
-  private final int nodeId;
-  private final String region;
+  private static final int MAX_INTERVAL_MILLIS = 25;
+
+  /** An idle sender keeps probing for a while, so that it can tell a queue from the path. */
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
+
+  private static final long ACTIVE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long PROBING_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** A new coordinator needs this long to hear of all senders. */
+  private static final long HANDOVER_NANOS = Duration.ofMillis(500).toNanos();
+
   private final String targetRegion;
-  private final PeerDirectory peers;
+  private final boolean isRateFixed;
   private final RpcClient client;
   private final Scheduler scheduler;
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
-  private final Set<Integer> failedNodeIds = new HashSet<>();
-
-  /** Bytes of reads that were sent ahead of their grant. */
-  private final AtomicLong overdraftBytes = new AtomicLong();
-
-  private volatile long bytesPerSecond = RateController.INITIAL_BYTES_PER_SECOND;
+  private final CoordinatorSelector selector;
+  private final LinkProber prober;
+  private final MachineLimit machineLimit;
+  private final PacedTraffic reads;
+  private final PacedTraffic copies;
+  private final Counter pacedBytes;
+  private final AtomicLong resentBytes = new AtomicLong();
+  private final AtomicBoolean isWakeRequested = new AtomicBoolean();
+  private volatile int receiverNodeId;
+  private volatile double overdraftBytes = MIN_OVERDRAFT_BYTES;
+  private volatile double queueSeconds;
+  private ShareResponse share =
+      ShareResponse.newBuilder()
+          .setLinkBytesPerSecond(RateController.INITIAL_BYTES_PER_SECOND)
+          .build();
+  private Cancellable timer = () -> {};
+  private List<GrantClient> grantClients = List.of();
   private int coordinatorId;
-  private boolean isCheckScheduled;
+  private double handoverBytesPerSecond;
+  private long handoverEndNanos;
+  private long reportSequence;
+  private long reportedBytes;
+  private long reportedNanos;
+  private long activeNanos;
 
   LinkSender(
-      int nodeId, String region, String targetRegion, PeerDirectory peers, RpcClient client) {
-    this.nodeId = nodeId;
-    this.region = region;
+      RpcNodeOptions options,
+      String targetRegion,
+      PeerDirectory peers,
+      RpcClient client,
+      MeterRegistry metrics) {
     this.targetRegion = targetRegion;
-    this.peers = peers;
     this.client = client;
-    this.scheduler = client.getScheduler();
+    isRateFixed = options.fixedLinkBitsPerSecond().isPresent();
+    scheduler = client.getScheduler();
+    reportedNanos = scheduler.getNanoTime();
+    handoverEndNanos = reportedNanos;
+    selector = new CoordinatorSelector(options, targetRegion, peers, client);
+    prober = new LinkProber(client);
+    machineLimit = new MachineLimit(reportedNanos);
+    reads = new PacedTraffic(reportedNanos, this::requestWake);
+    copies = new PacedTraffic(reportedNanos, this::requestWake);
+    pacedBytes =
+        Counter.builder("homeward.link.paced.bytes")
+            .description("Bytes of copies and reads that this node has sent to another region")
+            .tag(LinkPacer.REGION_TAG, targetRegion)
+            .register(metrics);
+    Gauge.builder("homeward.link.queue.seconds", this, sender -> sender.queueSeconds)
+        .description("The queueing delay that this node's bytes meet on the way to another region")
+        .tag(LinkPacer.REGION_TAG, targetRegion)
+        .register(metrics);
   }
 
-  SendBudget createBudget(int targetNodeId, boolean isRead) {
+  SendBudget createBudget(int targetNodeId, boolean isRead, Scheduler thread) {
     return new SendBudget() {
       @Override
       public boolean trySendNow(int sizeBytes) {
         if (sizeBytes <= MAX_UNPACED_BYTES) {
           return true;
         }
-        if (!isRead || overdraftBytes.get() + sizeBytes > getOverdraftLimit()) {
-          return false;
-        }
-        overdraftBytes.addAndGet(sizeBytes);
-        requestGrant(sizeBytes, () -> overdraftBytes.addAndGet(-sizeBytes));
-        return true;
+        receiverNodeId = targetNodeId;
+        return isRead && reads.trySendNow(sizeBytes, overdraftBytes, thread.getNanoTime());
       }
 
       @Override
-      public int getGrantSize() {
-        return Math.clamp(
-            (long) (bytesPerSecond * GRANT_SECONDS), MIN_GRANT_BYTES, MAX_GRANT_BYTES);
+      public void offer(PacedStream stream) {
+        receiverNodeId = targetNodeId;
+        (isRead ? reads : copies).offer(stream, thread);
       }
 
       @Override
-      public void requestGrant(int sizeBytes, Runnable onGranted) {
-        GrantRequest request =
-            GrantRequest.newBuilder()
-                .setTargetRegion(targetRegion)
-                .setTargetNodeId(targetNodeId)
-                .setSizeBytes(sizeBytes)
-                .setIsRead(isRead)
-                .setKnownBytesPerSecond(bytesPerSecond)
-                .build();
-        scheduler.dispatch(() -> addWaiter(new Waiter(request, onGranted)));
+      public void recordRetransmission(long sizeBytes) {
+        resentBytes.addAndGet(sizeBytes);
       }
     };
   }
 
-  private long getOverdraftLimit() {
-    return Math.clamp((long) (bytesPerSecond * OVERDRAFT_SECONDS), 32 << 10, MAX_GRANT_BYTES);
+  long getLinkBytesPerSecond() {
+    return share.getLinkBytesPerSecond();
   }
 
-  private void addWaiter(Waiter waiter) {
-    if (!isCheckScheduled) {
-      selectCoordinator();
-      scheduleCheck();
+  /** Reports early, at most once per interval. */
+  private void requestWake() {
+    if (isWakeRequested.compareAndSet(false, true)) {
+      scheduler.execute(
+          () -> {
+            activeNanos = scheduler.getNanoTime();
+            timer.cancel();
+            runInterval();
+          });
     }
-    waiters.add(waiter);
-    sendRequest(waiter);
   }
 
-  private void sendRequest(Waiter waiter) {
-    int askedNodeId = coordinatorId;
+  private void runInterval() {
+    long nowNanos = scheduler.getNanoTime();
+    if (!isRateFixed) {
+      prober.sendProbe(receiverNodeId, (double) share.getLinkBytesPerSecond());
+    }
+    ShareRequest request = createRequest(nowNanos);
+    if (request.getSentBytes() > 0
+        || reads.getWaitingBytes(nowNanos) + copies.getWaitingBytes(nowNanos) > 0) {
+      activeNanos = nowNanos;
+    }
+    Duration interval = IDLE_INTERVAL;
+    if (nowNanos - activeNanos < ACTIVE_NANOS) {
+      requestShare(request, nowNanos);
+      interval =
+          Duration.ofMillis(
+              Math.clamp(share.getSenderCount(), MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
+    } else {
+      // A rate of 0 makes the next bytes wake this sender.
+      applyShare(share.toBuilder().clearReadBytesPerSecond().clearBulkBytesPerSecond().build());
+    }
+    if (nowNanos - activeNanos < PROBING_NANOS) {
+      timer =
+          scheduler.schedule(
+              interval,
+              () -> {
+                isWakeRequested.set(false);
+                runInterval();
+              });
+    }
+  }
+
+  private ShareRequest createRequest(long nowNanos) {
+    double readDemand = getDemand(reads, nowNanos);
+    double bulkDemand = isRateFixed || prober.hasOutcome() ? getDemand(copies, nowNanos) : 0;
+    long intervalNanos = nowNanos - reportedNanos;
+    long sentByteCount = reads.getSentBytes() + copies.getSentBytes() - reportedBytes;
+    long resentByteCount = resentBytes.getAndSet(0);
+    machineLimit.recordTraffic(
+        sentByteCount,
+        share.getIsLossy() ? 0 : resentByteCount,
+        readDemand + bulkDemand,
+        reportedNanos,
+        nowNanos);
+    reportedBytes += sentByteCount;
+    reportedNanos = nowNanos;
+    // A coordinator that gives grants counts their bytes itself.
+    pacedBytes.increment(grantClients.isEmpty() ? (double) sentByteCount : 0);
+    Optional<QueueSample> queue = prober.findQueue();
+    queueSeconds = queue.map(QueueSample::queueSeconds).orElse(0.0);
+    queue.ifPresent(own -> machineLimit.recordQueue(own, share, nowNanos));
+
+    double limit = getLimit(nowNanos);
+    readDemand =
+        Math.min(readDemand, Math.max(limit * LinkCoordinator.READ_SHARE, limit - bulkDemand));
+    ShareRequest.Builder request =
+        ShareRequest.newBuilder()
+            .setTargetRegion(targetRegion)
+            .setReadDemand((long) Math.ceil(readDemand))
+            .setBulkDemand((long) Math.ceil(Math.min(bulkDemand, limit - readDemand)))
+            .setSequence(++reportSequence)
+            .setIntervalNanos(intervalNanos)
+            .setSentBytes(sentByteCount)
+            .setResentBytes(resentByteCount)
+            .setKnownBytesPerSecond(share.getLinkBytesPerSecond());
+    queue.ifPresent(
+        own ->
+            request
+                .setQueueSeconds(own.queueSeconds())
+                .setQueueAgeNanos(nowNanos - own.sentNanos()));
+    return request.build();
+  }
+
+  /** Returns the rate that sends all waiting bytes before the next report. */
+  private static double getDemand(PacedTraffic traffic, long nowNanos) {
+    return traffic.getWaitingBytes(nowNanos) * 1000.0 / MIN_INTERVAL_MILLIS;
+  }
+
+  private double getLimit(long nowNanos) {
+    double limit = machineLimit.getBytesPerSecond(nowNanos);
+    return nowNanos - handoverEndNanos < 0 ? Math.min(limit, handoverBytesPerSecond) : limit;
+  }
+
+  private void requestShare(ShareRequest request, long nowNanos) {
+    int askedNodeId = selector.selectCoordinator();
+    if (askedNodeId != coordinatorId) {
+      coordinatorId = askedNodeId;
+      grantClients = List.of();
+      if (share.getSenderCount() > 1) {
+        handoverBytesPerSecond = (double) share.getLinkBytesPerSecond() / share.getSenderCount();
+        handoverEndNanos = nowNanos + HANDOVER_NANOS;
+        return;
+      }
+    }
     client
-        .call(askedNodeId, LinkPacer.GRANT, waiter.request, GRANT_CALL)
+        .call(askedNodeId, LinkPacer.SHARE, request, CoordinatorSelector.CALL)
         .whenComplete(
             (response, failure) -> {
-              if (failure != null && askedNodeId != nodeId) {
-                markFailed(askedNodeId);
-              } else if (waiters.remove(waiter)) {
-                if (failure == null) {
-                  bytesPerSecond = response.getBytesPerSecond();
-                }
-                waiter.onGranted.run();
+              if (askedNodeId != coordinatorId) {
+                return;
               }
-            });
-  }
-
-  private void markFailed(int failedNodeId) {
-    failedNodeIds.add(failedNodeId);
-    if (failedNodeId == coordinatorId) {
-      selectCoordinator();
-    }
-  }
-
-  private void selectCoordinator() {
-    int previousId = coordinatorId;
-    // The rank depends on the target, which spreads a region's links over its nodes.
-    coordinatorId =
-        peers.listPeers(region).stream()
-            .map(Peer::nodeId)
-            .filter(id -> !failedNodeIds.contains(id))
-            .min(Comparator.comparingInt(id -> (id ^ targetRegion.hashCode()) * 0x9E3779B9))
-            .orElse(nodeId);
-    if (coordinatorId != previousId) {
-      List.copyOf(waiters).forEach(this::sendRequest);
-    }
-  }
-
-  private void scheduleCheck() {
-    isCheckScheduled = true;
-    scheduler.schedule(CHECK_PERIOD, this::checkCoordinators);
-  }
-
-  /** A grant may rightly take long, so a separate call tells a slow link from a dead node. */
-  private void checkCoordinators() {
-    isCheckScheduled = false;
-    failedNodeIds.removeIf(id -> peers.findPeer(id).isEmpty());
-    List.copyOf(failedNodeIds).forEach(this::checkNode);
-    if (!waiters.isEmpty()) {
-      selectCoordinator();
-      checkNode(coordinatorId);
-      scheduleCheck();
-    }
-  }
-
-  private void checkNode(int checkedNodeId) {
-    if (checkedNodeId == nodeId) {
-      return;
-    }
-    client
-        .call(checkedNodeId, LinkPacer.PROBE, ProbeRequest.getDefaultInstance(), CHECK_CALL)
-        .whenComplete(
-            (_, failure) -> {
               if (failure == null) {
-                failedNodeIds.remove(checkedNodeId);
+                grantClients = List.of();
+                applyShare(response);
+              } else if (Futures.unwrap(failure) instanceof RpcException error
+                  && error.getReason() == RpcException.Reason.REMOTE_ERROR) {
+                requestGrants();
               } else {
-                markFailed(checkedNodeId);
+                selector.markFailed(askedNodeId);
               }
             });
+  }
+
+  /** A coordinator of release 0.1.0 refuses each report, which still shows that it is alive. */
+  private void requestGrants() {
+    if (grantClients.isEmpty()) {
+      GrantRequest.Builder template =
+          GrantRequest.newBuilder()
+              .setTargetRegion(targetRegion)
+              .setKnownBytesPerSecond(share.getLinkBytesPerSecond());
+      grantClients =
+          List.of(
+              new GrantClient(template.setIsRead(true).build(), reads, selector, client),
+              new GrantClient(template.setIsRead(false).build(), copies, selector, client));
+    }
+    grantClients.forEach(each -> each.requestGrants(receiverNodeId));
+    share =
+        ShareResponse.newBuilder()
+            .setLinkBytesPerSecond(grantClients.getLast().getLinkBytesPerSecond())
+            .build();
+  }
+
+  private void applyShare(ShareResponse response) {
+    share = response;
+    long nowNanos = scheduler.getNanoTime();
+    double linkRate = Math.min((double) response.getLinkBytesPerSecond(), getLimit(nowNanos));
+    reads.setRate((double) response.getReadBytesPerSecond(), linkRate, nowNanos);
+    copies.setRate((double) response.getBulkBytesPerSecond(), linkRate, nowNanos);
+    overdraftBytes = Math.max(MIN_OVERDRAFT_BYTES, linkRate * OVERDRAFT_SECONDS);
   }
 }

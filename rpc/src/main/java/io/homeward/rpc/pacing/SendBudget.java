@@ -1,13 +1,13 @@
 package io.homeward.rpc.pacing;
 
-/** One connection's access to a paced link. Any thread may call it. */
+/** One connection's access to a paced link. Used only on the thread for which it was created. */
 public interface SendBudget {
   /** Returns whether a small frame may leave without waiting, and if so charges it to the link. */
   boolean trySendNow(int sizeBytes);
 
-  /** Returns the most that one grant should cover. */
-  int getGrantSize();
+  /** Gives {@code stream} turns until it has no sendable bytes. Offering it twice is harmless. */
+  void offer(PacedStream stream);
 
-  /** Runs {@code onGranted}, on any thread, when {@code sizeBytes} may be sent. */
-  void requestGrant(int sizeBytes, Runnable onGranted);
+  /** Notes that the kernel has resent {@code sizeBytes} of this connection. */
+  void recordRetransmission(long sizeBytes);
 }

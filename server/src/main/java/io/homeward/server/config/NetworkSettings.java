@@ -14,10 +14,6 @@ import java.util.stream.IntStream;
  * @param shutdownTimeout how long S3 requests in progress may take after SIGTERM
  * @param fixedLinkBitsPerSecond replaces the measured capacity of every link, as {@link
  *     io.homeward.rpc.RpcNodeOptions} explains
- * @param pacePerNode each node paces its own traffic to other regions. Turn it on where every
- *     machine has its own share of a link, with its own queue, as under a cloud's bandwidth caps:
- *     there it keeps commits from being dropped. It is off because on a link with one queue it
- *     carries less. See journal/link-pacer.md.
  */
 public record NetworkSettings(
     Optional<String> listenHost,
@@ -26,8 +22,7 @@ public record NetworkSettings(
     int rpcPort,
     Optional<Integer> eventLoopCount,
     Duration shutdownTimeout,
-    Optional<Long> fixedLinkBitsPerSecond,
-    boolean pacePerNode) {
+    Optional<Long> fixedLinkBitsPerSecond) {
   public static final NetworkSettings DEFAULTS =
       new NetworkSettings(
           Optional.empty(),
@@ -36,8 +31,7 @@ public record NetworkSettings(
           9002,
           Optional.empty(),
           Duration.ofSeconds(20),
-          Optional.empty(),
-          /* pacePerNode= */ false);
+          Optional.empty());
 
   public NetworkSettings {
     checkArgument(

@@ -1,0 +1,162 @@
+package io.homeward.linksimulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.linksimulator.ModelCluster.Score;
+import io.homeward.linksimulator.ModelCluster.Stalls;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the production pacers in virtual time, so the bounds hold on any machine. */
+class PacerModelTest {
+  private static final long SEED = 7;
+  private static final int SENDER_COUNT = 5;
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "STEADY",
+        "ONE_SENDER",
+        "RATE_100_MBPS_80_MS",
+        "RATE_10_GBPS_200_MS",
+        "SHALLOW_BUFFER",
+        "DEEP_BUFFER",
+        "RANDOM_LOSS",
+        "TOKEN_BUCKET",
+        "ONE_SLOW_MACHINE",
+        "SHARES",
+        "WANDERING_DELAY"
+      })
+  void fillsTheLinkWithAShortQueue(PacerScenario scenario) {
+    assertFull(scenario.run(SEED).steady(), 0.97, 8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RATE_10_MBPS,0.95,16",
+    "SHARES_10_GBPS,0.97,12",
+    "CHANGING_SENDERS,0.95,14",
+    "CHANGING_SENDERS_10_GBPS,0.97,14",
+    "CHANGING_SHARES,0.95,30",
+    "CHANGING_SHARES_10_GBPS,0.95,25",
+    "JITTER,0.97,12",
+    "PAUSES,0.95,16"
+  })
+  void fillsAnUnsteadyLink(PacerScenario scenario, double minUtilization, double maxQueueMillis) {
+    assertFull(scenario.run(SEED).steady(), minUtilization, maxQueueMillis);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SATURATED_CPUS", "SATURATED_CPUS_SHARES_10_GBPS"})
+  void keepsMostOfTheLinkOnSaturatedCpus(PacerScenario scenario) {
+    assertThat(scenario.run(SEED).steady().utilization()).isGreaterThan(0.8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.5, 2, 4})
+  void followsAChangeOfCapacity(double factor) {
+    ModelCluster cluster = startSteadyCluster();
+    cluster.link.bytesPerSecond *= factor;
+    cluster.runFor(3);
+
+    assertThat(cluster.runFor(3).utilization()).isGreaterThan(0.85);
+    assertFull(cluster.runFor(20), 0.97, 8);
+  }
+
+  @Test
+  void recoversWhenThePathBecomesLonger() {
+    ModelCluster cluster = PacerScenario.PATH_LONGER.start(SEED);
+    cluster.runFor(10);
+    cluster.link.roundTripSeconds = 0.2;
+    cluster.runFor(8);
+
+    assertFull(cluster.runFor(20), 0.97, 12);
+  }
+
+  @Test
+  void keepsItsRateWhileTheReceiversAreOverloaded() {
+    ModelCluster cluster = startSteadyCluster();
+    IntStream.rangeClosed(1, ModelCluster.RECEIVER_COUNT)
+        .forEach(i -> cluster.getNode(SENDER_COUNT + i).stallRepeatedly(new Stalls(300, 0.9)));
+
+    assertThat(cluster.runFor(20).utilization()).isGreaterThan(0.9);
+  }
+
+  @Test
+  void returnsQuicklyToItsRateAfterSevereJitter() {
+    ModelCluster cluster = startSteadyCluster();
+    cluster.jitterMillis = 300;
+    cluster.runFor(10);
+    cluster.jitterMillis = 0.1;
+    cluster.runFor(4);
+
+    assertThat(cluster.runFor(3).utilization()).isGreaterThan(0.85);
+  }
+
+  @Test
+  void continuesWhenTheCoordinatorPausesOrStops() {
+    ModelCluster cluster = startSteadyCluster();
+    ModelNode coordinator = cluster.getNode(ModelLegacyNode.getCoordinatorId(cluster));
+    coordinator.pause(Duration.ofSeconds(3));
+    assertFull(cluster.runFor(10), 0.88, 25);
+
+    coordinator.stop();
+    assertFull(cluster.runFor(10), 0.92, 25);
+  }
+
+  @Test
+  void givesReadsASixthOfAContendedLink() {
+    var cluster = new ModelCluster(SENDER_COUNT, SEED);
+    cluster.getNode(1).startBacklog(/* isRead= */ false);
+    IntStream.of(2, 3, 4).forEach(id -> cluster.getNode(id).startBacklog(/* isRead= */ true));
+    cluster.runFor(10);
+
+    assertFull(cluster.runFor(10), 0.97, 8);
+    assertThat(cluster.getSentFraction(1)).isBetween(0.82, 0.85);
+  }
+
+  @Test
+  void sendsAReadAtOnceAfterALongIdleTime() {
+    var cluster = new ModelCluster(SENDER_COUNT, SEED);
+    cluster.getNode(1).startTransfer(1_000_000_000, /* isRead= */ false, () -> {});
+    cluster.runFor(60);
+    var isSent = new AtomicBoolean();
+    cluster.getNode(2).startTransfer(1_000_000, /* isRead= */ true, () -> isSent.set(true));
+
+    cluster.runFor(0.03);
+    assertThat(isSent).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sharesTheLinkWithTheFirstRelease(boolean isCoordinatorOld) {
+    var cluster = new ModelCluster(SENDER_COUNT, SEED);
+    int coordinatorId = ModelLegacyNode.getCoordinatorId(cluster);
+    new ModelLegacyNode(cluster, coordinatorId % SENDER_COUNT + 1);
+    new ModelLegacyNode(
+        cluster, isCoordinatorOld ? coordinatorId : (coordinatorId + 1) % SENDER_COUNT + 1);
+    cluster.startBacklog().runFor(10);
+
+    assertFull(cluster.runFor(20), 0.95, 12);
+    assertThat(IntStream.rangeClosed(1, SENDER_COUNT).mapToObj(cluster::getSentFraction))
+        .allMatch(fraction -> fraction > 0.05);
+  }
+
+  private static ModelCluster startSteadyCluster() {
+    ModelCluster cluster = PacerScenario.STEADY.start(SEED);
+    cluster.runFor(10);
+    return cluster;
+  }
+
+  private static void assertFull(Score score, double minUtilization, double maxQueueMillis) {
+    assertThat(score.utilization()).as("%s", score).isGreaterThan(minUtilization);
+    assertThat(score.p99QueueMillis()).as("%s", score).isLessThan(maxQueueMillis);
+    assertThat(score.dropFraction()).as("%s", score).isLessThan(0.0005);
+  }
+}
