@@ -173,6 +173,9 @@ public final class NodeRuntime implements AutoCloseable {
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
     }
+    if (hasStorageThreads) {
+      rpc.setServingLoop(TrafficClass.SMALL_WRITE, replicaLoops.getScheduler(0));
+    }
     rpc.start();
 
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
