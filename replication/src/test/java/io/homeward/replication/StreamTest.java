@@ -8,6 +8,7 @@ import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.Placements;
@@ -45,6 +46,22 @@ class StreamTest {
     assertThat((double) cluster.getStoredBytes(SimulatedCluster.HOME) / length)
         .isBetween(1.33, 1.37);
     cluster.getNodeIds(extentId).subList(0, 2).forEach(cluster::kill);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void shortExtentGetsAnExactLayoutAndStillCrossesTheLinkOnce() {
+    growFor(3);
+    length = writer.appendBytes(extentId, 1000);
+    assertThat(getPrefixLength()).isPositive();
+
+    writer.sealExtent(extentId, length);
+    cluster.runUntil(() -> cluster.isAtHome(extentId), 6);
+
+    Layout layout = cluster.getRow(extentId).getLocation().getPlacement().getLayout();
+    assertThat(Placements.getPaddedLength(layout, length) - length).isLessThan(100);
+    assertThat(DrainTest.countRequestedBytes(cluster)).isEqualTo(length);
+    cluster.assertHealthyAfter(5);
     writer.assertAllReadable();
   }
 

@@ -52,9 +52,14 @@ public final class Placements {
     return createCodedLayout(layout.getDataCount(), layout.getParityCount(), cellSize);
   }
 
-  /** Returns whether even small reads would touch several nodes, so that coding it again pays. */
-  public static boolean hasSmallCells(Layout layout) {
-    return isCoded(layout) && layout.getCellSize() < WRITER_CELL_SIZE;
+  /**
+   * Returns whether a stream's layout suits the extent's final {@code length}: it pads at most a
+   * fortieth, and small reads do not touch many nodes.
+   */
+  public static boolean suitsLength(Layout layout, long length) {
+    return !isCoded(layout)
+        || (layout.getCellSize() >= WRITER_CELL_SIZE
+            && getPaddedLength(layout, length) - length <= length / 40);
   }
 
   /** Returns how many first bytes of a pending extent are home already. */

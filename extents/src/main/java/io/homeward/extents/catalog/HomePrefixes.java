@@ -42,9 +42,7 @@ final class HomePrefixes {
         .clearUnreadable()
         .clearDamagedReplicaIds()
         .clearEvictedReplicaIds();
-    row.setNeedsCoding(
-        transaction.needsCoding(row)
-            || Placements.hasSmallCells(ExtentRows.getPlacement(row).getLayout()));
+    row.setNeedsCoding(transaction.needsCoding(row));
     long prefixLength = Placements.getHomePrefixLength(location);
     if (prefixLength < row.getLength()) {
       row.setLostOffset(prefixLength);

@@ -72,6 +72,11 @@ final class StreamCopy {
   }
 
   private void runRound(StreamState state) {
+    if (state.getSealed() && !Placements.suitsLength(target.getLayout(), state.getLength())) {
+      // An ordinary copy follows, which reads the prefix at home and chooses the exact layout.
+      result.cancel(false);
+      return;
+    }
     long nextRoundNanos = scheduler.getNanoTime() + intervalNanos;
     int stripeSize = Placements.getStripeSize(target.getLayout());
     copyUpTo(state.getSealed() ? state.getLength() : state.getLength() / stripeSize * stripeSize)

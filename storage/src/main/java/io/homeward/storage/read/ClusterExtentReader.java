@@ -65,8 +65,16 @@ public final class ClusterExtentReader implements ExtentReader {
   public CompletableFuture<ByteBuf> readRanges(
       ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
     long endOffset = Placements.getEndOffset(ranges.getLast());
-    if (endOffset > Placements.getHomePrefixLength(extent)) {
+    long prefixLength = Placements.getHomePrefixLength(extent);
+    if (ranges.getFirst().getOffset() >= prefixLength) {
       return readLocation(extent, ranges, priority);
+    }
+    if (endOffset > prefixLength) {
+      return Buffers.collectAll(
+              List.of(
+                  readRanges(extent, ByteRanges.clip(ranges, 0, prefixLength), priority),
+                  readLocation(extent, ByteRanges.clip(ranges, prefixLength, endOffset), priority)))
+          .thenApply(Buffers::concatenate);
     }
     ExtentLocation first = selectLocation(extent, endOffset);
     ExtentLocation second = first.hasHomePrefix() ? extent.getHomePrefix() : extent;
