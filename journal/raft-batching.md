@@ -42,3 +42,32 @@ and we did not build it.
 
 Rounding heartbeat times to a common 100 ms grid took five idle groups on five hosts from 226–238 to
 122–141 ms of CPU per second (C1 only, both versions at the same time on an overloaded machine).
+
+## The cost of a commit under load
+
+`benchmarks/commit-cost.sh` runs five index nodes in one process. A profile at 25,000 commits/s, before
+the changes below and on a machine at a load average of 60, gave these shares of the CPU:
+
+| Where | Share |
+|---|---|
+| Applying commands on five replicas | 38%: RocksDB reads 15, writes 12, our code 11 |
+| Event loops otherwise: sockets, TLS, wake-ups and dispatch, for Raft and for clients | 37% |
+| Log threads, with `fdatasync` | 13% |
+| Flushes and compactions | 6% |
+| JRaft's other threads, mostly parsing commands | 5% |
+
+That run had seven elections, because Raft messages shared their loops with requests.
+
+| Change | Reason |
+|---|---|
+| Raft messages have one loop of their own, and accepted connections move to it; shards have their own loops | Heartbeats waited behind requests on three loops. `RaftGroupTest` blocks all other loops for 3 s and expects the same term. |
+| Requests go from their connection's loop straight to their shard's | The first loop dispatched for all shards. |
+| Each replica remembers the latest write of each request slot | That row was one of the two reads of every commit. |
+| From eight commands per interval, a group uses every second interval | It halves the entries, and adds 2 ms to the mean commit and 4 ms to the slowest. |
+| Followers apply every 128 KiB or 80 ms, instead of 16 KiB | At the peak, 16 KiB was every entry. |
+| The log's first level is 16 MiB, with files cut between groups | Each flush spans all groups, so each compaction rewrote up to 256 MiB. |
+| `consensus.log_directory` | The log's syncs need not share a device with copies. |
+
+The gain of each change by itself is not measured yet. No part of JRaft was replaced: its own threads
+are a small share. The largest remaining cost is that five replicas each read one row and write three
+per commit.
