@@ -7,13 +7,17 @@ import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.ObjectInfo;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BackpressureTest {
   private static final int LARGE_SIZE = 5 << 20;
@@ -49,6 +53,31 @@ class BackpressureTest {
     fixture.setFillRatio(0.95);
     assertThat(fixture.beginUpload("medium", 500_000)).isCompletedExceptionally();
     assertThat(beginUploads(200, 200_000)).allSatisfy(upload -> assertThat(upload).isCompleted());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesFloodOnlyOnceTheIndexReportsDelay(RequestKind kind) {
+    assertThat(countRefusals(kind)).isZero();
+
+    fixture.index.writeDelay = Duration.ofSeconds(1);
+
+    assertThat(countRefusals(kind)).isPositive();
+  }
+
+  /** Offers 1,000 requests per second for 3 s, each of which takes the index's delay. */
+  private long countRefusals(RequestKind kind) {
+    List<CompletableFuture<?>> permits = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      permits.add(
+          fixture
+              .gateway
+              .admitRequest("key", fixture.getAccess().bucket().getName(), kind)
+              .thenAccept(
+                  permit -> fixture.scheduler.schedule(fixture.index.writeDelay, permit::release)));
+      fixture.scheduler.runFor(Duration.ofMillis(1));
+    }
+    return permits.stream().filter(CompletableFuture::isCompletedExceptionally).count();
   }
 
   @Test

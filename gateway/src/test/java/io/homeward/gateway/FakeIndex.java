@@ -48,6 +48,7 @@ final class FakeIndex implements IndexClient {
   int maxFragmentsPerLookup = 1000;
   CompletableFuture<Resolution> lastResolution;
   Duration lastElapsed;
+  Duration writeDelay = Duration.ZERO;
 
   /** When the index gave its last answer, or null while it answers. */
   Long silentSinceNanos;
@@ -134,7 +135,7 @@ final class FakeIndex implements IndexClient {
 
   @Override
   public long getQueueDelayNanos(String homeRegion, IndexQueue queue) {
-    return 0;
+    return queue == IndexQueue.WRITES ? writeDelay.toNanos() : 0;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
@@ -18,6 +19,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadAndCopyTest {
@@ -93,6 +95,29 @@ class ReadAndCopyTest {
     fixture.index.inlineBytes = new byte[0];
 
     assertThat(fixture.getObject("key")).isEqualTo(newContent);
+  }
+
+  @Test
+  void fetchesFirstBytesOnceForSimultaneousReaders() {
+    fixture.putObject("key", content);
+    fixture.index.inlineBytes = Arrays.copyOf(content, 1000);
+
+    var readers =
+        Stream.generate(
+                () ->
+                    fixture.gateway.openObject(
+                        fixture.getAccess(), "key", new ByteSelection.All(), ReadIntent.PREFETCH))
+            .limit(10)
+            .toList();
+
+    for (ObjectReader reader : fixture.scheduler.await(Futures.collectAll(readers))) {
+      try (reader) {
+        ByteBuf bytes = fixture.scheduler.await(reader.read());
+        assertThat(ByteBufUtil.getBytes(bytes)).isEqualTo(fixture.index.inlineBytes);
+        bytes.release();
+      }
+    }
+    assertThat(fixture.index.inlineReplyCount).isEqualTo(1);
   }
 
   @Test
