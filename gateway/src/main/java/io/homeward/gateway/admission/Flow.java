@@ -219,7 +219,10 @@ final class Flow {
     if (isYielding) {
       return Math.min(MAX_TARGET_SECONDS, load.usualWriteDelaySeconds() + YIELDING_MARGIN_SECONDS);
     }
-    double severity = Math.min(1, 2 * load.refusedShare());
+    // Beyond 70%, the refusals themselves cause much of the delay, and more of them only add
+    // retries.
+    double retryStorm = Math.clamp(10 * (load.refusedShare() - 0.7), 0, 1);
+    double severity = Math.min(1, 2 * load.refusedShare()) - retryStorm;
     return MAX_TARGET_SECONDS - severity * (MAX_TARGET_SECONDS - MIN_TARGET_SECONDS);
   }
 
