@@ -79,6 +79,14 @@ final class AppendBatch {
     }
   }
 
+  boolean isAwaitingNodes() {
+    return !awaitedNodes.isEmpty();
+  }
+
+  long getSentNanos() {
+    return appends.getFirst().getSentNanos();
+  }
+
   void markLate() {
     if (!isLate) {
       isLate = true;
@@ -98,7 +106,7 @@ final class AppendBatch {
           .whenComplete(
               (response, _) -> {
                 stopAwaiting(node);
-                if (measuresLag) {
+                if (measuresLag && extent.getSpareCount() == 0) {
                   recordLag(node);
                 }
                 concludeIfDecided(recordOutcome(node, response));
@@ -174,7 +182,7 @@ final class AppendBatch {
   private void concludeIfDecided(boolean isSynced) {
     if (!isSynced) {
       decide(Append::failAppend);
-    } else if (awaitedNodes.isEmpty()) {
+    } else if (awaitedNodes.size() <= extent.getSpareCount()) {
       decide(Append::completeSync);
     }
   }

@@ -58,7 +58,7 @@ final class StandbyExtents {
     nodeCount =
         Placements.isCoded(layout)
             ? layout.getDataCount() + layout.getParityCount()
-            : RegionStatus.COPY_COUNT;
+            : Math.clamp(region.getStorageNodes().size(), RegionStatus.COPY_COUNT, 4);
     retryAtNanos = context.getNanoTime();
   }
 
