@@ -79,14 +79,6 @@ final class AppendBatch {
     }
   }
 
-  boolean isAwaitingNodes() {
-    return !awaitedNodes.isEmpty();
-  }
-
-  long getSentNanos() {
-    return appends.getFirst().getSentNanos();
-  }
-
   void markLate() {
     if (!isLate) {
       isLate = true;
@@ -106,7 +98,7 @@ final class AppendBatch {
           .whenComplete(
               (response, _) -> {
                 stopAwaiting(node);
-                if (measuresLag && extent.getSpareCount() == 0) {
+                if (measuresLag) {
                   recordLag(node);
                 }
                 concludeIfDecided(recordOutcome(node, response));
@@ -182,7 +174,7 @@ final class AppendBatch {
   private void concludeIfDecided(boolean isSynced) {
     if (!isSynced) {
       decide(Append::failAppend);
-    } else if (awaitedNodes.size() <= extent.getSpareCount()) {
+    } else if (awaitedNodes.isEmpty()) {
       decide(Append::completeSync);
     }
   }

@@ -4,7 +4,6 @@ import io.homeward.gateway.common.GatewayContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the appends of one extent in order. A small append to nearby nodes waits while another is
@@ -20,13 +19,10 @@ final class AppendQueue {
   /** After this time a new append ends the wait, so that distant or slow nodes get a pipeline. */
   private static final long MAX_SEND_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
-  private static final long MAX_SPARE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-
   private final GatewayContext context;
   private final OpenExtent extent;
   private final Deque<AppendBatch> waitingBatches = new ArrayDeque<>();
   private final Deque<AppendBatch> batchesInFlight = new ArrayDeque<>();
-  private @Nullable AppendBatch watchedBatch;
   private int waitingBytes;
   private long lastSendNanos;
 
@@ -72,11 +68,6 @@ final class AppendQueue {
 
   private void removeBatch(AppendBatch batch) {
     batchesInFlight.remove(batch);
-    if (watchedBatch == null || !watchedBatch.isAwaitingNodes()) {
-      watchedBatch = batch;
-    } else if (context.getNanoTime() - watchedBatch.getSentNanos() > MAX_SPARE_DELAY_NANOS) {
-      watchedBatch.markLate();
-    }
     if (batchesInFlight.isEmpty() && !waitingBatches.isEmpty()) {
       sendWaitingBatches(context.getNanoTime());
     }

@@ -76,13 +76,6 @@ public final class OpenExtent {
     return relay;
   }
 
-  /** Returns for how many replicas an append need not wait. */
-  int getSpareCount() {
-    return relay != null || Placements.isCoded(location.getPlacement().getLayout())
-        ? 0
-        : nodes.size() - 3;
-  }
-
   AppendQueue getQueue() {
     return queue;
   }

@@ -58,7 +58,7 @@ final class StandbyExtents {
     nodeCount =
         Placements.isCoded(layout)
             ? layout.getDataCount() + layout.getParityCount()
-            : Math.clamp(region.getStorageNodes().size(), RegionStatus.COPY_COUNT, 4);
+            : RegionStatus.COPY_COUNT;
     retryAtNanos = context.getNanoTime();
   }
 
