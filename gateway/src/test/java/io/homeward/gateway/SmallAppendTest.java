@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class SmallAppendTest {
   private static final Duration UPLOAD_INTERVAL = Duration.ofNanos(500_000);
 
-  private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
+  private GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
   private final Map<String, byte[]> contents = new HashMap<>();
 
   @Test
@@ -28,6 +28,30 @@ class SmallAppendTest {
     assertThat(appendCount / 3).isBetween(1.0, 100.0);
     assertThat(latencies)
         .allMatch(latency -> latency.compareTo(ROUND_TRIP_TIME.plusMillis(15)) < 0);
+    assertContentsAreStored();
+  }
+
+  @Test
+  void sendsOneBatchPerConfiguredInterval() {
+    GatewaySettings defaults = GatewaySettings.DEFAULTS;
+    var settings =
+        new GatewaySettings(
+            defaults.maxExtentBytes(),
+            defaults.maxExtentAge(),
+            defaults.extentIdleTimeout(),
+            Duration.ofMillis(20),
+            /* appendInterval= */ Duration.ofMillis(10),
+            defaults.maxBufferedBytes(),
+            defaults.softWatermark(),
+            defaults.maxAdmissionDelay(),
+            defaults.nearbyCoding(),
+            defaults.firstBytesCacheBytes());
+    fixture = new GatewayFixture(settings, 1);
+
+    runUploads(400);
+
+    assertThat(fixture.meters.counter("homeward.storage.journal.syncs").count() / 3)
+        .isBetween(21.0, 25.0);
     assertContentsAreStored();
   }
 
@@ -81,7 +105,7 @@ class SmallAppendTest {
     fixture.processes.get(fixture.findOtherNodeId("key199")).pause(Duration.ofSeconds(5));
 
     assertThat(runUploads(400))
-        .allMatch(latency -> latency.compareTo(ROUND_TRIP_TIME.plusMillis(40)) < 0);
+        .allMatch(latency -> latency.compareTo(ROUND_TRIP_TIME.plusMillis(25)) < 0);
 
     assertContentsAreStored();
   }

@@ -10,7 +10,12 @@ import java.time.Duration;
  * @param maxExtentBytes the size at which an extent is sealed; on small disks it is sealed earlier
  * @param maxExtentAge how long after its first write an extent is sealed
  * @param extentIdleTimeout how long after its last write an extent is sealed
- * @param minHedgeDelay the least wait before a late chunk is also sent to other nodes
+ * @param minHedgeDelay the least wait before a late chunk is also sent to other nodes; it grows
+ *     with the chunk, to twice as long at 1 MiB
+ * @param appendInterval the least time between two batches of small appends from one event loop. At
+ *     600 uploads/s per gateway, 8 ms saves a tenth of the nearby CPU. It is off because an upload
+ *     may wait this much longer; turn it on where CPU matters more than latency. See
+ *     journal/nearby-batching.md.
  * @param maxBufferedBytes the memory for upload bodies, per event loop
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
@@ -24,6 +29,7 @@ public record GatewaySettings(
     Duration maxExtentAge,
     Duration extentIdleTimeout,
     Duration minHedgeDelay,
+    Duration appendInterval,
     long maxBufferedBytes,
     double softWatermark,
     Duration maxAdmissionDelay,
@@ -37,7 +43,8 @@ public record GatewaySettings(
           128L << 20,
           Duration.ofSeconds(30),
           Duration.ofSeconds(2),
-          Duration.ofMillis(20),
+          Duration.ofMillis(10),
+          Duration.ZERO,
           128L << 20,
           0.7,
           Duration.ofSeconds(3),
@@ -53,6 +60,11 @@ public record GatewaySettings(
         maxBufferedBytes);
     checkArgument(minHedgeDelay.isPositive(), "minHedgeDelay=%s must be positive", minHedgeDelay);
     checkArgument(
+        !appendInterval.isNegative() && appendInterval.compareTo(minHedgeDelay) < 0,
+        "appendInterval=%s must be at least 0 and below minHedgeDelay=%s",
+        appendInterval,
+        minHedgeDelay);
+    checkArgument(
         softWatermark >= 0 && softWatermark < NEW_UPLOAD_WATERMARK,
         "softWatermark=%s must be at least 0 and below %s",
         softWatermark,
@@ -65,6 +77,7 @@ public record GatewaySettings(
         maxExtentAge,
         extentIdleTimeout,
         minHedgeDelay,
+        appendInterval,
         maxBufferedBytes,
         softWatermark,
         maxAdmissionDelay,

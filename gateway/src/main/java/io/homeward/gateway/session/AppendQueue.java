@@ -8,7 +8,8 @@ import java.util.Deque;
 /**
  * Sends the appends of one extent in order. A small append to nearby nodes waits while another is
  * in flight, and those that waited share one message, journal entry and response per replica. So
- * batches grow with the load, need no timer, and never delay a lone upload.
+ * batches grow with the load, and without an interval they need no timer and never delay a lone
+ * upload.
  */
 final class AppendQueue {
   /** A storage node journals appends up to this length, and syncs longer ones separately. */
@@ -21,12 +22,16 @@ final class AppendQueue {
 
   private final GatewayContext context;
   private final OpenExtent extent;
+  private final long intervalNanos;
   private final Deque<AppendBatch> waitingBatches = new ArrayDeque<>();
   private final Deque<AppendBatch> batchesInFlight = new ArrayDeque<>();
   private int waitingBytes;
   private long lastSendNanos;
+  private boolean isSendScheduled;
 
-  AppendQueue(GatewayContext context, OpenExtent extent) {
+  AppendQueue(GatewayContext context, OpenExtent extent, Duration interval, long nowNanos) {
+    intervalNanos = interval.toNanos();
+    lastSendNanos = nowNanos - intervalNanos;
     this.context = context;
     this.extent = extent;
   }
@@ -43,10 +48,10 @@ final class AppendQueue {
     waitingBytes += chunk.length;
     if (chunk.kind != ChunkKind.SMALL
         || extent.getRelay() != null
-        || batchesInFlight.isEmpty()
-        || waitingBytes >= MAX_WAITING_BYTES
-        || nowNanos - lastSendNanos >= MAX_SEND_INTERVAL_NANOS) {
+        || waitingBytes >= MAX_WAITING_BYTES) {
       sendWaitingBatches(nowNanos);
+    } else if (batchesInFlight.isEmpty() || nowNanos - lastSendNanos >= MAX_SEND_INTERVAL_NANOS) {
+      sendAfterInterval(nowNanos);
     }
   }
 
@@ -69,7 +74,24 @@ final class AppendQueue {
   private void removeBatch(AppendBatch batch) {
     batchesInFlight.remove(batch);
     if (batchesInFlight.isEmpty() && !waitingBatches.isEmpty()) {
-      sendWaitingBatches(context.getNanoTime());
+      sendAfterInterval(context.getNanoTime());
+    }
+  }
+
+  private void sendAfterInterval(long nowNanos) {
+    long delayNanos = lastSendNanos + intervalNanos - nowNanos;
+    if (delayNanos <= 0) {
+      sendWaitingBatches(nowNanos);
+    } else if (!isSendScheduled) {
+      isSendScheduled = true;
+      context
+          .getScheduler()
+          .schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                isSendScheduled = false;
+                sendWaitingBatches(context.getNanoTime());
+              });
     }
   }
 

@@ -45,6 +45,9 @@ public final class ChunkWriter implements Append.Listener {
   /** A large upload's chunk waits behind those before it, and is costly to send twice. */
   private static final int LARGE_HEDGE_DELAY_FACTOR = 3;
 
+  /** A chunk of this length has twice the least hedge delay, since its transfer takes longer. */
+  private static final int DELAY_DOUBLING_BYTES = 1 << 20;
+
   /** A relayed append includes a round trip, and waits in the link's queue. */
   private static final Duration MIN_RELAYED_HEDGE_DELAY = Duration.ofSeconds(3);
 
@@ -277,7 +280,18 @@ public final class ChunkWriter implements Append.Listener {
   }
 
   private long getDelayNanos(Chunk chunk, OpenExtent extent) {
-    return getLatency(chunk, extent).getHedgeDelayNanos() * chunk.appends.size();
+    long minDelayNanos = getMinHedgeDelay(chunk.kind).toNanos();
+    long delayNanos =
+        Math.max(
+            getLatency(chunk, extent).getHedgeDelayNanos(),
+            minDelayNanos + minDelayNanos * chunk.length / DELAY_DOUBLING_BYTES);
+    return delayNanos * chunk.appends.size();
+  }
+
+  private Duration getMinHedgeDelay(ChunkKind kind) {
+    return settings
+        .minHedgeDelay()
+        .multipliedBy(kind == ChunkKind.SMALL ? 1 : LARGE_HEDGE_DELAY_FACTOR);
   }
 
   private void setDueTime(Chunk chunk, long dueNanos, long nowNanos) {
@@ -310,13 +324,7 @@ public final class ChunkWriter implements Append.Listener {
     if (!extent.getLocation().getRegion().equals(context.region())) {
       return relayedLatency;
     }
-    return latencies.computeIfAbsent(
-        chunk.kind,
-        kind ->
-            createEstimator(
-                settings
-                    .minHedgeDelay()
-                    .multipliedBy(kind == ChunkKind.SMALL ? 1 : LARGE_HEDGE_DELAY_FACTOR)));
+    return latencies.computeIfAbsent(chunk.kind, kind -> createEstimator(getMinHedgeDelay(kind)));
   }
 
   /** Three copies need the fewest nodes, so they stand in for a code. */

@@ -48,13 +48,14 @@ public final class OpenExtent {
   OpenExtent(
       Session session,
       GatewayContext context,
+      GatewaySettings settings,
       ExtentLocation location,
       List<NodeStatus> nodes,
       @Nullable NodeStatus relay,
       long nowNanos) {
     this.session = session;
     storage = new StorageClient(context.rpc());
-    queue = new AppendQueue(context, this);
+    queue = new AppendQueue(context, this, settings.appendInterval(), nowNanos);
     this.location = location;
     this.nodes = nodes;
     this.relay = relay;

@@ -121,7 +121,7 @@ public final class RegionExtents {
             .map(replica -> region.getNode(replica.getNodeId()))
             .toList();
     NodeStatus relay = region.isLocal() ? null : selectRelay(nodes, isAcceptable);
-    var extent = new OpenExtent(session, context, location, nodes, relay, nowNanos);
+    var extent = new OpenExtent(session, context, settings, location, nodes, relay, nowNanos);
     extents.add(extent);
     return extent;
   }
