@@ -5,7 +5,7 @@
 | Option | Verdict |
 |---|---|
 | Acknowledge two of three | Rejected: the upload would not survive two losses. |
-| Write four copies and wait for three | Not built: a third more traffic for every upload, and extents whose replicas differ. |
+| Write four copies and wait for three | Built and removed; see below. |
 | Seal the extent at the first late append | Not built: on a busy machine appends are late all the time, and each would cost a registration, a tiny extent and a relocation. |
 | Hedge to another extent and keep the first open | Chosen. A node is avoided exactly while it has an overdue append, so a paused node is avoided until it wakes and a hiccup costs nothing afterwards. |
 
@@ -22,6 +22,35 @@ The delay is the smoothed latency plus four deviations, as in TCP, with samples 
 | `SIGKILL` | 0 of 5,006 | 197 ms | 246 ms | 305 ms |
 
 The pause misses the target of 280 ms on that machine, where the run without a fault already takes 260 ms. In virtual time the same pause costs under 50 ms (`UploadTest`).
+
+## Slow nodes, an earlier hedge and a fourth copy
+
+A node that is always slow raised the estimate, and so was never late. A gateway now measures how
+long each append waits for its last replica alone, and avoids a node whose mean reaches 4 ms.
+
+The set-up is that of [nearby-batching.md](nearby-batching.md), with three runs of each variant. In
+the last column one storage node was stopped for 30 ms in every 200.
+
+| Variant | Nearby µs per upload | Hedged | Sync waits above 20 ms | The same with the stops |
+|---|---|---|---|---|
+| Hedge after 20 ms | 900, 962, 880 | 0.1% | 0.2, 0.8, 0.2% | 4.7, 35, 58% |
+| And avoid slow nodes | | | | 1.8, 2.5, 9.9% |
+| And hedge after 6 ms | 978, 942, 946 | 2.2% | 2.7, 0.1, 1.2% | 1.7, 9.3, 7.6% |
+| Instead four copies, three acknowledgements | 1,046, 1,090, 1,051 | 0% | 0.1, 0.1, 6.3% | 8.6, 8.2, 10.6% |
+
+Avoiding slow nodes is the only clear gain. The runs with 35 and 58% had a mean wait of 18 and 23 ms,
+more than the stops explain, so the machines added a slowness of their own. It also hides any gain
+of the other two variants: the estimate, not the floor, probably set the delay.
+
+The fourth copy cost 16% more CPU and a third more disk space, and its short replicas would need a
+length each in the catalog. It is the commit "Try a fourth nearby copy with three acknowledgements".
+
+The floor is now 10 ms, a value that was not run on those machines. At 20 ms a hedged upload cannot
+meet 25 ms on any machine, and at 6 ms hedges cost 4% of the CPU. In virtual time a pause now costs
+less than 25 ms (`SmallAppendTest`). The floor grows with the chunk, so that of 1 MiB is unchanged.
+
+With the 6 ms floor, one pause of 3 s delayed none of 21,777 uploads by more than 75 ms, and 0.4% by
+more than 30 ms.
 
 ## What went wrong
 
