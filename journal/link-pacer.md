@@ -1,5 +1,7 @@
 # Pacing the link
 
+This is the design of 0.1.0. [link-rate-controller.md](link-rate-controller.md) has its successor.
+
 ## Problem
 
 Commits share each link with the copies home. A link that is filled by TCP keeps its queue full,
