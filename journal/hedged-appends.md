@@ -52,6 +52,11 @@ less than 25 ms (`SmallAppendTest`). The floor grows with the chunk, so that of 
 With the 6 ms floor, one pause of 3 s delayed none of 21,777 uploads by more than 75 ms, and 0.4% by
 more than 30 ms.
 
+`WARM_UP=25s benchmarks/storage-node-failure.sh --rate 1000 --size 20KB` with the 10 ms floor, on one
+loaded machine (load average 22 to 40 on 32 cores), two runs, no failed upload: the p99 was 209 and
+225 ms without a fault, 213 and 212 ms after `SIGSTOP`, and 302 and 210 ms after `SIGKILL`. The 302 ms
+misses the target of 280, and its cause was not established.
+
 ## What went wrong
 
 - With one floor of 20 ms for all chunks, a cold cluster hedged once per 5 MB upload, and a warm one never. Hedges then add load exactly when the machine is short of CPU. Chunks of large uploads now have a floor of 60 ms; its gain was not measured by itself. Small uploads hedge 2 to 8% of the time on an overloaded machine and not at all at a low rate.
