@@ -68,6 +68,19 @@ That run had seven elections, because Raft messages shared their loops with requ
 | The log's first level is 16 MiB, with files cut between groups | Each flush spans all groups, so each compaction rewrote up to 256 MiB. |
 | `consensus.log_directory` | The log's syncs need not share a device with copies. |
 
+`benchmarks/commit-cost.sh`'s program on a dedicated 32-core machine with one disk, three alternating runs
+each, 5 to 8 s per rate after 11 s of warm-up. CPU is that of all five nodes.
+
+| Commits/s | 0.1.0: CPU; p50; p99 | With these changes |
+|---|---|---|
+| 30,000 | 231–262 µs; 5.6–6.2 ms; 14–47 ms | 164–184 µs; 7.8–8.4 ms; 16–17 ms |
+| 60,000 | 197–217 µs; 8–12 ms; 46–156 ms | 150–159 µs; 10–11 ms; 25–28 ms |
+| 100,000 | 166–178 µs; 45–201 ms; 171–1,142 ms | 168–173 µs; 12–14 ms; 23–156 ms |
+| 150,000 | 20–58% failed; 2, 0 and 2 elections per run | None failed, no election, but a p50 of 0.6–1.6 s: not sustained |
+
+At 100,000/s the three compaction threads, which the five nodes share here, were saturated in both builds,
+so compaction is undercounted. The busiest shard loop used 60% of a core.
+
 The gain of each change by itself is not measured yet. No part of JRaft was replaced: its own threads
 are a small share. The largest remaining cost is that five replicas each read one row and write three
 per commit.
