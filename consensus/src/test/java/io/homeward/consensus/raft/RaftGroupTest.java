@@ -153,6 +153,10 @@ class RaftGroupTest {
           obstacles.add(Files.createDirectory(file));
         }
       }
+      // Nor can it reopen, which would skip those numbers and end the fault.
+      Path lockFile = cluster.getDirectory(nodeId).resolve("log/LOCK");
+      Files.delete(lockFile);
+      obstacles.add(Files.createDirectory(lockFile));
     }
     // Each of these commands fills a log file.
     String padding = "x".repeat(5 << 20);
@@ -168,8 +172,10 @@ class RaftGroupTest {
     for (int nodeId : FIVE_NODES) {
       assertThat(proposeAndWait(nodeId, StringValue.of("late"))).isFalse();
     }
-    assertThat(damaged)
-        .allMatch(id -> hasDiskFault(id) && cluster.getStatus(id).state() != State.FOLLOWER);
+    for (int nodeId : damaged) {
+      assertThat(hasDiskFault(nodeId)).isTrue();
+      assertThat(cluster.getStatus(nodeId).state()).isNotIn(State.LEADER, State.FOLLOWER);
+    }
 
     for (Path obstacle : obstacles) {
       Files.deleteIfExists(obstacle);

@@ -68,11 +68,14 @@ class WithdrawalIT {
                 .createBucketConfiguration(settings -> settings.locationConstraint("fra")));
     admin.putBucketPolicy(request -> request.bucket(FRA_BUCKET).policy(POLICY));
     JsonNode key = createKey("--bucket", FRA_BUCKET);
-    try (S3Client client = createClient("fra", key)) {
+    JsonNode unusedKey = createKey("--bucket", FRA_BUCKET);
+    try (S3Client client = createClient("fra", key);
+        S3Client uninformedClient = createClient("fra-2", unusedKey)) {
       CLUSTER.run("key", "rotate", getId(key), "--grace-period", "15s").assertSuccess();
-      Instant expiry = Instant.now().plusSeconds(15);
       // The shard makes the gateway fetch the map with the expiry. Without it, the answer is a 503.
       client.listObjectsV2(request -> request.bucket(FRA_BUCKET));
+      CLUSTER.run("key", "rotate", getId(unusedKey), "--grace-period", "15s").assertSuccess();
+      Instant expiry = Instant.now().plusSeconds(15);
       CLUSTER.partition("sin", "fra");
       CLUSTER.partition("usw", "fra");
 
@@ -80,6 +83,10 @@ class WithdrawalIT {
 
       waitUntil("the expiry", () -> assertThat(Instant.now()).isAfter(expiry));
       assertStatus(403, () -> client.listObjectsV2(request -> request.bucket(FRA_BUCKET)));
+      assertThatThrownBy(
+              () -> uninformedClient.listObjectsV2(request -> request.bucket(FRA_BUCKET)))
+          .isInstanceOfSatisfying(
+              S3Exception.class, e -> assertThat(e.statusCode()).isIn(403, 503));
     }
     CommandResult revocation =
         CLUSTER.run("key", "revoke", getId(createKey("--bucket", FRA_BUCKET)));
