@@ -25,7 +25,7 @@ calls and 100 probes a second on a saturated link.
 
 ## Delay-based, fixed, unpaced
 
-[`PacerBenchmark`](../docs/performance.md#the-link-pacer): three senders and one receiver in one JVM, the link
+`PacerBenchmark`: three senders and one receiver in one JVM, the link
 simulator at 180 ms, 12 s per row after 3 s of settling, single runs, load average about 1.
 The excess is that of small calls over the round trip.
 
