@@ -51,3 +51,24 @@ The next step is this run at `30e2379` and its parent, which separates streaming
 
 The echo lost 5% and 18% in the last phase of the second and third rows. Its server's time limit may have
 ended there, so those figures say nothing.
+
+## One machine against 0.1.0
+
+A dedicated 32-core machine ran `194ec53` and `726a8b4` alternately. Both had the local cluster's JVM
+options, which are not production's. After 35 s of warm-up, the CPU time covers 25 s of uploads and their
+copy home.
+
+```sh
+homeward dev --detach --regions sin,usw --home-nodes 8 --index-nodes 5 --node-memory 3GiB --set network.event_loop_count=4
+homeward bench --region usw --size 20KB --rate 3000 --read-fraction 0 --warm-up 2s --duration 23s
+```
+
+| Build | CPU per upload, µs | PUT p50 | PUT p99 |
+|---|---|---|---|
+| 0.1.0 | 2,647, 2,513, 2,518 | +9, +9, +9 | +36, +24, +33 |
+| 0.2.0 | 2,699, 2,518, 2,558 | +12, +12, +12 | +84, +85, +49 |
+
+So the gains that batched appends and the index showed by themselves do not appear in the sum. QUIC cost
+10 to 18% by itself at lower rates. Streams now copy home during the measured seconds, on the same disk as
+the journals and the Raft log, while 0.1.0 copies most of a 25 s run after it; that may explain the p99.
+Neither explanation was tested.
