@@ -12,8 +12,9 @@
 #
 # Copy the bundle to every machine, and start "run" on all of them with the same phases. INDEX is
 # the machine's line, from 0. A PHASE is "UPLOADS_PER_SECOND SECONDS [BENCH_OPTION...]", with the
-# rate of all load machines together; at rate 0 the backlog drains. The first 5 s of a phase are not
-# measured. The node stops after the last phase, and its data is deleted. Clocks must agree.
+# rate of all load machines together; at rate 0 the backlog drains. The first WARM_UP_SECONDS (5) of
+# a phase, at most half of it, are not measured. The node stops after the last phase, and its data is
+# deleted. Clocks must agree.
 # Variables: ROUND_TRIP (180ms), HOMEWARD_JAVA_OPTIONS, and PHASE_COMMAND, which runs on this
 # machine beside each phase with the measured seconds in $1. The report includes its output.
 #
@@ -22,7 +23,7 @@ set -euo pipefail
 export AWS_EC2_METADATA_DISABLED=true
 
 script_directory=$(cd "$(dirname "$0")" && pwd)
-readonly WARM_UP_SECONDS=5 JVM_START_SECONDS=6 START_TIMEOUT_SECONDS=120
+readonly JVM_START_SECONDS=6 START_TIMEOUT_SECONDS=120
 
 prepare_bundle() {
   local host_list=$1 bundle=$2 checkout=${3:-$script_directory/..} archive
@@ -90,20 +91,35 @@ sleep_until() {
   sleep "$(awk -v due="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (due > now ? due - now : 0) }')"
 }
 
-# Prints the node's CPU seconds, and the paced bytes that it has counted, as JSON.
+# Prints the node's counters as JSON: its CPU seconds in all and by thread name, the busy and the
+# stolen seconds of the machine, and the paced bytes.
 sample_node() {
   local metrics_file=$1 time=$EPOCHREALTIME
   call_endpoint "$admin_endpoint/metrics" >"$metrics_file" || return 0
-  sed 's/.*) //' "/proc/$server_pid/stat" | cat - "$metrics_file" |
+  # A thread may end before its file is read.
+  { cat "/proc/$server_pid"/{,task/*/}stat /proc/stat "$metrics_file" 2>/dev/null || true; } |
     awk -v time="$time" -v ticks="$(getconf CLK_TCK)" '
-      NR == 1 { cpu = ($12 + $13) / ticks }
+      /^[0-9]+ \(/ {
+        name = $0
+        gsub(/^[0-9]+ \(|\) .*|[-#]?[0-9]+/, "", name)
+        sub(/.*\) /, "")
+        if (NR == 1) cpu = ($12 + $13) / ticks; else threads[name] += ($12 + $13) / ticks
+      }
+      $1 == "cpu" { busy = ($2 + $3 + $4 + $7 + $8) / ticks; stolen = $9 / ticks }
       /^homeward_link_paced_bytes/ { bytes += $NF }
-      END { printf "{\"time\": %s, \"cpu\": %.2f, \"link_bytes\": %.0f}\n", time, cpu, bytes }'
+      END {
+        printf "{\"time\": %s, \"cpu\": %.2f, \"busy\": %.2f, \"stolen\": %.2f, \"link_bytes\": %.0f, \"threads\": {",
+          time, cpu, busy, stolen, bytes
+        for (name in threads) printf "%s\"%s\": %.2f", count++ ? ", " : "", name, threads[name]
+        print "}}"
+      }'
 }
 
 # Usage: run_phase OUTPUT_PREFIX START_EPOCH_SECONDS RATE SECONDS [BENCH_OPTION...]
 run_phase() {
-  local prefix=$1 start=$2 rate=$3 seconds=$(($4 - WARM_UP_SECONDS)) load_count first last
+  local prefix=$1 start=$2 rate=$3 warm_up_seconds=${WARM_UP_SECONDS:-5} seconds load_count first last
+  ((warm_up_seconds <= $4 / 2)) || warm_up_seconds=$(($4 / 2))
+  seconds=$(($4 - warm_up_seconds))
   echo "${*:3}" >"$prefix.name"
   shift 4
   sleep_until $((start - JVM_START_SECONDS))
@@ -112,20 +128,22 @@ run_phase() {
     # shellcheck disable=SC2016 # These are variables of jq.
     HOMEWARD_JAVA_OPTIONS='' "$homeward" bench --region "$region" --rtt "${ROUND_TRIP:-180ms}" \
       --endpoint "$(query_cluster '[.nodes[] | select(.endpoint) | .region + "=" + .endpoint] | join(",")')" \
-      --rate "$(jq -n "$rate / $load_count")" --start-at "$start" --warm-up "${WARM_UP_SECONDS}s" \
+      --rate "$(jq -n "$rate / $load_count")" --start-at "$start" --warm-up "${warm_up_seconds}s" \
       --duration "${seconds}s" --output "$prefix.bench.json" "$@" >"$prefix.bench.log" 2>&1 &
   fi
-  sleep_until $((start + WARM_UP_SECONDS))
+  sleep_until $((start + warm_up_seconds))
   if [[ -n ${PHASE_COMMAND:-} ]]; then
     bash -c "$PHASE_COMMAND" phase-command "$seconds" >"$prefix.command.log" 2>&1 &
   fi
   if [[ -n $server_pid ]]; then
     first=$(sample_node "$prefix.first.metrics")
-    sleep_until $((start + WARM_UP_SECONDS + seconds))
+    sleep_until $((start + warm_up_seconds + seconds))
     last=$(sample_node "$prefix.last.metrics")
-    jq -cs --arg region "$region" '(.[1].time - .[0].time) as $seconds
-      | {region: $region, cores: ((.[1].cpu - .[0].cpu) / $seconds),
-         link_mbps: ((.[1].link_bytes - .[0].link_bytes) / 125000 / $seconds)}' \
+    jq -cs --arg group "$region $roles" '. as [$first, $last]
+      | def rate(counter): (($last | counter) - ($first | counter // 0)) / ($last.time - $first.time);
+        {group: $group, cores: rate(.cpu), busy: rate(.busy), stolen: rate(.stolen),
+         link_mbps: (rate(.link_bytes) / 125000),
+         threads: ($last.threads | keys | map(. as $name | {name: $name, cores: rate(.threads[$name])}))}' \
       <<<"$first $last" >"$prefix.node.json"
   fi
   wait
@@ -186,6 +204,8 @@ run_machine() {
 
 print_report() {
   local name_file phase results
+  # shellcheck source=benchmarks/metrics.sh
+  source "$script_directory/metrics.sh"
   for name_file in $(find "$1" -name 'phase-*.name' | sort -V); do
     phase=$(basename "$name_file" .name)
     echo "== $phase: $(<"$name_file")"
@@ -193,9 +213,15 @@ print_report() {
     if ((${#results[@]} > 0)); then
       "$script_directory/../bin/homeward" bench merge "${results[@]}" | sed '$d' || true
     fi
-    find "$@" -name "$phase.node.json" -exec cat {} + | jq -rs 'group_by(.region)[]
-      | "\(.[0].region): \(length) nodes, \(map(.cores) | add * 10 | round / 10) cores, "
-      + "\(map(.link_mbps) | add | round) Mbps of copies and reads to other regions"'
+    find "$@" -name "$phase.node.json" -exec cat {} + | jq -rs '
+      def sum(field): map(field) | add * 100 | round / 100;
+      group_by(.group)[]
+      | "\(.[0].group): \(length) nodes, \(sum(.cores)) cores (machines: \(sum(.busy)) busy, \(sum(.stolen)) stolen), "
+        + "\(sum(.link_mbps) | round) Mbps of copies and reads to other regions",
+        "  " + (map(.threads[]) | group_by(.name) | map({name: .[0].name, cores: sum(.cores)})
+          | sort_by(-.cores)[:12] | map("\(.name) \(.cores)") | join(", "))'
+    print_waits <(find "$@" -name "$phase.first.metrics" -exec cat {} +) \
+      <(find "$@" -name "$phase.last.metrics" -exec cat {} +)
     find "$@" -name "$phase.command.log" -exec cat {} +
   done
 }

@@ -15,18 +15,22 @@ start_metrics_interval() {
   [[ -z ${cluster_directory:-} ]] || scrape_nodes >"$cluster_directory/metrics-before"
 }
 
-# Prints the waits and the elections of all nodes since start_metrics_interval. A percentile is the
-# upper bound of its bucket.
 print_metrics_interval() {
   [[ -n ${cluster_directory:-} ]] || return 0
   scrape_nodes >"$cluster_directory/metrics-after"
+  print_waits "$cluster_directory/metrics-before" "$cluster_directory/metrics-after"
+}
+
+# Usage: print_waits EARLIER_METRICS LATER_METRICS
+# Prints the waits and the elections between two scrapes. A percentile is the upper bound of its bucket.
+print_waits() {
   awk '
     function find_percentile(stage, share, i) {
       for (i = 1; i <= bound_count; i++)
         if (buckets[stage, bounds[i]] >= share * counts[stage])
           return bounds[i] == "+Inf" ? "more" : bounds[i] * 1000
     }
-    { value = FILENAME ~ /before$/ ? -$NF : $NF }
+    { value = sign * $NF }
     /^homeward_consensus_elections_won_total/ { election_count += value }
     /^homeward_.*_wait_seconds_/ {
       stage = substr($1, 10, index($1, "_wait_seconds_") - 10)
@@ -47,5 +51,5 @@ print_metrics_interval() {
             find_percentile(stage, 0.5), find_percentile(stage, 0.99) | "sort"
       close("sort")
       print election_count + 0, "elections"
-    }' "$cluster_directory/metrics-before" "$cluster_directory/metrics-after"
+    }' sign=-1 "$1" sign=1 "$2"
 }
