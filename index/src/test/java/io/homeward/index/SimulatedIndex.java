@@ -21,6 +21,7 @@ import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.index.host.IndexNode;
 import io.homeward.index.host.IndexSettings;
+import io.homeward.index.host.ReadLoops;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.index.IndexStatus;
@@ -87,10 +88,9 @@ final class SimulatedIndex {
             random,
             ExtentSettings.DEFAULTS,
             new SimpleMeterRegistry());
-    var loop =
-        new ShardLoop(
+    var readLoops =
+        ReadLoops.createShared(
             router,
-            environment,
             (fragments, _) ->
                 CompletableFuture.completedFuture(
                     Unpooled.wrappedBuffer(new byte[(int) fragments.getFirst().getLength()])));
@@ -98,7 +98,8 @@ final class SimulatedIndex {
             nodeId,
             consensus.createHost(nodeId),
             (_, _, _) -> () -> {},
-            List.of(loop),
+            List.of(new ShardLoop(router, environment)),
+            readLoops,
             new IndexSettings(MULTIPART_EXPIRY))
         .start(endpoint);
   }

@@ -9,14 +9,15 @@ import io.homeward.gateway.Gateway;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.index.client.ShardedIndexClient;
+import io.homeward.index.host.FirstBytesReader;
 import io.homeward.index.host.IndexNode;
+import io.homeward.index.host.ReadLoops;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.operations.console.UploadSurvey;
 import io.homeward.replication.ReplicationService;
 import io.homeward.s3.S3Server;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
-import io.homeward.storage.ExtentStream;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.node.StorageNode;
 import java.io.IOException;
@@ -83,6 +84,14 @@ final class NodeRoles {
             services.groupHost(),
             services.cluster().getGroups(),
             services.shardLoops().stream().map(this::createShardLoop).toList(),
+            new ReadLoops(
+                services.listingLoop().router(),
+                services.loops().stream()
+                    .map(
+                        loop ->
+                            new ReadLoops.LookupLoop(
+                                loop.router(), FirstBytesReader.create(loop.reader())))
+                    .toList()),
             config.index());
     index.start(services.rpcServer(), services.eventLoops().getSchedulers());
     services.cluster().publishSettings(config.toSharedSettings());
@@ -125,19 +134,7 @@ final class NodeRoles {
             health,
             loop.random(),
             config.extents(),
-            services.meters()),
-        (fragments, locations) -> {
-          // The gateway reads the bytes itself if they have moved since the lookup.
-          ExtentStream stream =
-              loop.reader()
-                  .openStream(
-                      fragments,
-                      locations,
-                      extentId ->
-                          CompletableFuture.failedFuture(
-                              new IllegalStateException("extentId=" + extentId + " has moved")));
-          return stream.readNext().whenComplete((_, _) -> stream.close());
-        });
+            services.meters()));
   }
 
   private Gateway createGateway(NodeLoop loop, BucketClient buckets) {

@@ -160,6 +160,7 @@ public final class NodeRuntime implements AutoCloseable {
     // Their threads start with their first task, so a node without the index role has none of them.
     EventLoops shardLoops = startLoops("shard", config.hasRole(NodeRole.INDEX) ? loopCount : 1);
     EventLoopScheduler consensusLoop = startLoops("consensus", 1).getScheduler(0);
+    EventLoops listingLoops = startLoops("listing", 1);
     // A node with one event loop has too few cores to gain from further threads.
     boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
     EventLoops replicaLoops = hasStorageThreads ? startLoops("storage", 1) : eventLoops;
@@ -221,6 +222,10 @@ public final class NodeRuntime implements AutoCloseable {
         config.hasRole(NodeRole.INDEX)
             ? createNodeLoops(shardLoops, rpc, cluster, topology)
             : List.of(),
+        (config.hasRole(NodeRole.INDEX)
+                ? createNodeLoops(listingLoops, rpc, cluster, topology)
+                : loops)
+            .getFirst(),
         rpc,
         groupHost,
         cluster,

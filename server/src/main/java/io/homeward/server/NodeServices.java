@@ -15,6 +15,7 @@ import java.util.List;
  * @param replicaScheduler owns the replicas and the disks, and acknowledges appends
  * @param copyLoop runs relocations with their coding, and the read cache
  * @param shardLoops run only index shards, and are empty without the index role
+ * @param listingLoop merges the listings of an index node
  */
 record NodeServices(
     DataDirectory directory,
@@ -23,6 +24,7 @@ record NodeServices(
     Scheduler replicaScheduler,
     NodeLoop copyLoop,
     List<NodeLoop> shardLoops,
+    NodeLoop listingLoop,
     RpcServer rpcServer,
     GroupHost groupHost,
     ClusterNode cluster,

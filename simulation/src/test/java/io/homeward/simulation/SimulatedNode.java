@@ -18,15 +18,16 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
+import io.homeward.index.host.FirstBytesReader;
 import io.homeward.index.host.IndexNode;
 import io.homeward.index.host.IndexSettings;
+import io.homeward.index.host.ReadLoops;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.replication.ReplicationAdmin;
 import io.homeward.replication.ReplicationService;
 import io.homeward.storage.ClusterStorageTopology;
-import io.homeward.storage.ExtentStream;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.node.StorageNode;
 import io.homeward.storage.testing.InMemoryDisk;
@@ -36,7 +37,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk that outlives crashes, and a process with the production roles. */
@@ -218,24 +218,13 @@ final class SimulatedNode {
             cluster.random,
             EXTENT_SETTINGS,
             METERS);
-    var loop =
-        new ShardLoop(
-            router,
-            environment,
-            (fragments, locations) -> {
-              ExtentStream stream =
-                  storage
-                      .getReader()
-                      .openStream(
-                          fragments,
-                          locations,
-                          _ -> CompletableFuture.failedFuture(new IllegalStateException()));
-              return stream.readNext().whenComplete((_, _) -> stream.close());
-            });
+    var loop = new ShardLoop(router, environment);
+    var readLoops = ReadLoops.createShared(router, FirstBytesReader.create(storage.getReader()));
     var groupHost =
         new LogObserver(
             cluster.consensus.createHost(self.getId()), cluster.invariants, cluster.removedFence);
-    new IndexNode(self.getId(), groupHost, member.getGroups(), List.of(loop), INDEX_SETTINGS)
+    new IndexNode(
+            self.getId(), groupHost, member.getGroups(), List.of(loop), readLoops, INDEX_SETTINGS)
         .start(rpc);
   }
 }

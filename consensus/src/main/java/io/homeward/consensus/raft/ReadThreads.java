@@ -17,7 +17,7 @@ final class ReadThreads {
   private static final int THREAD_COUNT = 16;
 
   private final Executor pointReads = createPool("row-read-", 16_384);
-  private final Executor scans = createPool("row-scan-", 256);
+  private final Executor scans = createPool("row-scan-", 4096);
 
   /** Closes {@code snapshot} afterwards. The future completes on any thread. */
   <T> CompletableFuture<T> runQuery(

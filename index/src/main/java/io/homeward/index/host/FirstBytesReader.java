@@ -2,6 +2,8 @@ package io.homeward.index.host;
 
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.ExtentReader;
+import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,4 +14,18 @@ public interface FirstBytesReader {
   /** Returns a verified prefix of the bytes of {@code fragments}. The caller releases it. */
   CompletableFuture<ByteBuf> readFirstBytes(
       List<Fragment> fragments, List<ExtentLocation> locations);
+
+  /** The result fails for bytes that have moved since the lookup; the gateway then reads them. */
+  static FirstBytesReader create(ExtentReader reader) {
+    return (fragments, locations) -> {
+      ExtentStream stream =
+          reader.openStream(
+              fragments,
+              locations,
+              extentId ->
+                  CompletableFuture.failedFuture(
+                      new IllegalStateException("extentId=" + extentId + " has moved")));
+      return stream.readNext().whenComplete((_, _) -> stream.close());
+    };
+  }
 }

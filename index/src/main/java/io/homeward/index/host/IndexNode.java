@@ -14,6 +14,7 @@ import io.homeward.protocol.index.GetLeadersResponse;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcServer;
 import java.util.List;
@@ -47,6 +48,8 @@ public final class IndexNode {
   private final List<ShardLoop> loops;
   private final IndexSettings settings;
   private final Scheduler scheduler;
+  private final ListingService listings;
+  private final LookupService lookups;
 
   private final Map<Integer, HostedShard> shardsById = new ConcurrentSkipListMap<>();
   private CompletableFuture<?> removals = CompletableFuture.completedFuture(null);
@@ -59,12 +62,15 @@ public final class IndexNode {
       GroupHost groupHost,
       GroupRegistry registry,
       List<ShardLoop> loops,
+      ReadLoops readLoops,
       IndexSettings settings) {
     this.nodeId = nodeId;
     this.groupHost = groupHost;
     this.registry = registry;
     this.loops = List.copyOf(loops);
     this.settings = settings;
+    listings = new ListingService(readLoops.listingRouter());
+    lookups = new LookupService(nodeId, readLoops.lookupLoops(), this::findLocalLocations);
     scheduler = loops.getFirst().router().getScheduler();
   }
 
@@ -119,9 +125,34 @@ public final class IndexNode {
     }
     long arrivalNanos = scheduler.getNanoTime();
     long loopDelayNanos = delays.pollNanos(arrivalNanos);
-    return shard
-        .call(replica -> replica.handleRequest(request))
+    return serveRequest(shard, request)
         .thenApply(response -> addDelays(response, arrivalNanos, loopDelayNanos));
+  }
+
+  private CompletableFuture<Envelope<ShardResponse>> serveRequest(
+      HostedShard shard, ShardRequest request) {
+    if (request.getQuery().hasList()) {
+      return listings
+          .serveListing(request)
+          .thenCombine(
+              shard.replica(),
+              (response, replica) ->
+                  Envelope.of(response.setLeader(replica.getLeaderHint()).build()));
+    }
+    CompletableFuture<Envelope<ShardResponse>> response =
+        shard.call(replica -> replica.handleRequest(request));
+    return request.getQuery().hasLookup()
+        ? response.thenCompose(answer -> lookups.enrichResponse(request, answer))
+        : response;
+  }
+
+  private CompletableFuture<List<ExtentLocation>> findLocalLocations(
+      int shardId, List<Long> extentIds) {
+    HostedShard shard = shardsById.get(shardId);
+    return shard == null || !shard.replica().isDone()
+        ? CompletableFuture.completedFuture(List.of())
+        : shard.call(
+            replica -> CompletableFuture.completedFuture(replica.findLocations(extentIds)));
   }
 
   private Envelope<ShardResponse> addDelays(

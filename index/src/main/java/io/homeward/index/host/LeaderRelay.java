@@ -86,7 +86,7 @@ final class LeaderRelay {
   private Envelope<ShardResponse> createOverloadRefusal() {
     return Envelope.of(
         ShardResponse.newBuilder()
-            .setQueryResult(ListingQueue.OVERLOADED)
+            .setQueryResult(ListingService.OVERLOADED)
             .setLeader(ShardLeader.newBuilder().setNodeId(nodeId))
             .build());
   }

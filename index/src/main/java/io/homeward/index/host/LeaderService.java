@@ -1,12 +1,10 @@
 package io.homeward.index.host;
 
-import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.leader.CatalogLeader;
 import io.homeward.extents.leader.ShardHandle;
-import io.homeward.index.IndexException;
 import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -14,7 +12,6 @@ import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
-import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ShardRequest;
@@ -24,7 +21,6 @@ import io.homeward.rpc.Envelope;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /**
@@ -46,7 +42,6 @@ final class LeaderService implements AutoCloseable {
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
   private final UploadExpiry uploadExpiry;
-  private final ListingQueue listings;
   private boolean isClosed;
 
   LeaderService(
@@ -56,7 +51,6 @@ final class LeaderService implements AutoCloseable {
       IndexSettings settings) {
     this.loop = loop;
     this.group = group;
-    listings = new ListingQueue(loop.router().getScheduler());
     homeRegion = shard.getHomeRegion();
     recovery = new ResumeRecovery(shard, loop, group);
     sessions =
@@ -82,20 +76,9 @@ final class LeaderService implements AutoCloseable {
     if (recovery.defersRequest(request)) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()));
     }
-    if (request.getQuery().hasList()) {
-      return listings
-          .submitListing(
-              LeaderRelay.getTimeout(request),
-              deadlineNanos -> listPage(request.getQuery(), deadlineNanos))
-          .thenApply(Envelope::of);
-    }
     if (request.hasQuery()) {
       return serveQuery(request.getQuery())
-          .thenApply(
-              result ->
-                  new Envelope<>(
-                      ShardResponse.newBuilder().setQueryResult(result.message()),
-                      result.payload()));
+          .thenApply(result -> Envelope.of(ShardResponse.newBuilder().setQueryResult(result)));
     }
     Command command = request.getCommand();
     if (command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
@@ -147,56 +130,22 @@ final class LeaderService implements AutoCloseable {
     uploadExpiry.cancel();
   }
 
-  private CompletableFuture<Envelope<QueryResult>> serveQuery(Query query) {
+  private CompletableFuture<QueryResult> serveQuery(Query query) {
     return switch (query.getKindCase()) {
       case CATALOG ->
           catalog
               .handle(query.getCatalog())
-              .thenApply(
-                  response -> Envelope.of(QueryResult.newBuilder().setCatalog(response).build()));
+              .thenApply(response -> QueryResult.newBuilder().setCatalog(response).build());
       case DANGLING_KEYS_CURSOR ->
           new DanglingKeyFinder(loop, group)
               .scanPage(query.getDanglingKeysCursor())
-              .thenApply(keys -> Envelope.of(QueryResult.newBuilder().setFoundKeys(keys).build()));
-
-      case LIST_PARTS -> new PartLister(loop, group).listParts(query).thenApply(Envelope::of);
+              .thenApply(keys -> QueryResult.newBuilder().setFoundKeys(keys).build());
+      case LIST_PARTS -> new PartLister(loop, group).listParts(query);
       default ->
-          group
-              .readInBackground(
-                  query.hasLookup() ? ReadSize.FEW_ROWS : ReadSize.MANY_ROWS,
-                  store -> ShardQueries.runQuery(store, query))
-              .thenCompose(result -> enrichLookup(query.getLookup(), result));
+          group.readInBackground(
+              query.hasLookup() ? ReadSize.FEW_ROWS : ReadSize.MANY_ROWS,
+              store -> ShardQueries.runQuery(store, query));
     };
-  }
-
-  private CompletableFuture<Envelope<QueryResult>> enrichLookup(
-      LookupRequest request, QueryResult result) {
-    if (result.getLookup().getFragmentsCount() == 0) {
-      return CompletableFuture.completedFuture(Envelope.of(result));
-    }
-    return new LookupEnricher(loop, homeRegion, request, result.getLookup())
-        .start()
-        .thenApply(
-            lookup ->
-                new Envelope<>(
-                    QueryResult.newBuilder().setLookup(lookup.message()).build(),
-                    lookup.payload()));
-  }
-
-  private CompletableFuture<QueryResult> listPage(Query query, long deadlineNanos) {
-    return new ListingMerge(loop.router(), query, deadlineNanos)
-        .mergeShards(getRegionShards())
-        .thenApply(page -> QueryResult.newBuilder().setPage(page).build())
-        .exceptionally(
-            failure -> {
-              if (!(Futures.unwrap(failure) instanceof IndexException refusal)) {
-                throw new CompletionException(failure);
-              }
-              return QueryResult.newBuilder()
-                  .setStatus(refusal.getStatus())
-                  .setMessage(refusal.getDescription())
-                  .build();
-            });
   }
 
   private List<Shard> getRegionShards() {

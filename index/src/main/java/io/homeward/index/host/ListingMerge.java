@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * The listing fails if any shard does.
  */
 final class ListingMerge {
-  private static final int MAX_ENTRY_COUNT = 1000;
+  static final int MAX_ENTRY_COUNT = 1000;
 
   /** The position of an entry: its key or common prefix in UTF-8, and any upload id. */
   private record Position(ByteString name, String uploadId) {}

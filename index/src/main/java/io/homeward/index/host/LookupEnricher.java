@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Adds extent locations and the first bytes to a lookup's result, which saves a distant reader two
@@ -19,22 +20,35 @@ import java.util.concurrent.CompletableFuture;
 final class LookupEnricher {
   private static final int MAX_LOCATION_COUNT = 64;
   private static final int MAX_INLINE_BYTES = 1 << 20;
+
+  /** The last of these requests makes its region cache the bytes. */
+  private static final int MAX_INLINED_REQUEST_COUNT = 2;
+
   private static final Duration TIMEOUT = Duration.ofMillis(200);
 
-  private final ShardLoop loop;
+  private final ReadLoops.LookupLoop loop;
+  private final InlineHistory history;
   private final String homeRegion;
   private final LookupRequest request;
   private final LookupResult.Builder result;
   private final CompletableFuture<Envelope<LookupResult>> reply = new CompletableFuture<>();
 
-  LookupEnricher(ShardLoop loop, String homeRegion, LookupRequest request, LookupResult result) {
+  LookupEnricher(
+      ReadLoops.LookupLoop loop,
+      InlineHistory history,
+      String homeRegion,
+      LookupRequest request,
+      LookupResult result) {
     this.loop = loop;
+    this.history = history;
     this.homeRegion = homeRegion;
     this.request = request;
     this.result = result.toBuilder();
   }
 
-  CompletableFuture<Envelope<LookupResult>> start() {
+  /** Call it on the loop's scheduler, on which {@code locateExtents} must complete too. */
+  CompletableFuture<Envelope<LookupResult>> start(
+      Function<List<Long>, CompletableFuture<List<ExtentLocation>>> locateExtents) {
     Cancellable timer = loop.router().getScheduler().schedule(TIMEOUT, this::replyWithoutBytes);
     List<Long> extentIds =
         result.getFragmentsList().stream()
@@ -42,8 +56,8 @@ final class LookupEnricher {
             .distinct()
             .limit(MAX_LOCATION_COUNT)
             .toList();
-    loop.createCatalogClient()
-        .locateExtents(extentIds)
+    locateExtents
+        .apply(extentIds)
         .thenCompose(this::addLocationsAndBytes)
         .whenComplete(
             (_, _) -> {
@@ -56,7 +70,9 @@ final class LookupEnricher {
   private CompletableFuture<Void> addLocationsAndBytes(List<ExtentLocation> locations) {
     result.addAllLocations(locations);
     List<Fragment> fragments = selectInlineFragments(locations);
-    if (fragments.isEmpty() || reply.isDone()) {
+    if (fragments.isEmpty()
+        || reply.isDone()
+        || countRequest(fragments.getFirst()) > MAX_INLINED_REQUEST_COUNT) {
       return CompletableFuture.completedFuture(null);
     }
     return loop.firstBytesReader()
@@ -69,12 +85,21 @@ final class LookupEnricher {
             });
   }
 
+  /** Returns the number of the reader's region's requests, and marks a repeated one's result. */
+  private long countRequest(Fragment fragment) {
+    String region = request.getReaderRegion();
+    long requestCount = region.isEmpty() ? 1 : history.countRequest(region, fragment);
+    result.setIsPopular(requestCount >= MAX_INLINED_REQUEST_COUNT);
+    return requestCount;
+  }
+
   private List<Fragment> selectInlineFragments(List<ExtentLocation> locations) {
+    long remainingBytes = Math.min(request.getMaxInlineBytes(), MAX_INLINE_BYTES);
+    if (request.getCachedVersion() == result.getInfo().getVersion()
+        || (request.getInlinesOnlyWhole() && result.getRange().getLength() > remainingBytes)) {
+      return List.of();
+    }
     List<Fragment> selected = new ArrayList<>();
-    long remainingBytes =
-        request.getCachedVersion() == result.getInfo().getVersion()
-            ? 0
-            : Math.min(request.getMaxInlineBytes(), MAX_INLINE_BYTES);
     for (Fragment fragment : result.getFragmentsList()) {
       if (remainingBytes <= 0 || !isAtHome(fragment, locations)) {
         break;

@@ -6,16 +6,20 @@ import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.extents.catalog.ExtentCatalog;
 import io.homeward.index.client.WitnessSurvey;
 import io.homeward.index.shard.ShardStateMachine;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +69,26 @@ final class ShardReplica {
     return relay.relayRequest(request);
   }
 
+  /** Returns those of the extents that this replica has, or none while it may be cut off. */
+  List<ExtentLocation> findLocations(List<Long> extentIds) {
+    if (group.getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
+      return List.of();
+    }
+    List<ExtentRow> rows = new CatalogReader(group.getLocalState()).findExtents(extentIds);
+    return rows.stream().map(ExtentRow::getLocation).toList();
+  }
+
+  /** Unlike the other methods, any thread may call this one. */
+  ShardLeader getLeaderHint() {
+    return ShardLeader.newBuilder()
+        .setShardId(shard.getId())
+        .setNodeId(group.getLeadership().leaderNodeId())
+        .build();
+  }
+
   /** Returns the leader that this replica knows, with its clock if it is this one. */
   ShardLeader describeLeader() {
-    var leader =
-        ShardLeader.newBuilder()
-            .setShardId(shard.getId())
-            .setNodeId(group.getLeadership().leaderNodeId());
+    ShardLeader.Builder leader = getLeaderHint().toBuilder();
     // Gateways admit no upload while they lack a recent reading of any shard's clock.
     if (leaderService != null && !leaderService.isRecovering()) {
       WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);

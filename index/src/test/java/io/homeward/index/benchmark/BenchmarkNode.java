@@ -17,6 +17,7 @@ import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.index.host.IndexNode;
 import io.homeward.index.host.IndexSettings;
+import io.homeward.index.host.ReadLoops;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.rpc.RpcNode;
@@ -73,11 +74,7 @@ final class BenchmarkNode implements AutoCloseable {
               new Random(),
               ExtentSettings.DEFAULTS,
               meters);
-      shardLoops.add(
-          new ShardLoop(
-              router,
-              environment,
-              (_, _) -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)));
+      shardLoops.add(new ShardLoop(router, environment));
     }
     indexNode =
         new IndexNode(
@@ -98,6 +95,9 @@ final class BenchmarkNode implements AutoCloseable {
               return () -> {};
             },
             shardLoops,
+            ReadLoops.createShared(
+                shardLoops.getFirst().router(),
+                (_, _) -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)),
             IndexSettings.DEFAULTS);
     indexNode.start(rpc, networkLoops.getSchedulers());
     var router = new IndexRouter(rpc.getClient(loops.getScheduler(SHARD_COUNT)), view, health);
