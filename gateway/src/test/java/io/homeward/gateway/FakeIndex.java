@@ -1,5 +1,6 @@
 package io.homeward.gateway;
 
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.gateway.read.FragmentCursor;
@@ -41,6 +42,9 @@ final class FakeIndex implements IndexClient {
   /** The outcomes of the next commits. After {@code UNAVAILABLE} the test resolves the write. */
   final Queue<IndexStatus> nextStatuses = new ArrayDeque<>();
 
+  /** The latencies of the next calls. A call fails at its deadline if that is earlier. */
+  final Queue<Duration> nextLatencies = new ArrayDeque<>();
+
   /** Returned with a lookup that asks for inline bytes and does not have them cached. */
   byte[] inlineBytes = {};
 
@@ -69,7 +73,7 @@ final class FakeIndex implements IndexClient {
     var resolution = new CompletableFuture<Resolution>();
     lastResolution = resolution;
     return new PendingWrite<>(
-        waitForRoundTrip().thenApply(_ -> applyPut(sessionId, put, resolution)), resolution);
+        waitForAnswer(bucket).thenApply(_ -> applyPut(sessionId, put, resolution)), resolution);
   }
 
   private ObjectInfo applyPut(
@@ -96,7 +100,7 @@ final class FakeIndex implements IndexClient {
   @Override
   public CompletableFuture<Envelope<LookupResult>> lookUpObject(
       BucketRef bucket, LookupRequest request) {
-    return waitForRoundTrip().thenApply(_ -> findObject(request));
+    return waitForAnswer(bucket).thenApply(_ -> findObject(request));
   }
 
   private Envelope<LookupResult> findObject(LookupRequest request) {
@@ -121,8 +125,21 @@ final class FakeIndex implements IndexClient {
     return new Envelope<>(result.build(), Unpooled.wrappedBuffer(inlineBytes));
   }
 
-  private CompletableFuture<Void> waitForRoundTrip() {
-    return Futures.sleep(scheduler, FakeCatalog.ROUND_TRIP_TIME);
+  private CompletableFuture<Void> waitForAnswer(BucketRef bucket) {
+    long nowNanos = scheduler.getNanoTime();
+    var timeout =
+        Duration.ofNanos(
+            Math.max(
+                0, bucket.limitDeadline(nowNanos + Deadlines.INDEX_REQUEST.toNanos()) - nowNanos));
+    Duration latency =
+        nextLatencies.isEmpty() ? FakeCatalog.ROUND_TRIP_TIME : nextLatencies.remove();
+    return latency.compareTo(timeout) < 0
+        ? Futures.sleep(scheduler, latency)
+        : Futures.sleep(scheduler, timeout)
+            .thenRun(
+                () -> {
+                  throw new IndexException(IndexStatus.INDEX_STATUS_UNAVAILABLE, "");
+                });
   }
 
   @Override

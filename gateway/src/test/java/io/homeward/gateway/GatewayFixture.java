@@ -22,6 +22,7 @@ import io.homeward.objectapi.Digests;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.object.Checksum;
@@ -109,7 +110,10 @@ final class GatewayFixture {
   }
 
   BucketAccess getAccess() {
-    return new BucketAccess(view.getSnapshot().getBuckets().getFirst(), TestMaps.ADMIN_KEY);
+    return new BucketAccess(
+        view.getSnapshot().getBuckets().getFirst(),
+        TestMaps.ADMIN_KEY,
+        new RequestDeadline(processes.get(GATEWAY_NODE_ID)));
   }
 
   byte[] createContent(int length) {

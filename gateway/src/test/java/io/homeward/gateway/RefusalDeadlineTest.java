@@ -3,14 +3,25 @@ package io.homeward.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.object.ChecksumAlgorithm;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.WriteCondition;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The home region falls silent at an upload's last byte (P3). Times are virtual, and so exact. */
+/** A request's waits for home end within 5 s (P3). Times are virtual, and so exact. */
 class RefusalDeadlineTest {
+  private static final Duration NO_ANSWER = Duration.ofMinutes(1);
+
   private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
 
   @ParameterizedTest
@@ -19,14 +30,8 @@ class RefusalDeadlineTest {
     fixture.scheduler.runFor(Duration.ofMillis(phaseMillis));
     pauseOtherNodes(Duration.ofMinutes(1));
     fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime();
-    var put = fixture.startPut("key", new byte[20_000]);
 
-    fixture.scheduler.runFor(Duration.ofSeconds(4));
-    assertThat(put).as("an election may still end").isNotDone();
-    fixture.scheduler.runFor(Duration.ofMillis(800));
-
-    assertThat(put).as("200 ms are left for the answer to arrive").isDone();
-    assertThat(fixture.awaitFailure(put)).isEqualTo(Reason.UNAVAILABLE);
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
   }
 
   @Test
@@ -36,6 +41,98 @@ class RefusalDeadlineTest {
     fixture.putObject("key", new byte[20_000]);
 
     assertThat(fixture.index.lastElapsed).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void chargesWaitForSessionToTheCommit() {
+    interruptHome(Duration.ofMillis(2800));
+    fixture.index.nextLatencies.add(NO_ANSWER);
+
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+  }
+
+  @Test
+  void chargesWaitsForSessionAndExtentToOneDeadline() {
+    fixture.catalog.expireSession();
+    fixture.awaitFailure(fixture.startPut("ends-session", new byte[1]));
+    fixture.catalog.isLosingRegistrationReplies = true;
+    interruptHome(Duration.ofSeconds(2));
+
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+  }
+
+  @Test
+  void chargesWaitForExtentToTheCommit() {
+    fixture.catalog.expireSession();
+    fixture.awaitFailure(fixture.startPut("ends-session", new byte[1]));
+    fixture.catalog.isLosingRegistrationReplies = true;
+    fixture.scheduler.schedule(
+        Duration.ofSeconds(3), () -> fixture.catalog.isLosingRegistrationReplies = false);
+    fixture.index.nextLatencies.add(NO_ANSWER);
+
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+    assertThat(fixture.index.nextLatencies).as("the commit was sent").isEmpty();
+  }
+
+  @Test
+  void chargesCommitWithStaleMapToItsRepetition() {
+    fixture.index.nextStatuses.add(IndexStatus.INDEX_STATUS_STALE_MAP);
+    fixture.index.nextLatencies.addAll(List.of(Duration.ofSeconds(3), NO_ANSWER));
+
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+  }
+
+  @Test
+  void chargesLookupOfSourceToCopy() {
+    fixture.putObject("source", new byte[20_000]);
+    fixture.index.nextLatencies.addAll(List.of(Duration.ofSeconds(3), NO_ANSWER));
+    BucketAccess access = fixture.getAccess();
+
+    assertRefusedInTime(
+        fixture
+            .gateway
+            .openObject(access, "source", new ByteSelection.All(), ReadIntent.LOCATE)
+            .thenCompose(
+                source ->
+                    fixture
+                        .gateway
+                        .copyObject(
+                            source,
+                            access,
+                            "copy",
+                            ObjectMetadata.getDefaultInstance(),
+                            ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE,
+                            WriteCondition.getDefaultInstance())
+                        .whenComplete((_, _) -> source.close())));
+  }
+
+  @Test
+  void restartsDeadlineWhenClientSendsBytesAfterTheWait() {
+    interruptHome(Duration.ofMillis(2800));
+    byte[] content = new byte[20_000];
+    var sink = fixture.scheduler.await(fixture.beginUpload("key", content.length));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    fixture.index.nextLatencies.add(Duration.ofSeconds(3));
+
+    fixture.scheduler.await(
+        GatewayFixture.writeContent(sink, content)
+            .thenCompose(_ -> GatewayFixture.commitContent(sink, content)));
+
+    assertThat(fixture.getObject("key")).isEqualTo(content);
+  }
+
+  private void interruptHome(Duration duration) {
+    fixture.catalog.isReachable = false;
+    fixture.scheduler.schedule(duration, () -> fixture.catalog.isReachable = true);
+  }
+
+  private void assertRefusedInTime(CompletableFuture<?> request) {
+    fixture.scheduler.runFor(Duration.ofSeconds(4));
+    assertThat(request).as("an election may still end").isNotDone();
+    fixture.scheduler.runFor(Duration.ofMillis(800));
+
+    assertThat(request).as("200 ms are left for the answer to arrive").isDone();
+    assertThat(fixture.awaitFailure(request)).isEqualTo(Reason.UNAVAILABLE);
   }
 
   private void pauseOtherNodes(Duration duration) {

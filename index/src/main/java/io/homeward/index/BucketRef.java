@@ -1,8 +1,22 @@
 package io.homeward.index;
 
+import java.util.OptionalLong;
+
 /**
  * The bucket of a request.
  *
  * @param mapVersion the version of the cluster map with which the request was authorized
+ * @param deadlineNanos when the client's request must have ended, if that limits the index call
  */
-public record BucketRef(long bucketId, String homeRegion, long mapVersion) {}
+public record BucketRef(
+    long bucketId, String homeRegion, long mapVersion, OptionalLong deadlineNanos) {
+  public BucketRef(long bucketId, String homeRegion, long mapVersion) {
+    this(bucketId, homeRegion, mapVersion, OptionalLong.empty());
+  }
+
+  /** Returns the earlier of the request's deadline and {@code callDeadlineNanos}. */
+  public long limitDeadline(long callDeadlineNanos) {
+    return callDeadlineNanos
+        + Math.min(0, deadlineNanos.orElse(callDeadlineNanos) - callDeadlineNanos);
+  }
+}

@@ -6,12 +6,15 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.index.SimulatedIndex.Client;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
+import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +45,34 @@ class OverloadFeedbackTest {
 
     assertThat(answer).as("200 ms are left for the answer to arrive").isDone();
     cluster.assertStatus(answer, IndexStatus.INDEX_STATUS_UNAVAILABLE);
+  }
+
+  @Test
+  void endsEveryKindOfCallAtTheDeadlineOfItsRequest() {
+    client.put("key", "old");
+    SimulatedIndex.HOME_NODE_IDS.forEach(nodeId -> cluster.network.block(nodeId, client.nodeId));
+    var bucket =
+        new BucketRef(
+            SimulatedIndex.BUCKET.bucketId(),
+            "sin",
+            SimulatedIndex.BUCKET.mapVersion(),
+            OptionalLong.of(
+                client.router.getScheduler().getNanoTime() + Duration.ofSeconds(1).toNanos()));
+    List<CompletableFuture<?>> calls =
+        List.of(
+            client
+                .index
+                .putObject(client.sessionId, bucket, client.createPut("key", "new").build())
+                .answer(),
+            client.index.abortUpload(client.sessionId, bucket, "key", "upload"),
+            client.index.lookUpObject(bucket, LookupRequest.newBuilder().setKey("key").build()),
+            client.index.listParts(bucket, ListPartsRequest.newBuilder().setKey("key").build()),
+            client.index.listObjects(bucket, FIRST_PAGE));
+
+    scheduler.runFor(Duration.ofMillis(990));
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+    scheduler.runFor(Duration.ofMillis(20));
+    assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test

@@ -5,14 +5,14 @@ import io.homeward.protocol.cluster.Bucket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bucket, and the access key with which a request to it was authorized. The key is null for a
+ * One request's bucket, deadline, and the access key that authorized it. The key is null for a
  * public read, which the bucket's policy authorized.
  *
  * <p>If the index refuses the store's cluster map as outdated, the store may repeat the request
  * with a newer map only if that map holds an equal key (or, without a key, an equal policy).
  * Otherwise it fails the request with {@code ACCESS_WITHDRAWN}.
  */
-public record BucketAccess(Bucket bucket, @Nullable AccessKey accessKey) {
+public record BucketAccess(Bucket bucket, @Nullable AccessKey accessKey, RequestDeadline deadline) {
   /** Omits the secret. */
   @Override
   public String toString() {

@@ -12,7 +12,9 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListQuery;
@@ -28,8 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends requests for one bucket to one gateway, and checks every answer. */
-record CheckedClient(
-    SimulatedCluster cluster, SimulatedNode.NodeProcess process, BucketAccess access) {
+record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process, Bucket bucket) {
   private static final int WRITE_SIZE = 64 << 10;
 
   static CompletableFuture<CheckedClient> connect(
@@ -37,9 +38,7 @@ record CheckedClient(
     return process
         .gateway()
         .findBucket(bucketName)
-        .thenApply(
-            bucket ->
-                new CheckedClient(cluster, process, new BucketAccess(bucket, TestMaps.ADMIN_KEY)));
+        .thenApply(bucket -> new CheckedClient(cluster, process, bucket));
   }
 
   static boolean hasReason(Throwable failure, Reason reason) {
@@ -57,7 +56,7 @@ record CheckedClient(
     return checkAnswer(
         write,
         getStore()
-            .beginObject(access, key, size, write.createMetadata(), condition)
+            .beginObject(createAccess(), key, size, write.createMetadata(), condition)
             .thenCompose(sink -> sendBody(sink, write.createContent(), 0, stall)));
   }
 
@@ -65,7 +64,8 @@ record CheckedClient(
     ClientWrite write = cluster.histories.startWrite(size);
     write.isRejected = true;
     return getStore()
-        .beginObject(access, key, size, write.createMetadata(), WriteCondition.getDefaultInstance())
+        .beginObject(
+            createAccess(), key, size, write.createMetadata(), WriteCondition.getDefaultInstance())
         .thenCompose(
             sink ->
                 sink.write(Unpooled.wrappedBuffer(write.createContent(), 0, size / 2))
@@ -75,13 +75,14 @@ record CheckedClient(
 
   CompletableFuture<PartInfo> putPart(String key, String uploadId, int partNumber, byte[] content) {
     return getStore()
-        .beginPart(access, key, uploadId, partNumber, content.length)
+        .beginPart(createAccess(), key, uploadId, partNumber, content.length)
         .thenCompose(sink -> sendBody(sink, content, 0, Duration.ZERO));
   }
 
   CompletableFuture<Void> deleteObject(String key) {
     ClientWrite write = cluster.histories.startWrite(0);
-    return checkAnswer(write, getStore().deleteObject(access, key, write.createDeleteCondition()));
+    return checkAnswer(
+        write, getStore().deleteObject(createAccess(), key, write.createDeleteCondition()));
   }
 
   CompletableFuture<Void> copyObject(String sourceKey, String key) {
@@ -95,7 +96,7 @@ record CheckedClient(
                   getStore()
                       .copyObject(
                           source,
-                          access,
+                          createAccess(),
                           key,
                           write.createMetadata(),
                           ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE,
@@ -121,13 +122,13 @@ record CheckedClient(
   CompletableFuture<Void> listObjects() {
     long startedNanos = cluster.timeline.getNanoTime();
     return getStore()
-        .listObjects(access, ListQuery.newBuilder().setMaxEntryCount(1000).build())
+        .listObjects(createAccess(), ListQuery.newBuilder().setMaxEntryCount(1000).build())
         .thenAccept(
             page -> {
               Map<String, Long> versions = new HashMap<>();
               page.getObjectsList()
                   .forEach(object -> versions.put(object.getKey(), object.getInfo().getVersion()));
-              for (ObjectKey key : cluster.histories.listKeys(access.bucket().getId())) {
+              for (ObjectKey key : cluster.histories.listKeys(bucket.getId())) {
                 cluster.histories.checkRead(
                     key, versions.getOrDefault(key.name(), KeyHistories.ABSENT), startedNanos);
               }
@@ -156,9 +157,9 @@ record CheckedClient(
 
   private CompletableFuture<ObjectReader> openObject(String name, ByteSelection selection) {
     long startedNanos = cluster.timeline.getNanoTime();
-    var key = new ObjectKey(access.bucket().getId(), name);
+    var key = new ObjectKey(bucket.getId(), name);
     return getStore()
-        .openObject(access, name, selection, ReadIntent.PREFETCH)
+        .openObject(createAccess(), name, selection, ReadIntent.PREFETCH)
         .whenComplete(
             (reader, failure) -> {
               if (failure == null) {
@@ -210,5 +211,9 @@ record CheckedClient(
               }
             })
         .thenCompose(_ -> sendBody(sink, content, offset + length, stall));
+  }
+
+  BucketAccess createAccess() {
+    return new BucketAccess(bucket, TestMaps.ADMIN_KEY, new RequestDeadline(process.scheduler()));
   }
 }

@@ -62,7 +62,7 @@ class OldBytesSimulationTest {
     write = cluster.histories.startWrite(PART_SIZE);
     CheckedClient home = connect(SimulatedCluster.HOME_REGION);
     var upload = UploadInfo.newBuilder().setKey(KEY).setMetadata(write.createMetadata()).build();
-    uploadId = await(home.getStore().createUpload(home.access(), upload)).getUploadId();
+    uploadId = await(home.getStore().createUpload(home.createAccess(), upload)).getUploadId();
     PartInfo part =
         await(
             connect(SimulatedCluster.NEARBY_REGION)
@@ -214,11 +214,11 @@ class OldBytesSimulationTest {
             .addParts(CompletedPart.newBuilder().setPartNumber(1).setMd5(part.getMd5()))
             .build();
     return client.checkAnswer(
-        write, client.getStore().completeUpload(client.access(), KEY, completion));
+        write, client.getStore().completeUpload(client.createAccess(), KEY, completion));
   }
 
   private List<PartInfo> listParts(CheckedClient client) {
-    return await(client.getStore().listParts(client.access(), KEY, uploadId, 0, 1000))
+    return await(client.getStore().listParts(client.createAccess(), KEY, uploadId, 0, 1000))
         .getPartsList();
   }
 

@@ -111,7 +111,7 @@ final class Workload {
   private void uploadInParts(String key, int size) {
     ClientWrite write = cluster.histories.startWrite(size);
     var upload = UploadInfo.newBuilder().setKey(key).setMetadata(write.createMetadata()).build();
-    send(client -> client.getStore().createUpload(client.access(), upload))
+    send(client -> client.getStore().createUpload(client.createAccess(), upload))
         .thenApply(UploadInfo::getUploadId)
         .thenAccept(
             uploadId -> {
@@ -132,9 +132,9 @@ final class Workload {
     Function<CheckedClient, CompletableFuture<Void>> complete =
         client ->
             client.checkAnswer(
-                write, client.getStore().completeUpload(client.access(), key, completion));
+                write, client.getStore().completeUpload(client.createAccess(), key, completion));
     if (random.nextInt(5) == 0) {
-      send(client -> client.getStore().abortUpload(client.access(), key, uploadId));
+      send(client -> client.getStore().abortUpload(client.createAccess(), key, uploadId));
       return;
     }
     Futures.sleep(cluster.timeline, Duration.ofMillis(random.nextInt(15_000)))
@@ -148,9 +148,7 @@ final class Workload {
       case 1 -> send(SCRATCH_BUCKET_NAME, client -> client.deleteObject("key"));
       case 2 -> putIntoScratchBucket();
       default -> {
-        send(
-            SCRATCH_BUCKET_NAME,
-            client -> client.getStore().deleteBucket(client.access().bucket()));
+        send(SCRATCH_BUCKET_NAME, client -> client.getStore().deleteBucket(client.bucket()));
         cluster.timeline.schedule(
             Duration.ofMillis(random.nextInt(1500)), this::putIntoScratchBucket);
       }

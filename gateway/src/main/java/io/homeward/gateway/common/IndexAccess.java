@@ -10,6 +10,7 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.IndexStatus;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -55,6 +56,7 @@ public final class IndexAccess {
     }
     return request
         .apply(bucket)
+        .whenComplete((_, _) -> access.deadline().endWait())
         .exceptionallyCompose(
             failure -> {
               boolean needsNewMap =
@@ -63,9 +65,12 @@ public final class IndexAccess {
               if (!needsNewMap || attemptNumber == MAX_ATTEMPT_COUNT) {
                 return CompletableFuture.failedFuture(Failures.translate(failure));
               }
-              return Futures.sleep(
-                      context.getScheduler(), RETRY_DELAY.multipliedBy(attemptNumber - 1))
-                  .thenCompose(_ -> refreshMap())
+              CompletableFuture<ClusterSnapshot> refresh =
+                  Futures.sleep(context.getScheduler(), RETRY_DELAY.multipliedBy(attemptNumber - 1))
+                      .thenCompose(_ -> refreshMap());
+              return access
+                  .deadline()
+                  .limitRead(refresh)
                   .thenCompose(_ -> attemptCall(access, request, attemptNumber + 1));
             });
   }
@@ -93,7 +98,11 @@ public final class IndexAccess {
       throw new ObjectStoreException(
           Reason.ACCESS_WITHDRAWN, "Access was withdrawn while the request ran.");
     }
-    return new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
+    return new BucketRef(
+        bucket.getId(),
+        bucket.getHomeRegion(),
+        snapshot.getVersion(),
+        OptionalLong.of(access.deadline().startWait()));
   }
 
   private static boolean grantsSame(AccessKey current, AccessKey original) {

@@ -1,6 +1,7 @@
 package io.homeward.gateway.session;
 
 import io.homeward.gateway.placement.RegionStatus;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.gateway.SourceBytes;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Consecutive bytes of an upload, which end up in one range of one extent. */
 public final class Chunk {
-  /** Receives exactly one call per chunk, unless the chunk is cancelled first. */
+  /** Receives exactly one outcome per chunk, unless the chunk is cancelled first. */
   public interface Listener {
+    RequestDeadline getDeadline();
+
     void onStored(Chunk chunk, StoredRange range);
 
     void onFailed(Throwable failure);

@@ -237,6 +237,14 @@ public final class ChunkWriter implements Append.Listener {
     }
   }
 
+  /** A late chunk waits for home if the registration of another extent is late too. */
+  private boolean isPastDeadline(Chunk chunk, long nowNanos) {
+    long waitNanos =
+        Math.min(session.getRegistrationWaitNanos(nowNanos), nowNanos - chunk.createdNanos);
+    return waitNanos >= CUT_OFF_TIMEOUT_NANOS
+        && nowNanos - chunk.listener.getDeadline().startWaitAt(nowNanos - waitNanos) >= 0;
+  }
+
   private boolean isCutOff(Chunk chunk, long nowNanos) {
     return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
         && !index.hasAnsweredWithin(session.getHomeRegion(), Deadlines.MAX_HOME_SILENCE);
@@ -261,7 +269,9 @@ public final class ChunkWriter implements Append.Listener {
       if (!unfinishedChunks.contains(chunk)) {
         continue;
       }
-      if (chunk.appends.isEmpty()) {
+      if (isPastDeadline(chunk, nowNanos)) {
+        failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion()));
+      } else if (chunk.appends.isEmpty()) {
         retryChunk(chunk, nowNanos);
       } else {
         hedgeChunk(chunk, nowNanos);

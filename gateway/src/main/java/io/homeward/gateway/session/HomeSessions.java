@@ -6,6 +6,7 @@ import io.homeward.extents.SessionIds;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.index.IndexClient;
+import io.homeward.objectapi.RequestDeadline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -56,10 +57,13 @@ public final class HomeSessions {
   }
 
   /** Waits a few seconds for a session and for the home region to be reachable. */
-  public CompletableFuture<ChunkWriter> awaitWriter(String homeRegion) {
+  public CompletableFuture<ChunkWriter> awaitWriter(String homeRegion, RequestDeadline deadline) {
     var result = new CompletableFuture<ChunkWriter>();
     pollWriter(homeRegion, context.getNanoTime() + Deadlines.MAX_START_WAIT.toNanos(), result);
-    return result;
+    if (!result.isDone()) {
+      deadline.startWaitAtLastByte();
+    }
+    return deadline.limitRead(result);
   }
 
   public List<ChunkWriter> listWriters() {

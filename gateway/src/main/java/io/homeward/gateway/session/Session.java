@@ -41,6 +41,7 @@ public final class Session {
 
   private CompletableFuture<?> lastRegistration = CompletableFuture.completedFuture(null);
   private long registrationCount;
+  private long registrationStartNanos;
   private boolean isUpdating;
   private boolean isClosing;
 
@@ -90,8 +91,17 @@ public final class Session {
     long sequence = ++registrationCount;
     CompletableFuture<?> previous = lastRegistration;
     lastRegistration = result;
-    previous.whenComplete((_, _) -> sendRegistration(sequence, specs, result));
+    previous.whenComplete(
+        (_, _) -> {
+          registrationStartNanos = context.getNanoTime();
+          sendRegistration(sequence, specs, result);
+        });
     return result;
+  }
+
+  /** Returns how long home has left a registration unanswered, or 0. */
+  long getRegistrationWaitNanos(long nowNanos) {
+    return lastRegistration.isDone() ? 0 : nowNanos - registrationStartNanos;
   }
 
   void sealExtent(long extentId, long length) {

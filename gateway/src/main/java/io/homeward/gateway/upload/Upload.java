@@ -95,6 +95,7 @@ public final class Upload<T> implements UploadSink<T> {
   @Override
   public CompletableFuture<T> commit(ByteString md5, Checksum checksum) {
     lastByteNanos = context.getNanoTime();
+    access.deadline().endBody();
     return body.finish().thenCompose(_ -> commitStoredBody(md5, checksum));
   }
 
@@ -158,7 +159,7 @@ public final class Upload<T> implements UploadSink<T> {
             body.listFragments(),
             body.hasBytesSentBefore(limitNanos),
             inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
-            Duration.ofNanos(context.getNanoTime() - lastByteNanos));
+            access.deadline().getTimeSinceLastByte());
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {
       LOG.debug("Sent the commit of an upload with size={}", content.size());

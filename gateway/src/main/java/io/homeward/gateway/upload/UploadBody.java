@@ -8,6 +8,7 @@ import io.homeward.gateway.session.Chunk.StoredRange;
 import io.homeward.gateway.session.ChunkKind;
 import io.homeward.gateway.session.ChunkWriter;
 import io.homeward.gateway.session.OpenExtent;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.gateway.SourceBytes;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
@@ -42,6 +43,7 @@ final class UploadBody implements Chunk.Listener {
   private final BufferBudget buffers;
   private final Supplier<RegionStatus> destination;
   private final long maxSize;
+  private final RequestDeadline deadline;
   private final int windowBytes;
   private final List<Chunk> chunksInFlight = new ArrayList<>();
   private final TreeMap<Integer, StoredRange> rangesByChunkIndex = new TreeMap<>();
@@ -57,7 +59,12 @@ final class UploadBody implements Chunk.Listener {
   private boolean hasEnded;
 
   UploadBody(
-      ChunkWriter writer, BufferBudget buffers, Supplier<RegionStatus> destination, long maxSize) {
+      ChunkWriter writer,
+      BufferBudget buffers,
+      Supplier<RegionStatus> destination,
+      long maxSize,
+      RequestDeadline deadline) {
+    this.deadline = deadline;
     this.writer = writer;
     this.buffers = buffers;
     this.destination = destination;
@@ -159,6 +166,11 @@ final class UploadBody implements Chunk.Listener {
   /** Discards a body that was never submitted for a commit. */
   void abort() {
     onFailed(Failures.createUnavailable("The upload was aborted."));
+  }
+
+  @Override
+  public RequestDeadline getDeadline() {
+    return deadline;
   }
 
   @Override

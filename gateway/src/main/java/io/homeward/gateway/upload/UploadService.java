@@ -81,11 +81,12 @@ public final class UploadService {
     long startNanos = context.getNanoTime();
     return checkIndexSpace(access)
         .thenCompose(_ -> admission.admitUpload(destination.get(), maxSize, isLaterPart))
-        .thenCompose(_ -> sessions.awaitWriter(access.bucket().getHomeRegion()))
+        .thenCompose(_ -> sessions.awaitWriter(access.bucket().getHomeRegion(), access.deadline()))
         .thenApply(
             writer -> {
               metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
-              var body = new UploadBody(writer, buffers, destination, maxSize);
+              access.deadline().endAdmission();
+              var body = new UploadBody(writer, buffers, destination, maxSize, access.deadline());
               return new Upload<>(
                   context, metrics, indexAccess, writer.getSession(), access, body, committer);
             });
@@ -108,7 +109,7 @@ public final class UploadService {
         access,
         bucket ->
             sessions
-                .awaitWriter(bucket.homeRegion())
+                .awaitWriter(bucket.homeRegion(), access.deadline())
                 .thenApply(ChunkWriter::getSession)
                 .thenCompose(
                     session -> session.watchForExpiry(write.apply(session.getId(), bucket))));

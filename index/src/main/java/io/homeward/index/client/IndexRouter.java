@@ -127,7 +127,7 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return runQueryWithPayload(shardId, query, createDeadlineNanos());
   }
 
-  private CompletableFuture<Envelope<QueryResult>> runQueryWithPayload(
+  CompletableFuture<Envelope<QueryResult>> runQueryWithPayload(
       int shardId, Query.Builder query, long deadlineNanos) {
     Supplier<ShardRequest> createRequest =
         () -> {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
+import io.homeward.index.BucketRef;
 import io.homeward.index.IndexException;
 import io.homeward.index.PendingWrite;
 import io.homeward.index.PendingWrite.Resolution;
@@ -54,7 +55,7 @@ final class ShardWriter {
   }
 
   /** Completes the identity and the deadline of {@code write}, and sends it. */
-  PendingWrite<CommandResult> submitWrite(Write.Builder write, Duration elapsed) {
+  PendingWrite<CommandResult> submitWrite(BucketRef bucket, Write.Builder write, Duration elapsed) {
     var outcome =
         new PendingWrite<CommandResult>(new CompletableFuture<>(), new CompletableFuture<>());
     int slot = usedSlots.nextClearBit(0);
@@ -68,7 +69,8 @@ final class ShardWriter {
                   "%d writes wait for index shard %d".formatted(MAX_SLOT_COUNT, shardId)));
     } else {
       usedSlots.set(slot);
-      sendWrite(new ActiveWrite(write.setRequestSlot(slot), createDeadlineNanos(elapsed), outcome));
+      long deadlineNanos = bucket.limitDeadline(createDeadlineNanos(elapsed));
+      sendWrite(new ActiveWrite(write.setRequestSlot(slot), deadlineNanos, outcome));
     }
     return outcome;
   }

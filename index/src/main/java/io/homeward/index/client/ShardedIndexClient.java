@@ -165,7 +165,8 @@ public final class ShardedIndexClient implements IndexClient {
       BucketRef bucket, LookupRequest request) {
     int shardId = KeyHash.getShardId(getSnapshot(), bucket, request.getKey());
     return router
-        .runQueryWithPayload(shardId, createQuery(bucket).setLookup(request))
+        .runQueryWithPayload(
+            shardId, createQuery(bucket).setLookup(request), createDeadlineNanos(bucket))
         .thenApply(response -> new Envelope<>(response.message().getLookup(), response.payload()));
   }
 
@@ -173,7 +174,7 @@ public final class ShardedIndexClient implements IndexClient {
   public CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request) {
     int shardId = KeyHash.getShardId(getSnapshot(), bucket, request.getKey());
     return router
-        .runQuery(shardId, createQuery(bucket).setListParts(request))
+        .runQuery(shardId, createQuery(bucket).setListParts(request), createDeadlineNanos(bucket))
         .thenApply(QueryResult::getParts);
   }
 
@@ -214,7 +215,7 @@ public final class ShardedIndexClient implements IndexClient {
     List<Shard> shards = getSnapshot().getShards(bucket.homeRegion());
     int shardId = shards.get(Math.floorMod(listingCount++, shards.size())).getId();
     return router
-        .runQuery(shardId, createQuery(bucket).setList(scan))
+        .runQuery(shardId, createQuery(bucket).setList(scan), createDeadlineNanos(bucket))
         .thenApply(QueryResult::getPage);
   }
 
@@ -229,7 +230,7 @@ public final class ShardedIndexClient implements IndexClient {
         .computeIfAbsent(
             KeyHash.getShardId(getSnapshot(), bucket, key),
             shardId -> new ShardWriter(router, shardId, unavailableWriteCounter, linkWait))
-        .submitWrite(write, elapsed);
+        .submitWrite(bucket, write, elapsed);
   }
 
   private void openReadConnections(ClusterSnapshot snapshot) {
@@ -238,6 +239,10 @@ public final class ShardedIndexClient implements IndexClient {
         router.getRpcClient().keepConnected(nodeId, TrafficClass.READ);
       }
     }
+  }
+
+  private long createDeadlineNanos(BucketRef bucket) {
+    return bucket.limitDeadline(router.createDeadlineNanos());
   }
 
   private ClusterSnapshot getSnapshot() {

@@ -12,6 +12,7 @@ import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.s3.wire.S3Error;
@@ -41,41 +42,47 @@ public final class AccessControl {
 
   /** Returns the bucket if {@code caller} may apply {@code action} to the key or prefix. */
   public CompletableFuture<BucketAccess> authorize(
-      Caller caller, Action action, String bucketName, String keyOrPrefix) {
+      Caller caller,
+      Action action,
+      String bucketName,
+      String keyOrPrefix,
+      RequestDeadline deadline) {
     if (caller.isAllowed(action, bucketName, keyOrPrefix)) {
-      return findVisibleBucket(caller, bucketName);
+      return findVisibleBucket(caller, bucketName, deadline);
     }
     if (action != Action.ACTION_READ) {
       throw createDenial(caller, action, bucketName, keyOrPrefix);
     }
-    return store
-        .findBucket(bucketName)
+    return deadline
+        .limitRead(store.findBucket(bucketName))
         .thenApply(
             bucket -> {
               if (bucket.getPolicyJson().isEmpty() || !getPolicy(bucket).allowsRead(keyOrPrefix)) {
                 throw createDenial(caller, action, bucketName, keyOrPrefix);
               }
-              return new BucketAccess(bucket, null);
+              return new BucketAccess(bucket, null, deadline);
             });
   }
 
   /** Returns the bucket if {@code caller} has any grant in it. */
-  public CompletableFuture<BucketAccess> findVisibleBucket(Caller caller, String bucketName) {
+  public CompletableFuture<BucketAccess> findVisibleBucket(
+      Caller caller, String bucketName, RequestDeadline deadline) {
     if (!caller.canSeeBucket(bucketName)) {
       throw S3Error.ACCESS_DENIED.createException("%s has no access to %s", caller, bucketName);
     }
-    return store
-        .findBucket(bucketName)
-        .thenApply(bucket -> new BucketAccess(bucket, caller.accessKey()));
+    return deadline
+        .limitRead(store.findBucket(bucketName))
+        .thenApply(bucket -> new BucketAccess(bucket, caller.accessKey(), deadline));
   }
 
   /**
    * Like {@link #findVisibleBucket}, for a request that would otherwise reach no index shard. It
    * looks up a random key, because a shard is what refuses a gateway that has missed a revocation.
    */
-  public CompletableFuture<BucketAccess> confirmVisibleBucket(Caller caller, String bucketName) {
+  public CompletableFuture<BucketAccess> confirmVisibleBucket(
+      Caller caller, String bucketName, RequestDeadline deadline) {
     String key = Long.toHexString(ThreadLocalRandom.current().nextLong());
-    return findVisibleBucket(caller, bucketName)
+    return findVisibleBucket(caller, bucketName, deadline)
         .thenCompose(
             access ->
                 store

@@ -125,7 +125,12 @@ final class CopyOperations {
       Function<ObjectReader, CompletableFuture<T>> copy) {
     return context
         .accessControl()
-        .authorize(context.caller(), Action.ACTION_READ, source.bucketName(), source.key())
+        .authorize(
+            context.caller(),
+            Action.ACTION_READ,
+            source.bucketName(),
+            source.key(),
+            context.deadline())
         .thenCompose(
             access ->
                 context.store().openObject(access, source.key(), selection, ReadIntent.LOCATE))

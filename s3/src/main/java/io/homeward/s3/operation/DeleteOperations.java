@@ -42,7 +42,7 @@ final class DeleteOperations {
   static CompletableFuture<S3Response> deleteObjects(RequestContext context) {
     return context
         .accessControl()
-        .findVisibleBucket(context.caller(), context.request().bucketName())
+        .findVisibleBucket(context.caller(), context.request().bucketName(), context.deadline())
         .thenCompose(
             access ->
                 context

@@ -89,7 +89,11 @@ final class FormUpload {
     }
     if (admission == null) {
       fields.putAll(decoder.getFields());
-      admission = authenticator.authenticateForm(fields).thenCompose(this::admit);
+      admission =
+          context
+              .deadline()
+              .limitRead(authenticator.authenticateForm(fields))
+              .thenCompose(this::admit);
     }
     return admission.thenCompose(this::writeFileBytes);
   }
@@ -121,7 +125,7 @@ final class FormUpload {
     WriteCondition condition = WriteCondition.getDefaultInstance();
     return context
         .accessControl()
-        .authorize(caller, Action.ACTION_WRITE, bucketName, key)
+        .authorize(caller, Action.ACTION_WRITE, bucketName, key, context.deadline())
         .thenCompose(
             access ->
                 context

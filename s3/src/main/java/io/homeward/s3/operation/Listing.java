@@ -156,7 +156,8 @@ final class Listing {
       Function<ListPage, XmlWriter> describePage) {
     return context
         .accessControl()
-        .authorize(context.caller(), Action.ACTION_LIST, request.bucketName(), prefix)
+        .authorize(
+            context.caller(), Action.ACTION_LIST, request.bucketName(), prefix, context.deadline())
         .thenCompose(
             access ->
                 query.getMaxEntryCount() == 0

@@ -2,6 +2,7 @@ package io.homeward.s3.operation;
 
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
@@ -24,7 +25,8 @@ record RequestContext(
     RequestBody body,
     Caller caller,
     ObjectStore store,
-    AccessControl accessControl) {
+    AccessControl accessControl,
+    RequestDeadline deadline) {
 
   HttpHeaders getHeaders() {
     return request.headers();
@@ -47,7 +49,7 @@ record RequestContext(
 
   /** Authorizes {@code action} on the request's key, which is empty for a whole bucket. */
   CompletableFuture<BucketAccess> authorize(Action action) {
-    return accessControl.authorize(caller, action, request.bucketName(), request.key());
+    return accessControl.authorize(caller, action, request.bucketName(), request.key(), deadline);
   }
 
   /**
@@ -57,8 +59,8 @@ record RequestContext(
    */
   CompletableFuture<List<Bucket>> refreshAuthorization() {
     AccessKey accessKey = Objects.requireNonNull(caller.accessKey());
-    return store
-        .listBuckets()
+    return deadline
+        .limitRead(store.listBuckets())
         .thenCompose(
             buckets ->
                 store
@@ -78,7 +80,7 @@ record RequestContext(
   }
 
   CompletableFuture<BucketAccess> findVisibleBucket() {
-    return accessControl.confirmVisibleBucket(caller, request.bucketName());
+    return accessControl.confirmVisibleBucket(caller, request.bucketName(), deadline);
   }
 
   PayloadReader createPayloadReader() {
@@ -86,6 +88,6 @@ record RequestContext(
   }
 
   CompletableFuture<String> readText(int maxSize) {
-    return createPayloadReader().readText(body, maxSize);
+    return createPayloadReader().readText(body, maxSize).whenComplete((_, _) -> deadline.endBody());
   }
 }

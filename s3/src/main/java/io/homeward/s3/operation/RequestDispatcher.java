@@ -2,6 +2,7 @@ package io.homeward.s3.operation;
 
 import io.homeward.common.Scheduler;
 import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Authenticator;
 import io.homeward.s3.auth.Caller;
@@ -75,18 +76,22 @@ public final class RequestDispatcher implements RequestHandler {
         request.method().equals(HttpMethod.OPTIONS)
             ? CompletableFuture.completedFuture(Caller.ANONYMOUS)
             : authenticator.authenticate(request);
-    return authentication.thenCompose(
-        caller -> {
-          Operation operation = Operation.select(request);
-          trace.setOperation(operation);
-          if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
-            throw Authenticator.createSignatureV2Refusal(operation.getApiName());
-          }
-          UnsupportedHeaders.check(operation, request.headers());
-          Account.checkExpectedOwner(request.headers());
-          var context = new RequestContext(request, body, caller, store, accessControl);
-          return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
-        });
+    var deadline = new RequestDeadline(scheduler);
+    return deadline
+        .limitRead(authentication)
+        .thenCompose(
+            caller -> {
+              Operation operation = Operation.select(request);
+              trace.setOperation(operation);
+              if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
+                throw Authenticator.createSignatureV2Refusal(operation.getApiName());
+              }
+              UnsupportedHeaders.check(operation, request.headers());
+              Account.checkExpectedOwner(request.headers());
+              var context =
+                  new RequestContext(request, body, caller, store, accessControl, deadline);
+              return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
+            });
   }
 
   private CompletableFuture<S3Response> run(Operation operation, RequestContext context) {

@@ -1,0 +1,106 @@
+package io.homeward.objectapi;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Deadlines;
+import io.homeward.common.Scheduler;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The deadline that all of a request's waits for its home region share (P3): for the cluster map, a
+ * session, an extent and index calls. It starts with the first of them, and starts again only if
+ * the client has sent bytes since, or if the request has not needed home for a while. Use it on the
+ * request's scheduler.
+ */
+public final class RequestDeadline {
+  /** Bytes that are read this soon after a wait may have been in the socket during that wait. */
+  private static final long SOCKET_DRAIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A longer time between two waits is backpressure, which must not fail the request. */
+  private static final long MAX_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Scheduler scheduler;
+
+  /** The earliest time at which the client may have sent its last byte. */
+  private long lastByteNanos;
+
+  private long resumedNanos;
+  private long homeWaitEndNanos;
+  private long deadlineNanos;
+  private boolean isRunning;
+
+  /** Call it when the request's headers arrive. */
+  public RequestDeadline(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    lastByteNanos = scheduler.getNanoTime();
+    resumedNanos = lastByteNanos;
+  }
+
+  /** Records the start of a wait for home, and returns the time by which it must end. */
+  public long startWait() {
+    return startWaitAt(scheduler.getNanoTime());
+  }
+
+  /** Like {@link #startWait}, for something that has been unavailable since before the request. */
+  public long startWaitAtLastByte() {
+    return startWaitAt(lastByteNanos);
+  }
+
+  /** Like {@link #startWait}, for a wait that began at {@code startNanos} and still lasts. */
+  public long startWaitAt(long startNanos) {
+    if (!isRunning || startNanos - homeWaitEndNanos > MAX_GAP_NANOS) {
+      isRunning = true;
+      deadlineNanos = startNanos + Deadlines.GIVE_UP.toNanos();
+    }
+    endWait();
+    return deadlineNanos;
+  }
+
+  /** Records that a wait for home has lasted until now. */
+  public void endWait() {
+    endAdmission();
+    homeWaitEndNanos = resumedNanos;
+  }
+
+  /** Records that the store has not read the body until now. */
+  public void endAdmission() {
+    resumedNanos = scheduler.getNanoTime();
+  }
+
+  /** Records that the body's last byte has been read. */
+  public void endBody() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - resumedNanos > SOCKET_DRAIN_NANOS) {
+      lastByteNanos = nowNanos;
+      isRunning = false;
+    }
+  }
+
+  public Duration getTimeSinceLastByte() {
+    return Duration.ofNanos(scheduler.getNanoTime() - lastByteNanos);
+  }
+
+  /**
+   * Returns the outcome of {@code read}, or a failure at the deadline. It must not be a write,
+   * which could take effect after the answer (I3).
+   */
+  public <T> CompletableFuture<T> limitRead(CompletableFuture<T> read) {
+    if (read.isDone()) {
+      return read;
+    }
+    CompletableFuture<T> result = read.copy();
+    Cancellable timer =
+        scheduler.schedule(
+            Duration.ofNanos(Math.max(0, startWait() - scheduler.getNanoTime())),
+            () ->
+                result.completeExceptionally(
+                    new ObjectStoreException(
+                        Reason.UNAVAILABLE, "The home region did not answer in time.")));
+    return result.whenComplete(
+        (_, _) -> {
+          timer.cancel();
+          endWait();
+        });
+  }
+}
