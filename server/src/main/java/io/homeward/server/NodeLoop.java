@@ -4,7 +4,7 @@ import io.homeward.common.EventLoopScheduler;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.rpc.RpcClient;
-import io.homeward.storage.ExtentReader;
+import io.homeward.storage.read.ClusterExtentReader;
 import java.util.random.RandomGenerator;
 
 /** The clients that belong to one event loop, and that all roles on that loop share. */
@@ -15,4 +15,4 @@ record NodeLoop(
     RandomGenerator random,
     IndexRouter router,
     ExtentCatalogClient catalog,
-    ExtentReader reader) {}
+    ClusterExtentReader reader) {}

@@ -86,6 +86,11 @@ public final class NodeRuntime implements AutoCloseable {
     if (config.hasRole(NodeRole.INDEX)) {
       roles.startIndex();
     }
+    if (config.hasRole(NodeRole.INDEX) || config.hasRole(NodeRole.GATEWAY)) {
+      for (NodeLoop loop : services.loops()) {
+        shutdown.add("read connections", loop.reader().warmLocalConnections());
+      }
+    }
     ClusterServices clusterServices =
         services
             .cluster()

@@ -54,6 +54,17 @@ public final class ClusterStorageTopology implements StorageTopology {
         .toList();
   }
 
+  @Override
+  public List<Integer> listRemoteNodes() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    String localRegion = findRegion(snapshot, localNodeId);
+    return snapshot.getRegionNames().stream()
+        .filter(region -> !region.equals(localRegion))
+        .flatMap(region -> snapshot.getActiveNodes(region, Role.ROLE_STORAGE).stream())
+        .map(Node::getId)
+        .toList();
+  }
+
   private static String findRegion(ClusterSnapshot snapshot, int nodeId) {
     return snapshot.findNode(nodeId).map(Node::getRegion).orElse("");
   }

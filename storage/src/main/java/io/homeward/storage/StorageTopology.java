@@ -22,4 +22,7 @@ public interface StorageTopology {
 
   /** Returns the storage nodes of this node's region, which share its read cache. */
   List<Integer> listCacheNodes();
+
+  /** Returns the storage nodes of all other regions. */
+  List<Integer> listRemoteNodes();
 }

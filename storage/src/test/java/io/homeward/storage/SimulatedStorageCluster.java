@@ -143,6 +143,14 @@ public final class SimulatedStorageCluster {
       public List<Integer> listCacheNodes() {
         return IntStream.rangeClosed(1, LAST_NODE).filter(this::isInLocalRegion).boxed().toList();
       }
+
+      @Override
+      public List<Integer> listRemoteNodes() {
+        return IntStream.rangeClosed(1, LAST_NODE)
+            .filter(id -> !isInLocalRegion(id))
+            .boxed()
+            .toList();
+      }
     };
   }
 

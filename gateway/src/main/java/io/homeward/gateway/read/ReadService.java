@@ -23,14 +23,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Opens objects. Every read asks the home index for the current version (I4). The first bytes come
- * with that reply and are kept, so that those of a popular object cross the link only once.
+ * with that reply and are kept. Those of a popular object also go to the region's cache, since the
+ * index stops attaching them.
  */
 public final class ReadService {
   private static final int MAX_INLINE_BYTES = 256 << 10;
@@ -81,15 +84,20 @@ public final class ReadService {
         access,
         bucket -> {
           var cacheKey = new CacheKey(bucket.bucketId(), key, selection);
-          boolean isInlined =
-              intent == ReadIntent.PREFETCH && !bucket.homeRegion().equals(context.region());
+          boolean isDistant = !bucket.homeRegion().equals(context.region());
+          boolean isInlined = intent == ReadIntent.PREFETCH && isDistant;
+          // A small source of a copy is read here, and a large one where it is.
+          boolean isWholeInlined = intent == ReadIntent.LOCATE && isDistant;
           FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
           // The readers of a new, popular object would otherwise all fetch the same bytes.
           boolean isFetcher = isInlined && cached == null && fetchedKeys.add(cacheKey);
           LookupRequest request =
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
-                  .setMaxInlineBytes(isFetcher || cached != null ? MAX_INLINE_BYTES : 0)
+                  .setMaxInlineBytes(
+                      isFetcher || cached != null || isWholeInlined ? MAX_INLINE_BYTES : 0)
+                  .setInlinesOnlyWhole(isWholeInlined)
+                  .setReaderRegion(context.region())
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();
           return index
@@ -134,19 +142,32 @@ public final class ReadService {
     LookupResult lookup = response.message();
     long version = lookup.getInfo().getVersion();
     ByteBuf firstBytes = response.payload();
-    if (!firstBytes.isReadable() && cached != null && cached.belongsTo(lookup)) {
+    Consumer<ByteBuf> keepBytes =
+        bytes ->
+            cache.put(
+                cacheKey,
+                new FirstBytes(version, lookup.getFragments(0), ByteBufUtil.getBytes(bytes)));
+    if (firstBytes.isReadable()) {
+      keepBytes.accept(firstBytes);
+      if (lookup.getIsPopular()) {
+        loadRegionalCache(lookup, firstBytes.readableBytes());
+      }
+    } else if (cached != null && cached.belongsTo(lookup)) {
       firstBytes = Unpooled.wrappedBuffer(cached.bytes());
-    } else if (firstBytes.isReadable()) {
-      cache.put(
-          cacheKey,
-          new FirstBytes(version, lookup.getFragments(0), ByteBufUtil.getBytes(firstBytes)));
     }
     return new VersionReader(
         sources,
         lookup,
         resolveSpan(cacheKey.selection(), lookup),
         firstBytes,
+        lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
         span -> lookUpSpan(bucket, cacheKey.key(), version, span));
+  }
+
+  /** A failure only leaves the fetch to the next reader. */
+  private void loadRegionalCache(LookupResult lookup, int byteCount) {
+    List<Fragment> fragments = new FragmentCursor(lookup.getFragmentsList()).takeBytes(byteCount);
+    sources.consumeBytes(fragments, lookup.getLocationsList(), _ -> {});
   }
 
   /** The read was authorized when it began, so a later revocation does not cut it off. */

@@ -1,18 +1,38 @@
 package io.homeward.gateway.read;
 
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.ExtentStream;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Reads fragments, and asks the index for the location of an extent that has moved. */
 public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
   public ExtentStream openStream(List<Fragment> fragments, List<ExtentLocation> knownLocations) {
     return reader.openStream(fragments, knownLocations, this::resolveLocation);
+  }
+
+  /** Passes all bytes of {@code fragments} to {@code consumer}, which does not own them. */
+  public CompletableFuture<Void> consumeBytes(
+      List<Fragment> fragments, List<ExtentLocation> knownLocations, Consumer<ByteBuf> consumer) {
+    ExtentStream stream = openStream(fragments, knownLocations);
+    return AsyncLoops.repeatWhile(
+            stream::hasNext,
+            () ->
+                stream
+                    .readNext()
+                    .thenAccept(
+                        bytes -> {
+                          consumer.accept(bytes);
+                          bytes.release();
+                        }))
+        .whenComplete((_, _) -> stream.close());
   }
 
   /** An extent vanishes only after its objects were replaced, which is never a 404 for a reader. */

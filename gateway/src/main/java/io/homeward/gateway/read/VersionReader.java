@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class VersionReader implements ObjectReader {
 
   /** Returns the fragments of a span of this same version, or of the span's beginning. */
   private final Function<Span, CompletableFuture<LookupResult>> lookUpSpan;
+
+  /** Sees the bytes that start the span, and does not own them. */
+  private final Consumer<ByteBuf> onFirstBytes;
 
   private ByteBuf firstBytes;
   private @Nullable ExtentStream stream;
@@ -46,11 +50,13 @@ public final class VersionReader implements ObjectReader {
       LookupResult lookup,
       Optional<Span> span,
       ByteBuf firstBytes,
+      Consumer<ByteBuf> onFirstBytes,
       Function<Span, CompletableFuture<LookupResult>> lookUpSpan) {
     this.sources = sources;
     this.lookup = lookup;
     this.span = span;
     this.firstBytes = firstBytes;
+    this.onFirstBytes = onFirstBytes;
     this.lookUpSpan = lookUpSpan;
     page = lookup;
   }
@@ -79,6 +85,9 @@ public final class VersionReader implements ObjectReader {
     return readNextBytes()
         .thenApply(
             bytes -> {
+              if (position == 0) {
+                onFirstBytes.accept(bytes);
+              }
               position += bytes.readableBytes();
               return bytes;
             });

@@ -2,7 +2,6 @@ package io.homeward.gateway.relay;
 
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
-import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.objectapi.ContentDigester;
@@ -20,7 +19,6 @@ import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.Callers;
 import io.homeward.storage.ExtentReader;
-import io.homeward.storage.ExtentStream;
 import io.homeward.storage.StorageClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -141,17 +139,6 @@ public final class Relay {
   }
 
   private CompletableFuture<Void> consumeSource(SourceBytes source, Consumer<ByteBuf> consumer) {
-    ExtentStream stream = sources.openStream(source.getFragmentsList(), source.getLocationsList());
-    return AsyncLoops.repeatWhile(
-            stream::hasNext,
-            () ->
-                stream
-                    .readNext()
-                    .thenAccept(
-                        bytes -> {
-                          consumer.accept(bytes);
-                          bytes.release();
-                        }))
-        .whenComplete((_, _) -> stream.close());
+    return sources.consumeBytes(source.getFragmentsList(), source.getLocationsList(), consumer);
   }
 }

@@ -25,6 +25,7 @@ import io.homeward.storage.copy.PipelinedExtentCopier;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.ForwardingDisk;
 import io.homeward.storage.read.ClusterExtentReader;
+import io.homeward.storage.read.ConnectionWarmer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -50,6 +51,7 @@ public final class StorageNode implements AutoCloseable {
   private final ExtentCopier copier;
   private final Cancellable ticker;
   private final Cancellable cacheTicker;
+  private final ConnectionWarmer cacheConnections;
   private volatile DiskUsage diskUsage;
   private volatile boolean hasCacheSpace;
   private boolean isUsageUpdateScheduled;
@@ -81,6 +83,7 @@ public final class StorageNode implements AutoCloseable {
     cache = new RegionalCache(reader.getPlacementReader(), cacheFiles, meters);
     diskUsage = store.getDiskUsage();
     hasCacheSpace = store.getSpace().hasCacheSpace();
+    cacheConnections = reader.warmRemoteConnections();
     cacheTicker = copyScheduler.scheduleRepeatedly(TICK_PERIOD, cache::runPeriodicTasks);
     ticker = replicaScheduler.scheduleRepeatedly(TICK_PERIOD, this::runPeriodicTasks);
   }
@@ -147,6 +150,7 @@ public final class StorageNode implements AutoCloseable {
   public void close() {
     ticker.cancel();
     cacheTicker.cancel();
+    cacheConnections.close();
     replicaScheduler.dispatch(scrubber::stop);
   }
 

@@ -30,6 +30,7 @@ public final class ClusterExtentReader implements ExtentReader {
   /** One node of each region caches each segment of an extent. */
   private static final int CACHE_SEGMENT_BYTES = 4 << 20;
 
+  private final RpcClient rpc;
   private final StorageTopology topology;
   private final SourceHealth health;
   private final PlacementReader placementReader;
@@ -37,6 +38,7 @@ public final class ClusterExtentReader implements ExtentReader {
 
   /** The reader belongs to the scheduler of {@code rpc}. */
   public ClusterExtentReader(RpcClient rpc, StorageTopology topology) {
+    this.rpc = rpc;
     this.topology = topology;
     health = new SourceHealth(rpc, topology);
     placementReader = new PlacementReader(rpc, topology, health);
@@ -49,6 +51,16 @@ public final class ClusterExtentReader implements ExtentReader {
       LocationResolver resolver) {
     var reads = new RelocatingReads(this, health.getScheduler(), knownLocations, resolver);
     return new FragmentStream(fragments, reads, health.getScheduler(), readAheadBudget);
+  }
+
+  /** Keeps a gateway's or an index node's reader connected to this region's storage nodes. */
+  public ConnectionWarmer warmLocalConnections() {
+    return new ConnectionWarmer(rpc, topology::listCacheNodes, placementReader::hasClientReads);
+  }
+
+  /** Keeps a cache node's reader connected to the other regions' storage nodes. */
+  public ConnectionWarmer warmRemoteConnections() {
+    return new ConnectionWarmer(rpc, topology::listRemoteNodes, placementReader::hasClientReads);
   }
 
   /** Returns whether no replica of {@code extent} is on this side of a partition. */

@@ -18,6 +18,11 @@ final class FragmentStream implements ExtentStream {
   /** Chunks end at multiples of this, so that all readers of an object make the same requests. */
   private static final int CHUNK_BYTES = 512 << 10;
 
+  /** A longer stream starts with a short chunk, which arrives ahead of its read-ahead. */
+  private static final int MAX_UNSPLIT_BYTES = 256 << 10;
+
+  private static final int FIRST_CHUNK_BYTES = 16 << 10;
+
   /** What a stream may read, only on demand, when the shared budget is used up. */
   private static final int UNBUDGETED_CHUNK_BYTES = 64 << 10;
 
@@ -92,11 +97,7 @@ final class FragmentStream implements ExtentStream {
             || (aheadBytes < window.getBytes() && chunks.size() < MAX_CHUNK_COUNT))) {
       Fragment fragment = fragments.get(fragmentIndex);
       long offset = fragment.getOffset() + requestedFragmentBytes;
-      int length =
-          (int)
-              Math.min(
-                  CHUNK_BYTES - offset % CHUNK_BYTES,
-                  fragment.getLength() - requestedFragmentBytes);
+      int length = getChunkLength(offset, fragment.getLength() - requestedFragmentBytes);
       boolean hasBudget = budget.tryAcquire(length);
       if (!hasBudget) {
         if (!chunks.isEmpty()) {
@@ -112,6 +113,15 @@ final class FragmentStream implements ExtentStream {
       aheadBytes += length;
       chunks.add(new Chunk(readChunk(fragment, offset, length), length, hasBudget ? length : 0));
     }
+  }
+
+  private int getChunkLength(long offset, long remainingLength) {
+    if (remainingLength <= MAX_UNSPLIT_BYTES) {
+      return (int) remainingLength;
+    }
+    boolean isFirst = fragmentIndex == 0 && requestedFragmentBytes == 0;
+    return (int)
+        Math.min(CHUNK_BYTES - offset % CHUNK_BYTES, isFirst ? FIRST_CHUNK_BYTES : remainingLength);
   }
 
   private CompletableFuture<ByteBuf> readChunk(Fragment fragment, long offset, int length) {

@@ -70,6 +70,7 @@ public final class PlacementReader {
           .build();
 
   private int rotation;
+  private boolean hasClientReads;
 
   PlacementReader(RpcClient rpc, StorageTopology topology, SourceHealth health) {
     this.rpc = rpc;
@@ -357,6 +358,7 @@ public final class PlacementReader {
       Q request,
       List<ByteRange> ranges,
       ReadPriority priority) {
+    hasClientReads |= priority == ReadPriority.FOREGROUND;
     return rpc.callWithPayload(nodeId, method, Envelope.of(request), priority.getCallOptions())
         .handle(
             (response, failure) -> {
@@ -381,6 +383,11 @@ public final class PlacementReader {
                   nodeId,
                   "nodeId=" + nodeId + " answered " + response.message().getStatus());
             });
+  }
+
+  /** Returns whether a client has ever waited for one of this reader's calls. */
+  boolean hasClientReads() {
+    return hasClientReads;
   }
 
   /** Returns whether any replica of {@code extent} is in this node's region. */
