@@ -14,6 +14,7 @@ import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.multipart.MultipartService;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.ReadService;
 import io.homeward.gateway.read.SourceReader;
@@ -74,6 +75,7 @@ public final class Gateway implements ObjectStore {
   private final UploadService uploads;
   private final ReadService reads;
   private final CopyService copies;
+  private final MultipartService multipart;
   private final RequestAdmission admission;
   private Cancellable maintenanceTimer = () -> {};
   private volatile Readiness uploadReadiness = Readiness.NONE;
@@ -95,6 +97,7 @@ public final class Gateway implements ObjectStore {
     uploads = new UploadService(settings, context, index, indexAccess, catalog, regions);
     reads =
         new ReadService(settings, context, index, indexAccess, new SourceReader(reader, catalog));
+    multipart = new MultipartService(context, index, uploads);
     copies = new CopyService(context, regions, uploads);
     admission =
         new RequestAdmission(
@@ -225,7 +228,7 @@ public final class Gateway implements ObjectStore {
   public CompletableFuture<UploadSink<PartInfo>> beginPart(
       BucketAccess access, String key, String uploadId, int partNumber, long size) {
     return beginUpload(
-        access, size, partNumber > 1, Committers.forPart(index, key, uploadId, partNumber));
+        access, size, partNumber > 1, multipart.createPartCommitter(key, uploadId, partNumber));
   }
 
   @Override
@@ -286,7 +289,7 @@ public final class Gateway implements ObjectStore {
         access,
         partNumber > 1,
         checksumAlgorithm,
-        Committers.forPart(index, key, uploadId, partNumber));
+        multipart.createPartCommitter(key, uploadId, partNumber));
   }
 
   @Override
@@ -325,8 +328,7 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<ObjectInfo> completeUpload(
       BucketAccess access, String key, UploadCompletion completion) {
-    return uploads.callInSession(
-        access, (sessionId, bucket) -> index.completeUpload(sessionId, bucket, key, completion));
+    return multipart.completeUpload(access, key, completion);
   }
 
   @Override

@@ -25,6 +25,7 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.rpc.Envelope;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -178,7 +179,11 @@ final class FakeIndex implements IndexClient {
 
   @Override
   public CompletableFuture<ObjectInfo> completeUpload(
-      long sessionId, BucketRef bucket, String key, UploadCompletion completion) {
+      long sessionId,
+      BucketRef bucket,
+      String key,
+      UploadCompletion completion,
+      List<ReplicaInfo> inspectedReplicas) {
     throw new UnsupportedOperationException();
   }
 

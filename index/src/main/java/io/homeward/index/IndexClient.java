@@ -15,6 +15,7 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
+import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.rpc.Envelope;
 import java.time.Duration;
 import java.util.List;
@@ -60,9 +61,21 @@ public interface IndexClient {
   /**
    * Makes the named parts the key's current version, and returns its info without metadata. A
    * repeated completion with the same parts returns the same info and changes nothing.
+   *
+   * @param inspectedReplicas replicas of the parts that were just found, and need no second
+   *     inspection
    */
   CompletableFuture<ObjectInfo> completeUpload(
-      long sessionId, BucketRef bucket, String key, UploadCompletion completion);
+      long sessionId,
+      BucketRef bucket,
+      String key,
+      UploadCompletion completion,
+      List<ReplicaInfo> inspectedReplicas);
+
+  default CompletableFuture<ObjectInfo> completeUpload(
+      long sessionId, BucketRef bucket, String key, UploadCompletion completion) {
+    return completeUpload(sessionId, bucket, key, completion, List.of());
+  }
 
   CompletableFuture<Void> abortUpload(
       long sessionId, BucketRef bucket, String key, String uploadId);

@@ -7,6 +7,7 @@ import io.homeward.cluster.DiskUsage;
 import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.index.host.FirstBytesReader;
@@ -101,6 +102,7 @@ final class NodeRoles {
   List<Gateway> startGateway(BucketClient buckets) throws IOException {
     NodeLoop relayLoop = services.getControlLoop();
     Relay.register(services.rpcServer(), relayLoop.rpc(), relayLoop.reader(), relayLoop.catalog());
+    PartDirectory.register(services.rpcServer(), relayLoop.rpc(), health);
     List<Gateway> gateways =
         services.loops().stream().map(loop -> createGateway(loop, buckets)).toList();
     gateways.forEach(Gateway::start);

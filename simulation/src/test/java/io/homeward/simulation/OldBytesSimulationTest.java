@@ -13,6 +13,7 @@ import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.simulation.SimulatedNode.DiskState;
 import io.homeward.testkit.SimulatedNetwork;
@@ -126,6 +127,33 @@ class OldBytesSimulationTest {
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
+  void completesPendingPartsInOneRoundTrip(long seed) {
+    startCluster(seed);
+    PartInfo part = putNearbyPart();
+    runFor(Duration.ofSeconds(10));
+    CheckedClient client = connect(SimulatedCluster.NEARBY_REGION);
+    long startNanos = cluster.timeline.getNanoTime();
+
+    await(complete(client, part));
+
+    assertThat(Duration.ofNanos(cluster.timeline.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(250));
+  }
+
+  /** The gateways know the part's extents here, and must not vouch for replicas that are gone. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void refusesANearbyCompletionUnlessTheReplicasAnswer(long seed) {
+    startCluster(seed);
+    PartInfo part = putNearbyPart();
+    cluster.dropRules.add(message -> message.body() instanceof InspectReplicasRequest);
+
+    assertThat(getFailureReason(complete(connect(SimulatedCluster.NEARBY_REGION), part)))
+        .isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
   void reportsAnObjectWhoseDisksAreWiped(long seed) {
     startCluster(seed);
     CheckedClient client = connect(SimulatedCluster.NEARBY_REGION);
@@ -153,6 +181,14 @@ class OldBytesSimulationTest {
     cluster.dropRules.add(
         message -> message.body() instanceof ReadRequest && isBetweenRegions(message));
     runFor(Duration.ofSeconds(5));
+  }
+
+  private PartInfo putNearbyPart() {
+    write = cluster.histories.startWrite(PART_SIZE);
+    CheckedClient client = connect(SimulatedCluster.NEARBY_REGION);
+    var upload = UploadInfo.newBuilder().setKey(KEY).setMetadata(write.createMetadata()).build();
+    uploadId = await(client.getStore().createUpload(client.createAccess(), upload)).getUploadId();
+    return await(client.putPart(KEY, uploadId, 1, write.createContent()));
   }
 
   private void injectFault(Fault fault) {

@@ -15,6 +15,7 @@ import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
@@ -179,6 +180,7 @@ final class SimulatedNode {
         .start();
     var services = member.startServices(router.getShardControl(), storage::getDiskUsage);
     var catalog = new ExtentCatalogClient(router, view, cluster.random);
+    PartDirectory.register(rpc, rpc, member.getHealth());
     Relay.register(rpc, rpc, storage.getReader(), catalog);
     var gateway =
         new Gateway(

@@ -1,5 +1,6 @@
 package io.homeward.gateway.upload;
 
+import static io.homeward.gateway.common.NearbyInspection.MAX_UNVERIFIED_AGE_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +9,7 @@ import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
 import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.session.Session;
 import io.homeward.index.BucketRef;
 import io.homeward.index.PendingWrite;
@@ -18,11 +20,11 @@ import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaInfo;
-import io.homeward.storage.ReplicaInspection;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,18 +32,13 @@ import org.slf4j.LoggerFactory;
 public final class Upload<T> implements UploadSink<T> {
   private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
 
-  /** The index checks that bytes older than this still survive two losses. */
-  private static final long MAX_UNVERIFIED_AGE_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** Without an answer by then, the index asks the replicas, at the cost of a round trip. */
-  private static final Duration INSPECTION_TIMEOUT = Duration.ofMillis(100);
-
   /** What an upload has stored. {@code inspectedReplicas} are evidence for its old bytes. */
-  record Content(
+  public record Content(
       long size,
       ByteString md5,
       Checksum checksum,
       List<Fragment> fragments,
+      Supplier<List<ExtentLocation>> listNearbyExtents,
       boolean isOld,
       List<ReplicaInfo> inspectedReplicas,
       Duration sinceLastByte) {}
@@ -122,23 +119,18 @@ public final class Upload<T> implements UploadSink<T> {
             });
   }
 
-  /** Inspects the replicas in this region, so that the index need not ask across the link. */
   private CompletableFuture<List<ReplicaInfo>> inspectOldReplicas(long nowNanos) {
     if (!body.hasBytesSentBefore(nowNanos - MAX_UNVERIFIED_AGE_NANOS)
         || context.clusterView().getSnapshot().featureVersion() < FeatureVersion.V2) {
       return CompletableFuture.completedFuture(List.of());
     }
-    var inspection = new ReplicaInspection();
-    for (ExtentLocation extent : body.listExtents()) {
-      if (extent.getRegion().equals(context.region())) {
-        extent.getPlacement().getReplicasList().stream()
-            .filter(replica -> !context.health().isDown(replica.getNodeId()))
-            .forEach(replica -> inspection.addReplica(extent.getExtentId(), replica));
-      }
-    }
-    return inspection
-        .run(context.rpc(), INSPECTION_TIMEOUT)
-        .thenApply(ReplicaInspection::listFoundReplicas);
+    return NearbyInspection.findReplicas(context.rpc(), context.health(), listNearbyExtents());
+  }
+
+  private List<ExtentLocation> listNearbyExtents() {
+    return body.listExtents().stream()
+        .filter(extent -> extent.getRegion().equals(context.region()))
+        .toList();
   }
 
   private CompletableFuture<T> submitWrite(
@@ -157,6 +149,7 @@ public final class Upload<T> implements UploadSink<T> {
             md5,
             checksum,
             body.listFragments(),
+            this::listNearbyExtents,
             body.hasBytesSentBefore(limitNanos),
             inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
             access.deadline().getTimeSinceLastByte());

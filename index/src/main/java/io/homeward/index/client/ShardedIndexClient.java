@@ -33,6 +33,7 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Counter;
@@ -134,10 +135,14 @@ public final class ShardedIndexClient implements IndexClient {
 
   @Override
   public CompletableFuture<ObjectInfo> completeUpload(
-      long sessionId, BucketRef bucket, String key, UploadCompletion completion) {
+      long sessionId,
+      BucketRef bucket,
+      String key,
+      UploadCompletion completion,
+      List<ReplicaInfo> inspectedReplicas) {
     var complete = CompleteUpload.newBuilder().setKey(key).setCompletion(completion);
     if (hasFeatureVersion2()) {
-      complete.getCompletionBuilder().setIsStrict(true);
+      complete.addAllInspectedReplicas(inspectedReplicas).getCompletionBuilder().setIsStrict(true);
     } else {
       complete.getCompletionBuilder().clearExpectedChecksumType();
     }

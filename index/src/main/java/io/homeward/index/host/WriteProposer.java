@@ -8,6 +8,7 @@ import io.homeward.extents.ExtentTails;
 import io.homeward.extents.Redundancy;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.CompleteUpload;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
@@ -114,13 +115,20 @@ final class WriteProposer {
           _ -> List.of());
     }
     if (write.hasCompleteUpload()) {
-      UploadCompletion completion = write.getCompleteUpload().getCompletion();
+      CompleteUpload complete = write.getCompleteUpload();
+      UploadCompletion completion = complete.getCompletion();
       var parts =
           PartFragments.read(
               group.getLocalState(),
               completion.getUploadId(),
               completion.getPartsList().stream().map(CompletedPart::getPartNumber).toList());
-      return logWhenDurable(write, parts.listFragments(), List.of(), parts::listPartNumbersIn);
+      return logWhenDurable(
+          write.toBuilder()
+              .setCompleteUpload(complete.toBuilder().clearInspectedReplicas())
+              .build(),
+          parts.listFragments(),
+          complete.getInspectedReplicasList(),
+          parts::listPartNumbersIn);
     }
     return logWrite(write);
   }

@@ -18,10 +18,16 @@ final class FragmentStream implements ExtentStream {
   /** Chunks end at multiples of this, so that all readers of an object make the same requests. */
   private static final int CHUNK_BYTES = 512 << 10;
 
-  /** A longer stream starts with a short chunk, which arrives ahead of its read-ahead. */
+  /** The rest of a fragment up to this length takes one request. */
   private static final int MAX_UNSPLIT_BYTES = 256 << 10;
 
+  /** From another region, a short first chunk arrives ahead of the read-ahead. */
   private static final int FIRST_CHUNK_BYTES = 16 << 10;
+
+  // Within a region a read is quick, so a stream starts on demand. A viewer that stalls or leaves
+  // then costs little more than its socket takes.
+  private static final int ON_DEMAND_BYTES = 1 << 20;
+  private static final int ON_DEMAND_CHUNK_BYTES = 128 << 10;
 
   /** What a stream may read, only on demand, when the shared budget is used up. */
   private static final int UNBUDGETED_CHUNK_BYTES = 64 << 10;
@@ -41,6 +47,7 @@ final class FragmentStream implements ExtentStream {
   private int fragmentIndex;
   private long requestedFragmentBytes;
   private long aheadBytes;
+  private long remainingOnDemandBytes;
 
   /** Requested bytes that have not arrived. The rest of {@code aheadBytes} await the consumer. */
   private long inFlightBytes;
@@ -57,6 +64,8 @@ final class FragmentStream implements ExtentStream {
     this.reads = reads;
     this.scheduler = scheduler;
     this.budget = budget;
+    remainingOnDemandBytes =
+        !fragments.isEmpty() && reads.isLocal(fragments.getFirst()) ? ON_DEMAND_BYTES : 0;
     window =
         new AdaptiveWindow(
             2 * CHUNK_BYTES, budget.isContended() ? 0 : INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
@@ -80,6 +89,7 @@ final class FragmentStream implements ExtentStream {
         .whenCompleteAsync(
             (data, failure) -> {
               aheadBytes -= chunk.length();
+              remainingOnDemandBytes -= chunk.length();
               budget.release(chunk.budgetBytes());
               if (failure != null) {
                 result.completeExceptionally(failure);
@@ -94,7 +104,9 @@ final class FragmentStream implements ExtentStream {
   private void requestChunks() {
     while (fragmentIndex < fragments.size()
         && (chunks.isEmpty()
-            || (aheadBytes < window.getBytes() && chunks.size() < MAX_CHUNK_COUNT))) {
+            || (remainingOnDemandBytes <= 0
+                && aheadBytes < window.getBytes()
+                && chunks.size() < MAX_CHUNK_COUNT))) {
       Fragment fragment = fragments.get(fragmentIndex);
       long offset = fragment.getOffset() + requestedFragmentBytes;
       int length = getChunkLength(offset, fragment.getLength() - requestedFragmentBytes);
@@ -119,9 +131,13 @@ final class FragmentStream implements ExtentStream {
     if (remainingLength <= MAX_UNSPLIT_BYTES) {
       return (int) remainingLength;
     }
-    boolean isFirst = fragmentIndex == 0 && requestedFragmentBytes == 0;
-    return (int)
-        Math.min(CHUNK_BYTES - offset % CHUNK_BYTES, isFirst ? FIRST_CHUNK_BYTES : remainingLength);
+    long maxLength = remainingLength;
+    if (remainingOnDemandBytes > 0) {
+      maxLength = ON_DEMAND_CHUNK_BYTES;
+    } else if (fragmentIndex == 0 && requestedFragmentBytes == 0) {
+      maxLength = FIRST_CHUNK_BYTES;
+    }
+    return (int) Math.min(CHUNK_BYTES - offset % CHUNK_BYTES, maxLength);
   }
 
   private CompletableFuture<ByteBuf> readChunk(Fragment fragment, long offset, int length) {

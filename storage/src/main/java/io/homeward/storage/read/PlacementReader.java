@@ -391,7 +391,7 @@ public final class PlacementReader {
   }
 
   /** Returns whether any replica of {@code extent} is in this node's region. */
-  boolean isLocal(ExtentLocation extent) {
+  public boolean isLocal(ExtentLocation extent) {
     for (Replica replica : extent.getPlacement().getReplicasList()) {
       if (topology.isInLocalRegion(replica.getNodeId())) {
         return true;

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** The reads of one stream. When one fails, it looks the extent up again and follows a move. */
 final class RelocatingReads {
@@ -49,6 +50,16 @@ final class RelocatingReads {
   /** Ends all retries. */
   void stop() {
     isStopped = true;
+  }
+
+  /** Returns whether the first bytes of {@code fragment} are known to be in this region. */
+  boolean isLocal(Fragment fragment) {
+    CompletableFuture<ExtentLocation> lookup = locations.get(fragment.getExtentId());
+    return lookup != null
+        && lookup.state() == Future.State.SUCCESS
+        && reader
+            .getPlacementReader()
+            .isLocal(reader.selectLocation(lookup.join(), fragment.getOffset() + 1));
   }
 
   /** Reads {@code range}, which lies within {@code fragment}. */
