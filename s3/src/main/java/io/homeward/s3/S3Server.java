@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
+import io.homeward.common.PayloadAllocator;
 import io.homeward.common.WaitStage;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.console.UploadActivity;
@@ -185,6 +186,7 @@ public final class S3Server implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_PASS))
+            .childOption(ChannelOption.ALLOCATOR, PayloadAllocator.INSTANCE)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -1,6 +1,7 @@
 package io.homeward.gateway.relay;
 
 import io.homeward.common.Futures;
+import io.homeward.common.PayloadAllocator;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.read.SourceReader;
@@ -21,7 +22,6 @@ import io.homeward.rpc.auth.Callers;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.StorageClient;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -114,7 +114,7 @@ public final class Relay {
 
   private CompletableFuture<ByteBuf> readSource(SourceBytes source) {
     int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
-    ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(length);
+    ByteBuf bytes = PayloadAllocator.INSTANCE.directBuffer(length);
     return consumeSource(source, bytes::writeBytes)
         .whenComplete(
             (_, failure) -> {

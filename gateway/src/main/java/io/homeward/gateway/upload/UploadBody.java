@@ -1,5 +1,6 @@
 package io.homeward.gateway.upload;
 
+import io.homeward.common.PayloadAllocator;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.read.FragmentCursor;
@@ -13,7 +14,6 @@ import io.homeward.protocol.gateway.SourceBytes;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -222,10 +222,12 @@ final class UploadBody implements Chunk.Listener {
     if (buffer == null || neededCapacity > oldCapacity) {
       long capacity = isUnderPressure ? 2L * neededCapacity : 16 * (sentBytes + neededCapacity);
       int newCapacity = (int) Math.min(capacity, chunkLength);
-      buffer =
-          buffer == null
-              ? ByteBufAllocator.DEFAULT.directBuffer(newCapacity)
-              : buffer.capacity(newCapacity);
+      ByteBuf grown = PayloadAllocator.INSTANCE.directBuffer(newCapacity);
+      if (buffer != null) {
+        grown.writeBytes(buffer);
+        buffer.release();
+      }
+      buffer = grown;
       buffers.addBytes(buffer.capacity() - oldCapacity);
     }
     partialChunk = buffer.writeBytes(bytes, copiedLength);

@@ -1,26 +1,20 @@
 package io.homeward.storage.disk;
 
+import io.homeward.common.PayloadAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Pooled direct buffers. */
 public final class Buffers {
-  /** Netty's default allocator does not pool larger buffers. */
-  private static final int MAX_DEFAULT_POOL_BYTES = 1 << 20;
 
   private Buffers() {}
 
   public static ByteBuf allocate(int capacity) {
-    ByteBufAllocator allocator =
-        capacity <= MAX_DEFAULT_POOL_BYTES
-            ? ByteBufAllocator.DEFAULT
-            : PooledByteBufAllocator.DEFAULT;
-    return allocator.directBuffer(capacity, capacity);
+    return PayloadAllocator.INSTANCE.directBuffer(capacity, capacity);
   }
 
   /** Returns a buffer with the remaining bytes of {@code source}, which it consumes. */
