@@ -1,23 +1,43 @@
 package io.homeward.rpc;
 
+import io.homeward.common.ReceiveLowWatermark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into frames. A payload within one read is not copied; any other is copied
- * once, into a buffer of its exact size. A chunk of 1 MiB thus still fits Netty's pool.
+ * once, into a buffer of its exact size.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
+  /** The TLS engine may have taken this much of an incomplete record from the socket. */
+  private static final int MAX_RECORD_BYTES = 17 << 10;
+
   private final ByteBuf partialHeader = Unpooled.wrappedBuffer(new byte[Frame.HEADER_SIZE]).clear();
   private @Nullable Frame partialFrame;
+  private @Nullable ReceiveLowWatermark watermark;
   private int messageLength;
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     SocketTuning.configureReads(context.channel());
+    watermark = new ReceiveLowWatermark(context.channel(), SocketTuning.MAX_READ_BYTES);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    Objects.requireNonNull(watermark)
+        .expectBytes(
+            partialFrame == null ? 0 : partialFrame.payload().writableBytes() - MAX_RECORD_BYTES);
+    context.fireChannelReadComplete();
+  }
+
+  /** Has the socket read as soon as it holds any byte, however many the current frame lacks. */
+  void requestRead() {
+    Objects.requireNonNull(watermark).expectBytes(0);
   }
 
   @Override

@@ -46,6 +46,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final TrafficClass trafficClass;
   private final Consumer<OutboundConnection> onClose;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
+  private final FrameDecoder decoder = new FrameDecoder();
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
   private @Nullable PeerIdentity identity;
@@ -77,7 +78,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .localAddress(
                 simulator.isPresent() ? LinkPreamble.getSourceAddress(node.getPort()) : null)
-            .handler(new FrameDecoder())
+            .handler(decoder)
             .connect(
                 simulator.orElseGet(
                     () -> InetSocketAddress.createUnresolved(peer.host(), peer.port())));
@@ -159,6 +160,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (writer == null || (!isResponseDue && calls.isEmpty())) {
       return;
     }
+    // A frame that arrives slowly is no silence.
+    decoder.requestRead();
     silentCheckCount++;
     if (silentCheckCount == 2) {
       writer.writeSignal(Frame.Type.PING);

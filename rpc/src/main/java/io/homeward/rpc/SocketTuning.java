@@ -2,6 +2,7 @@ package io.homeward.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.homeward.common.PayloadAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -21,7 +22,7 @@ final class SocketTuning {
   private static final int TCP_CONGESTION = 13;
   private static final int MAX_UNSENT_BYTES = 64 << 10;
   private static final int MIN_READ_BYTES = 2 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
+  static final int MAX_READ_BYTES = 256 << 10;
   private static final int MAX_READS_PER_PASS = 4;
 
   private SocketTuning() {}
@@ -30,6 +31,7 @@ final class SocketTuning {
   static void configureReads(Channel channel) {
     channel
         .config()
+        .setAllocator(PayloadAllocator.INSTANCE)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
                 .maxMessagesPerRead(MAX_READS_PER_PASS));
@@ -45,8 +47,7 @@ final class SocketTuning {
     }
     // Bulk transfers need BBR: loss-based control carries a twentieth as much at 0.1% loss on a
     // long link. Everything else avoids it, because it spreads bursts over time and regularly
-    // shrinks
-    // its window to four packets. Reno is available to every user.
+    // shrinks its window to four packets. Reno is available to every user.
     if (channel instanceof EpollSocketChannel) {
       selectCongestionControl(channel, isDistantBulk ? "bbr" : "reno");
     }
