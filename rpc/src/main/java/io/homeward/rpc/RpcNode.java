@@ -174,8 +174,8 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   /** Prepares an authenticated connection, opened by either end, for its traffic. */
   FrameWriter createWriter(
       Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
-    EventLoopScheduler loop = servingLoops.get(trafficClass);
-    if (loop != null && channel.parent() != null) {
+    EventLoopScheduler loop = channel.parent() == null ? null : servingLoops.get(trafficClass);
+    if (loop != null) {
       ConnectionMover.moveChannel(channel, loop.eventLoop());
     }
     boolean isDistant = !peerRegion.equals(options.region());
@@ -188,7 +188,8 @@ public final class RpcNode implements RpcServer, AutoCloseable {
                 peerRegion,
                 peerNodeId,
                 trafficClass == TrafficClass.READ,
-                new EventLoopScheduler(channel.eventLoop(), Duration.ZERO))
+                new EventLoopScheduler(
+                    loop == null ? channel.eventLoop() : loop.eventLoop(), Duration.ZERO))
             : null);
   }
 }

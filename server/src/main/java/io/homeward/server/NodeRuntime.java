@@ -182,6 +182,12 @@ public final class NodeRuntime implements AutoCloseable {
     if (hasStorageThreads) {
       rpc.setServingLoop(TrafficClass.SMALL_WRITE, replicaLoops.getScheduler(0));
     }
+    if (hasStorageThreads) {
+      // Megabyte frames and their encryption must not delay requests and commits.
+      EventLoopScheduler bulkLoop = startLoops("bulk", 1).getScheduler(0);
+      rpc.setServingLoop(TrafficClass.WRITE, bulkLoop);
+      rpc.setServingLoop(TrafficClass.BULK, bulkLoop);
+    }
     rpc.start();
 
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
