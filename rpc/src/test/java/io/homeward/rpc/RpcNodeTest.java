@@ -42,6 +42,7 @@ class RpcNodeTest {
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
 
   private final EventLoops eventLoops = new EventLoops("test", 2);
+  private final EventLoops servingLoops = new EventLoops("serving", 1);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final List<Integer> handledValues = new CopyOnWriteArrayList<>();
   private final List<RpcNode> nodes = new ArrayList<>();
@@ -49,6 +50,7 @@ class RpcNodeTest {
   @AfterEach
   void stopNodes() {
     nodes.forEach(RpcNode::close);
+    servingLoops.close();
     eventLoops.close();
   }
 
@@ -58,10 +60,11 @@ class RpcNodeTest {
     RpcClient client = getClient(startNode(1, "usw"));
     startNode(2, "usw");
     startNode(3, "sin");
+    startNode(4, "sin").setServingLoop(trafficClass, servingLoops.getScheduler(0));
     for (int size : List.of(0, 1, 20_000, 1_000_000)) {
       byte[] expected = new byte[size];
       new Random(size).nextBytes(expected);
-      for (int nodeId : List.of(1, 2, 3)) {
+      for (int nodeId : List.of(1, 2, 3, 4)) {
         var request = new Envelope<>(Int32Value.of(size), Unpooled.copiedBuffer(expected));
         Envelope<Int32Value> response =
             client
