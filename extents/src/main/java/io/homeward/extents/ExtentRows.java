@@ -2,10 +2,12 @@ package io.homeward.extents;
 
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ExtentRowOrBuilder;
+import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.Placements;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,16 +77,42 @@ public final class ExtentRows {
   }
 
   /**
-   * Returns the replicas of the placement, the lease and the home prefix. All others are retired.
+   * Returns the replicas of the placement, the leases and the home prefix. All others are retired.
    */
   public static List<Replica> listReferencedReplicas(ExtentRowOrBuilder row) {
     return Stream.of(
             getPlacement(row).getReplicasList(),
             row.getLease().getTargetsList(),
+            row.getDisplacedLease().getTargetsList(),
             row.getLocation().getHomePrefix().getPlacement().getReplicasList())
         .flatMap(List::stream)
         .distinct()
         .toList();
+  }
+
+  /** Returns the row's leases: none, one, or a repair and the copy home that it has displaced. */
+  public static List<TaskLease> listLeases(ExtentRowOrBuilder row) {
+    return Stream.of(row.getLease(), row.getDisplacedLease())
+        .filter(lease -> !lease.equals(TaskLease.getDefaultInstance()))
+        .toList();
+  }
+
+  public static Optional<TaskLease> findLease(ExtentRowOrBuilder row, long leaseId) {
+    return listLeases(row).stream().filter(lease -> lease.getLeaseId() == leaseId).findFirst();
+  }
+
+  /**
+   * Returns the epoch that a swap by {@code lease} names: the row's, less the repairs beside it.
+   */
+  public static long getSourceEpoch(ExtentRowOrBuilder row, TaskLease lease) {
+    return row.getLocation().getEpoch() - lease.getRepairCount();
+  }
+
+  /** Returns the placement that a rewrite or a stream writes, without its packing. */
+  public static Placement.Builder createTargetPlacement(TaskLease lease) {
+    return Placement.newBuilder()
+        .setLayout(lease.getLayout())
+        .addAllReplicas(lease.getTargetsList());
   }
 
   public static boolean isDamaged(ExtentRow row, Replica replica) {

@@ -6,9 +6,7 @@ import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -67,6 +65,6 @@ public interface ExtentCopier {
    */
   CompletableFuture<Void> finishCopy(long extentId, Placement target, long length);
 
-  /** Estimates when the running copy of an extent ends. It is empty unless the copy progresses. */
-  Optional<Duration> estimateRemainingTime(long extentId);
+  /** Returns the state of the copies that read from {@code sourceRegion}. */
+  CopyQueue getQueue(String sourceRegion);
 }

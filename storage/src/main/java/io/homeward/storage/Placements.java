@@ -18,6 +18,9 @@ public final class Placements {
   private static final int MIN_STREAM_CELL_SIZE = 1 << 10;
   private static final int MAX_RELOCATED_CELL_SIZE = 512 << 10;
 
+  /** With this, the padding of any extent above 80 MiB passes {@link #suitsLength}. */
+  private static final int MAX_STREAM_STRIPE_SIZE = 2 << 20;
+
   private Placements() {}
 
   /** Returns the layout of an extent that is coded while its writer appends to it. */
@@ -46,7 +49,7 @@ public final class Placements {
     }
     int cellSize =
         Math.clamp(
-            bytesPerSecond / 2 / layout.getDataCount(),
+            Math.min(bytesPerSecond / 2, MAX_STREAM_STRIPE_SIZE) / layout.getDataCount(),
             MIN_STREAM_CELL_SIZE,
             MAX_RELOCATED_CELL_SIZE);
     return createCodedLayout(layout.getDataCount(), layout.getParityCount(), cellSize);

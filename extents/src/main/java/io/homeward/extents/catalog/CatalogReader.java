@@ -12,6 +12,7 @@ import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ReleasedRangeRow;
 import io.homeward.protocol.extents.SessionRow;
 import io.homeward.protocol.extents.SlotRow;
+import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
@@ -207,11 +208,10 @@ public final class CatalogReader {
     return retained;
   }
 
-  /** Returns what the rewrite of the row's lease copies. */
-  public List<ByteRange> listRewrittenRanges(ExtentRow row) {
+  /** Returns what the rewrite of {@code lease} copies. */
+  public List<ByteRange> listRewrittenRanges(ExtentRow row, TaskLease lease) {
     List<ByteRange> retained =
-        listRetainedRanges(
-            ExtentRows.getId(row), row.getLength(), row.getLease().getCutoffMillis());
+        listRetainedRanges(ExtentRows.getId(row), row.getLength(), lease.getCutoffMillis());
     return row.getLostOffset() == 0 ? retained : ByteRanges.clip(retained, 0, row.getLostOffset());
   }
 

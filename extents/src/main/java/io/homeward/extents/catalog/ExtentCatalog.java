@@ -47,6 +47,7 @@ public final class ExtentCatalog {
       case RECOVER_EXTENT -> writers.recoverExtent(command.getRecoverExtent());
       case GRANT_LEASE -> relocations.grantLease(command.getGrantLease());
       case REVOKE_LEASE -> relocations.revokeLease(command.getRevokeLease());
+      case DISPLACE_LEASE -> relocations.displaceLease(command.getDisplaceLease());
       case COMPLETE_TASK -> relocations.completeTask(command.getCompleteTask());
       case ADVANCE_STREAM -> relocations.advanceStream(command.getAdvanceStream());
       case MARK_DAMAGED -> relocations.markDamaged(command.getMarkDamaged().getKeysList());

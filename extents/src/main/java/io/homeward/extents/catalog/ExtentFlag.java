@@ -14,7 +14,7 @@ public enum ExtentFlag {
   boolean isSet(ExtentRow row) {
     return switch (this) {
       case OPEN -> !row.getSealed();
-      case LEASED -> row.hasLease();
+      case LEASED -> row.hasLease() || row.hasDisplacedLease();
       case DAMAGED -> ExtentRows.hasReadableBytes(row) && row.getDamagedReplicaIdsCount() > 0;
       case EVICTING -> ExtentRows.hasLiveBytes(row) && row.getEvictedReplicaIdsCount() > 0;
       case LOST -> ExtentRows.findLostOffset(row).isPresent() && !ExtentRows.isFullyReleased(row);

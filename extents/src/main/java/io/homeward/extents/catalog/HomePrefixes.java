@@ -6,7 +6,6 @@ import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Packing;
-import io.homeward.protocol.storage.Placement;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.Placements;
 import java.util.List;
@@ -15,17 +14,14 @@ import java.util.List;
 final class HomePrefixes {
   private HomePrefixes() {}
 
-  /** Records that the targets of the row's lease have synced {@code length} bytes. */
-  static void extendPrefix(ExtentRow.Builder row, long length) {
-    TaskLease lease = row.getLease();
+  /** Records that the targets of {@code lease} have synced {@code length} bytes. */
+  static void extendPrefix(ExtentRow.Builder row, TaskLease lease, long length) {
     ExtentLocation prefix =
         row.getLocation().toBuilder()
             .clearHomePrefix()
             .setRegion(lease.getTargetRegion())
             .setPlacement(
-                Placement.newBuilder()
-                    .setLayout(lease.getLayout())
-                    .addAllReplicas(lease.getTargetsList())
+                ExtentRows.createTargetPlacement(lease)
                     .setPacking(
                         Packing.newBuilder()
                             .setPackedLength(length)
@@ -39,6 +35,7 @@ final class HomePrefixes {
     ExtentLocation location = row.getLocation();
     row.setLocation(location.getHomePrefix().toBuilder().setEpoch(location.getEpoch() + 1))
         .clearLease()
+        .clearDisplacedLease()
         .clearUnreadable()
         .clearDamagedReplicaIds()
         .clearEvictedReplicaIds();

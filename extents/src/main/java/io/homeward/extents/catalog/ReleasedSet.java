@@ -31,7 +31,9 @@ final class ReleasedSet {
   void add(long offset, long endOffset, long dropAfterMillis) {
     long clippedEnd = row.getSealed() ? Math.min(endOffset, row.getLength()) : endOffset;
     // Invariant: a release does not change the ranges that the running rewrite keeps.
-    long dropAfter = Math.max(dropAfterMillis, row.getLease().getCutoffMillis() + 1);
+    long cutoffMillis =
+        Math.max(row.getLease().getCutoffMillis(), row.getDisplacedLease().getCutoffMillis());
+    long dropAfter = Math.max(dropAfterMillis, cutoffMillis + 1);
     long position = offset;
     for (ReleasedRange released :
         transaction.getReader().listReleasedRanges(extentId, offset, clippedEnd)) {

@@ -15,6 +15,8 @@ import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.storage.Placements;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -38,6 +40,8 @@ final class RelocationCommands {
         row ->
             row.getLocation().getEpoch() == grant.getEpoch()
                 && !row.hasLease()
+                && (!row.hasDisplacedLease()
+                    || grant.getLease().getKind() == TaskKind.TASK_KIND_REBUILD)
                 && !(isStream && row.getLocation().hasHomePrefix())
                 && (needsOpenExtent ? !row.getSealed() : ExtentRows.hasLiveBytes(row)),
         row -> {
@@ -54,41 +58,57 @@ final class RelocationCommands {
 
   /** Ends the lease, which retires its targets. */
   void revokeLease(LeaseRef lease) {
-    updateIf(lease.getExtentId(), row -> holdsLease(row, lease), ExtentRow.Builder::clearLease);
+    updateIfLeased(lease, (_, _) -> true, RelocationCommands::endLease);
+  }
+
+  private static void endLease(ExtentRow.Builder row, TaskLease lease) {
+    if (lease.equals(row.getLease())) {
+      row.clearLease();
+    } else {
+      row.clearDisplacedLease();
+    }
+  }
+
+  /** Lets repairs run beside a copy home. The copy's swap ends a repair that is still running. */
+  void displaceLease(LeaseRef lease) {
+    updateIf(
+        lease.getExtentId(),
+        row ->
+            holdsLease(row, lease)
+                && row.getSealed()
+                && !row.getLease().getTargetRegion().equals(ExtentRows.getRegion(row)),
+        row -> row.setDisplacedLease(row.getLease()).clearLease());
   }
 
   /** Extends the home prefix by whole stripes. It outlasts the lease, until the extent is home. */
   void advanceStream(AdvanceStream advance) {
-    updateIf(
-        advance.getLease().getExtentId(),
-        row ->
-            holdsLease(row, advance.getLease())
-                && row.getLease().getKind() == TaskKind.TASK_KIND_STREAM
-                && advance.getLength() % Placements.getStripeSize(row.getLease().getLayout()) == 0,
-        row -> {
+    updateIfLeased(
+        advance.getLease(),
+        (_, lease) ->
+            lease.getKind() == TaskKind.TASK_KIND_STREAM
+                && advance.getLength() % Placements.getStripeSize(lease.getLayout()) == 0,
+        (row, lease) -> {
           if (advance.getLength() > Placements.getHomePrefixLength(row.getLocation())) {
-            HomePrefixes.extendPrefix(row, advance.getLength());
+            HomePrefixes.extendPrefix(row, lease, advance.getLength());
           }
         });
   }
 
   /** Swaps the placement, by compare-and-set on the lease and the epoch. */
   void completeTask(CompleteTask complete) {
-    updateIf(
-        complete.getLease().getExtentId(),
-        row ->
-            holdsLease(row, complete.getLease())
-                && row.getLocation().getEpoch() == complete.getEpoch()
-                && isCompleteCopy(row, complete),
-        row -> swapPlacement(row, complete));
+    updateIfLeased(
+        complete.getLease(),
+        (row, lease) ->
+            ExtentRows.getSourceEpoch(row, lease) == complete.getEpoch()
+                && isCompleteCopy(row, lease, complete),
+        (row, lease) -> swapPlacement(row, lease, complete));
   }
 
-  private boolean isCompleteCopy(ExtentRow row, CompleteTask complete) {
-    TaskLease lease = row.getLease();
+  private boolean isCompleteCopy(ExtentRow row, TaskLease lease, CompleteTask complete) {
     return switch (lease.getKind()) {
       case TASK_KIND_REWRITE ->
           complete.getPacking().getPackedLength()
-              == Placements.sumLengths(transaction.getReader().listRewrittenRanges(row));
+              == Placements.sumLengths(transaction.getReader().listRewrittenRanges(row, lease));
       case TASK_KIND_REBUILD -> lease.getTargetsCount() >= lease.getReplacedReplicaIdsCount();
       case TASK_KIND_STREAM ->
           row.getSealed() && complete.getPacking().getPackedLength() >= row.getLength();
@@ -97,10 +117,9 @@ final class RelocationCommands {
     };
   }
 
-  private void swapPlacement(ExtentRow.Builder row, CompleteTask complete) {
-    TaskLease lease = row.getLease();
+  private void swapPlacement(ExtentRow.Builder row, TaskLease lease, CompleteTask complete) {
     if (lease.getKind() == TaskKind.TASK_KIND_STREAM) {
-      HomePrefixes.extendPrefix(row, row.getLength());
+      HomePrefixes.extendPrefix(row, lease, row.getLength());
       HomePrefixes.promotePrefix(transaction, row);
       return;
     }
@@ -110,15 +129,14 @@ final class RelocationCommands {
       location
           .clearHomePrefix()
           .setRegion(lease.getTargetRegion())
-          .setPlacement(
-              Placement.newBuilder()
-                  .setLayout(lease.getLayout())
-                  .addAllReplicas(lease.getTargetsList())
-                  .setPacking(complete.getPacking()));
-      row.clearNeedsCoding();
+          .setPlacement(ExtentRows.createTargetPlacement(lease).setPacking(complete.getPacking()));
+      row.clearNeedsCoding().clearDisplacedLease();
       new ReleasedSet(transaction, row).markErased(lease.getCutoffMillis());
     } else {
       location.setPlacement(addTargets(location.getPlacement(), lease, complete));
+      if (row.hasDisplacedLease()) {
+        row.getDisplacedLeaseBuilder().setRepairCount(row.getDisplacedLease().getRepairCount() + 1);
+      }
     }
     List<Long> damagedIds = retainPlaced(row, row.getDamagedReplicaIdsList());
     List<Long> evictedIds = retainPlaced(row, row.getEvictedReplicaIdsList());
@@ -178,7 +196,7 @@ final class RelocationCommands {
           if (row.getLocation().hasHomePrefix()) {
             HomePrefixes.promotePrefix(transaction, row);
           } else {
-            row.setLost(true).clearLease();
+            row.setLost(true).clearLease().clearDisplacedLease();
           }
         });
   }
@@ -199,6 +217,24 @@ final class RelocationCommands {
     } else {
       transaction.reject();
     }
+  }
+
+  /** Like {@link #updateIf}, for the holder of the row's lease or of its displaced lease. */
+  private void updateIfLeased(
+      LeaseRef reference,
+      BiPredicate<ExtentRow, TaskLease> precondition,
+      BiConsumer<ExtentRow.Builder, TaskLease> change) {
+    transaction
+        .getReader()
+        .findExtent(reference.getExtentId())
+        .flatMap(
+            row ->
+                ExtentRows.findLease(row, reference.getLeaseId())
+                    .filter(lease -> precondition.test(row, lease)))
+        .ifPresentOrElse(
+            lease ->
+                transaction.updateExtent(reference.getExtentId(), row -> change.accept(row, lease)),
+            transaction::reject);
   }
 
   private static boolean holdsLease(ExtentRow row, LeaseRef lease) {

@@ -57,7 +57,7 @@ public final class CatalogLeader implements AutoCloseable {
     var leasePlanner = new LeasePlanner(policy, nodes, log, reports);
     queries = new CatalogQueries(environment, reports);
     rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
-    var planner = new TaskPlanner(environment, leasePlanner, leases, backoff, reports, homeRegion);
+    var planner = new TaskPlanner(environment, leasePlanner, backoff, reports, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
     streams = new StreamCoordinator(log, tasks, reports);
@@ -170,7 +170,8 @@ public final class CatalogLeader implements AutoCloseable {
   private CompletableFuture<CatalogResponse> completeTask(CompleteTask completion) {
     boolean hasLostTarget =
         log.getLocalState().findExtent(completion.getLease().getExtentId()).stream()
-            .flatMap(row -> row.getLease().getTargetsList().stream())
+            .flatMap(row -> ExtentRows.findLease(row, completion.getLease().getLeaseId()).stream())
+            .flatMap(lease -> lease.getTargetsList().stream())
             .anyMatch(target -> nodes.isGone(target.getNodeId()));
     return hasLostTarget
         ? log.propose(CatalogCommand.newBuilder().setRevokeLease(completion.getLease()))
@@ -201,6 +202,8 @@ public final class CatalogLeader implements AutoCloseable {
         && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2
         && log.getLocalState()
             .findExtent(abandon.getLease().getExtentId())
+            // A displaced copy has not tried the replicas that repairs have added.
+            .filter(row -> row.getLease().getLeaseId() == abandon.getLease().getLeaseId())
             .filter(row -> ExtentRows.hasReadableBytes(row) && nodes.lacksUndamagedReplicas(row))
             .isPresent();
   }

@@ -1,5 +1,7 @@
 package io.homeward.extents.leader;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.catalog.ExtentFlag;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -7,13 +9,10 @@ import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.LeaseList;
 import io.homeward.protocol.extents.LeaseRef;
+import io.homeward.protocol.extents.TaskLease;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * Revokes the task leases that their workers no longer renew. Renewals are not logged, so a new
@@ -22,13 +21,14 @@ import java.util.stream.Collectors;
 final class LeaseManager {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
-  private record Lease(long leaseId, int workerNodeId, long renewedNanos, boolean isNeeded) {}
+  private record Lease(LeaseRef reference, int workerNodeId, long renewedNanos, boolean isNeeded) {}
 
   private final LeaderEnvironment environment;
   private final CatalogLog log;
   private final NodeStates nodes;
-  private final Map<Long, Lease> leasesByExtentId = new TreeMap<>();
-  private final Set<Long> finishingLeaseIds = new HashSet<>();
+
+  /** By extent id and lease id. */
+  private final Table<Long, Long, Lease> leases = TreeBasedTable.create();
 
   LeaseManager(LeaderEnvironment environment, CatalogLog log) {
     this.environment = environment;
@@ -42,20 +42,13 @@ final class LeaseManager {
   CatalogResponse renew(LeaseList renewal) {
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
     for (LeaseRef reference : renewal.getLeasesList()) {
-      if (isHeld(reference)) {
-        if (renewal.getFinishingLeaseIdsList().contains(reference.getLeaseId())) {
-          finishingLeaseIds.add(reference.getLeaseId());
-        } else {
-          finishingLeaseIds.remove(reference.getLeaseId());
-        }
-        leasesByExtentId.computeIfPresent(
+      Lease lease = leases.get(reference.getExtentId(), reference.getLeaseId());
+      if (lease != null) {
+        leases.put(
             reference.getExtentId(),
-            (_, lease) ->
-                new Lease(
-                    lease.leaseId(),
-                    lease.workerNodeId(),
-                    environment.getNanoTime(),
-                    lease.isNeeded()));
+            reference.getLeaseId(),
+            new Lease(
+                reference, lease.workerNodeId(), environment.getNanoTime(), lease.isNeeded()));
       } else {
         response.addEndedLeases(reference);
       }
@@ -63,31 +56,18 @@ final class LeaseManager {
     return response.build();
   }
 
-  /** Returns whether the lease's worker expects its copy to end within seconds. */
-  boolean isFinishing(long leaseId) {
-    return finishingLeaseIds.contains(leaseId);
-  }
-
   boolean isHeld(LeaseRef reference) {
-    Lease lease = leasesByExtentId.get(reference.getExtentId());
-    return lease != null && lease.leaseId() == reference.getLeaseId();
+    return leases.contains(reference.getExtentId(), reference.getLeaseId());
   }
 
   void tick() {
     long nowNanos = environment.getNanoTime();
     List<LeaseRef> ended =
-        leasesByExtentId.entrySet().stream()
-            .filter(entry -> hasEnded(entry.getValue(), nowNanos))
-            .map(
-                entry ->
-                    LeaseRef.newBuilder()
-                        .setExtentId(entry.getKey())
-                        .setLeaseId(entry.getValue().leaseId())
-                        .build())
+        leases.values().stream()
+            .filter(lease -> hasEnded(lease, nowNanos))
+            .map(Lease::reference)
             .toList();
     ended.forEach(this::revoke);
-    finishingLeaseIds.retainAll(
-        leasesByExtentId.values().stream().map(Lease::leaseId).collect(Collectors.toSet()));
   }
 
   private boolean hasEnded(Lease lease, long nowNanos) {
@@ -98,7 +78,7 @@ final class LeaseManager {
 
   private void revoke(LeaseRef lease) {
     long extentId = lease.getExtentId();
-    leasesByExtentId.remove(extentId);
+    leases.remove(extentId, lease.getLeaseId());
     log.propose(CatalogCommand.newBuilder().setRevokeLease(lease))
         .whenComplete(
             (_, failure) -> {
@@ -110,18 +90,17 @@ final class LeaseManager {
 
   private void track(ExtentRow row) {
     long extentId = ExtentRows.getId(row);
-    Lease known = leasesByExtentId.remove(extentId);
-    if (row.hasLease()) {
-      long leaseId = row.getLease().getLeaseId();
-      long renewedNanos =
-          known != null && known.leaseId() == leaseId
-              ? known.renewedNanos()
-              : environment.getNanoTime();
-      leasesByExtentId.put(
+    Map<Long, Lease> knownLeases = Map.copyOf(leases.row(extentId));
+    leases.rowMap().remove(extentId);
+    for (TaskLease lease : ExtentRows.listLeases(row)) {
+      Lease known = knownLeases.get(lease.getLeaseId());
+      long renewedNanos = known == null ? environment.getNanoTime() : known.renewedNanos();
+      leases.put(
           extentId,
+          lease.getLeaseId(),
           new Lease(
-              leaseId,
-              row.getLease().getWorkerNodeId(),
+              LeaseRef.newBuilder().setExtentId(extentId).setLeaseId(lease.getLeaseId()).build(),
+              lease.getWorkerNodeId(),
               renewedNanos,
               !ExtentRows.isFullyReleased(row)));
     }

@@ -2,6 +2,7 @@ package io.homeward.extents.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.extents.AdvanceStream;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -58,7 +59,9 @@ final class StreamCoordinator {
             row ->
                 StreamState.newBuilder()
                     .setSealed(row.getSealed())
-                    .setEpoch(row.getLocation().getEpoch())
+                    .setEpoch(
+                        ExtentRows.getSourceEpoch(
+                            row, ExtentRows.findLease(row, lease.getLeaseId()).orElseThrow()))
                     .setLength(
                         row.getSealed()
                             ? row.getLength()
@@ -72,7 +75,8 @@ final class StreamCoordinator {
         .findExtent(lease.getExtentId())
         .filter(
             row ->
-                row.getLease().getKind() == TaskKind.TASK_KIND_STREAM
-                    && row.getLease().getLeaseId() == lease.getLeaseId());
+                ExtentRows.findLease(row, lease.getLeaseId())
+                    .filter(held -> held.getKind() == TaskKind.TASK_KIND_STREAM)
+                    .isPresent());
   }
 }

@@ -23,7 +23,9 @@ record Task(
     DROP,
     /** Done by the leader: ends the tasks of an extent whose nodes are removed. */
     MARK_LOST,
-    /** Done by the leader: revokes the lease of a copy home, so that a repair goes first. */
+    /**
+     * Done by the leader: displaces or revokes the lease of a copy home, so that a repair can run.
+     */
     PREEMPT,
     /** Copies the live ranges to the home region. */
     RELOCATE,

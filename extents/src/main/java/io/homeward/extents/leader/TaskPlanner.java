@@ -25,12 +25,9 @@ final class TaskPlanner {
   /** A sealed extent that has been pending for longer shows a backlog, which goes first. */
   private static final Duration MAX_BACKLOG_AGE_FOR_STREAMS = Duration.ofSeconds(5);
 
-  private static final Duration FINISHING_CHECK_INTERVAL = Duration.ofSeconds(1);
-
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
   private final LeasePlanner leasePlanner;
-  private final LeaseManager leases;
   private final ExtentBackoff backoff;
   private final OpenExtentReports reports;
   private final String homeRegion;
@@ -38,11 +35,9 @@ final class TaskPlanner {
   TaskPlanner(
       LeaderEnvironment environment,
       LeasePlanner leasePlanner,
-      LeaseManager leases,
       ExtentBackoff backoff,
       OpenExtentReports reports,
       String homeRegion) {
-    this.leases = leases;
     this.reports = reports;
     this.backoff = backoff;
     this.environment = environment;
@@ -108,10 +103,7 @@ final class TaskPlanner {
     if (failed.isEmpty() || !canRepairInPlace(row, failed)) {
       return Optional.empty();
     }
-    boolean waitsForCopy = !isAwaited && leases.isFinishing(row.getLease().getLeaseId());
-    long recheckMillis =
-        environment.getScheduler().getEpochMillis() + FINISHING_CHECK_INTERVAL.toMillis();
-    return createTimedTask(row, Action.PREEMPT, waitsForCopy ? recheckMillis : 0);
+    return createTimedTask(row, Action.PREEMPT, 0);
   }
 
   /** A pending extent tries the headroom of full disks only once, since it can go home instead. */
@@ -222,6 +214,9 @@ final class TaskPlanner {
 
   private Optional<Task> createTask(
       ExtentRow row, Action action, TaskPriority priority, List<Replica> replaced) {
+    if (row.hasDisplacedLease() && action != Action.REPAIR) {
+      return Optional.empty();
+    }
     String region = ExtentRows.getRegion(row);
     var route = new Route(region, action == Action.RELOCATE ? homeRegion : region);
     long rank = priority.createRank(row.getSealedAtMillis());

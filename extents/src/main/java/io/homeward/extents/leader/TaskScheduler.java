@@ -1,5 +1,6 @@
 package io.homeward.extents.leader;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.TaskPriority;
 import io.homeward.extents.leader.Task.Action;
@@ -175,7 +176,7 @@ final class TaskScheduler {
             .setSealedLength(row.getLength())
             .setRank(task.rank());
     if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
-      description.addAllRanges(log.getLocalState().listRewrittenRanges(row));
+      description.addAllRanges(log.getLocalState().listRewrittenRanges(row, lease));
     } else if (lease.getKind() == TaskKind.TASK_KIND_STREAM) {
       description.setSealedLength(leasePlanner.getReportedLength(row));
     }
@@ -230,7 +231,11 @@ final class TaskScheduler {
     } else if (task.action() == Action.PREEMPT) {
       var lease =
           LeaseRef.newBuilder().setExtentId(extentId).setLeaseId(row.getLease().getLeaseId());
-      propose(extentId, CatalogCommand.newBuilder().setRevokeLease(lease));
+      CatalogCommand.Builder command = CatalogCommand.newBuilder();
+      boolean mayContinue =
+          row.getSealed() && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2;
+      propose(
+          extentId, mayContinue ? command.setDisplaceLease(lease) : command.setRevokeLease(lease));
     } else {
       propose(extentId, CatalogCommand.newBuilder().setMarkLost(row.getLocation()));
     }

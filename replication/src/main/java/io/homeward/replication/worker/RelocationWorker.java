@@ -3,8 +3,12 @@ package io.homeward.replication.worker;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.TaskHint;
+import io.homeward.storage.CopyQueue;
 import io.homeward.storage.ExtentCopier;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -13,6 +17,8 @@ public final class RelocationWorker {
   private final int nodeId;
   private final Scheduler scheduler;
   private final ShardRouter router;
+  private final ExtentCopier copier;
+  private final MeterRegistry registry;
   private final TaskRunner runner;
   private final Map<String, TaskPuller> pullersBySourceRegion = new TreeMap<>();
   private boolean isClosed;
@@ -26,17 +32,37 @@ public final class RelocationWorker {
     this.nodeId = nodeId;
     this.scheduler = scheduler;
     this.router = router;
+    this.copier = copier;
+    this.registry = registry;
     this.runner = new TaskRunner(scheduler, router, copier, registry);
   }
 
   public void handleHint(TaskHint hint) {
     if (!isClosed) {
       pullersBySourceRegion
-          .computeIfAbsent(
-              hint.getSourceRegion(),
-              region -> new TaskPuller(nodeId, region, scheduler, router, runner))
+          .computeIfAbsent(hint.getSourceRegion(), this::createPuller)
           .addHint(hint.getShardId(), hint.getRank());
     }
+  }
+
+  private TaskPuller createPuller(String sourceRegion) {
+    CopyQueue queue = copier.getQueue(sourceRegion);
+    Tags tags = Tags.of("source_region", sourceRegion);
+    Gauge.builder("homeward.relocation.window.bytes", queue, each -> (double) each.getWindowBytes())
+        .description("The limit on the bytes that this node's copies have in flight")
+        .tags(tags)
+        .register(registry);
+    Gauge.builder(
+            "homeward.relocation.in.flight.bytes", queue, each -> (double) each.getInFlightBytes())
+        .description("Bytes that this node's copies have requested and not yet synced")
+        .tags(tags)
+        .register(registry);
+    FunctionCounter.builder(
+            "homeward.relocation.synced.bytes", queue, each -> (double) each.getSyncedBytes())
+        .description("Bytes that this node's copies have synced, including unfinished copies")
+        .tags(tags)
+        .register(registry);
+    return new TaskPuller(nodeId, sourceRegion, scheduler, router, runner, queue);
   }
 
   public void renewLeases() {

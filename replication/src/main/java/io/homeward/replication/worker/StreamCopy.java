@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentIds;
+import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.AdvanceStream;
 import io.homeward.protocol.extents.CatalogRequest;
@@ -54,11 +55,7 @@ final class StreamCopy {
     this.copier = copier;
     this.lease = lease;
     source = task.getSource();
-    target =
-        Placement.newBuilder()
-            .setLayout(task.getLease().getLayout())
-            .addAllReplicas(task.getLease().getTargetsList())
-            .build();
+    target = ExtentRows.createTargetPlacement(task.getLease()).build();
     int hash = Hashing.murmur3_32_fixed().hashLong(lease.getExtentId()).asInt();
     intervalNanos =
         MIN_ROUND_INTERVAL.plusMillis(Math.floorMod(hash, INTERVAL_SPREAD_MILLIS)).toNanos();

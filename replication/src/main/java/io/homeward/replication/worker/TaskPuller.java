@@ -8,22 +8,19 @@ import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.RelocationTask;
 import io.homeward.replication.worker.TaskRunner.Outcome;
+import io.homeward.storage.CopyQueue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * One worker's tasks that read from one region. It pulls from the shard with the lowest rank
- * whenever it has room, so the oldest extents of all shards go first.
+ * whenever its copies leave room in their window, so the oldest extents of all shards go first.
  */
 final class TaskPuller {
-  /** With two tasks, one reads while the other syncs and swaps, so the link never idles. */
-  private static final int MIN_TASK_COUNT = 2;
+  /** Bounds the small extents, and the streams, which need no window between their rounds. */
+  private static final int MAX_TASK_COUNT = 256;
 
-  /** Small extents are bound by round trips, so more of them run, up to these limits. */
-  private static final int MAX_TASK_COUNT = 64;
-
-  private static final long MAX_BYTES = 96L << 20;
   private static final int EXTRA_URGENT_TASK_COUNT = 4;
 
   /** The interval between attempts while the region does not answer. */
@@ -33,21 +30,28 @@ final class TaskPuller {
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final TaskRunner runner;
+  private final CopyQueue queue;
   private final Map<Integer, Long> ranksByShardId = new TreeMap<>();
   private int taskCount;
   private int extraTaskCount;
-  private long taskBytes;
   private boolean isWaiting;
   private boolean isProbing;
   private boolean isClosed;
 
   TaskPuller(
-      int nodeId, String sourceRegion, Scheduler scheduler, ShardRouter router, TaskRunner runner) {
+      int nodeId,
+      String sourceRegion,
+      Scheduler scheduler,
+      ShardRouter router,
+      TaskRunner runner,
+      CopyQueue queue) {
     this.request =
         AcquireTask.newBuilder().setWorkerNodeId(nodeId).setSourceRegion(sourceRegion).build();
     this.scheduler = scheduler;
     this.router = router;
     this.runner = runner;
+    this.queue = queue;
+    queue.setDemandListener(this::acquireNextTask);
   }
 
   /** Notes that the shard's first task has {@code rank}. */
@@ -66,8 +70,7 @@ final class TaskPuller {
     if (first == null || isWaiting || isClosed) {
       return;
     }
-    boolean isBusy =
-        taskCount >= MAX_TASK_COUNT || (taskCount >= MIN_TASK_COUNT && taskBytes >= MAX_BYTES);
+    boolean isBusy = taskCount >= MAX_TASK_COUNT || !queue.needsMoreCopies();
     if (isBusy
         && !(TaskPriority.isUrgent(first.getValue()) && extraTaskCount < EXTRA_URGENT_TASK_COUNT)) {
       return;
@@ -105,17 +108,14 @@ final class TaskPuller {
   }
 
   private void startTask(RelocationTask task, int extraCount) {
-    long size = TaskRunner.getSize(task);
     taskCount++;
     extraTaskCount += extraCount;
-    taskBytes += size;
     runner
         .runTask(task)
         .thenAccept(
             outcome -> {
               taskCount--;
               extraTaskCount -= extraCount;
-              taskBytes -= size;
               isProbing =
                   outcome == Outcome.SOURCE_UNREACHABLE
                       || (isProbing && outcome != Outcome.SWAPPED);

@@ -49,9 +49,6 @@ final class TaskRunner {
   private static final int MAX_COMPLETION_ATTEMPTS = 10;
   private static final Duration COMPLETION_RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** A repair waits this long for a copy home, whose bytes would otherwise cross the link twice. */
-  private static final Duration MAX_FINISHING_TIME = Duration.ofSeconds(20);
-
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final ExtentCopier copier;
@@ -66,7 +63,7 @@ final class TaskRunner {
   }
 
   /** Returns the logical bytes that {@code task} reads; for a stream, in its first round. */
-  static long getSize(RelocationTask task) {
+  private static long getSize(RelocationTask task) {
     if (task.getLease().getKind() == TaskKind.TASK_KIND_REWRITE) {
       return Placements.sumLengths(task.getRangesList());
     }
@@ -103,14 +100,9 @@ final class TaskRunner {
   void renewLeases() {
     Map<Integer, LeaseList.Builder> leasesByShardId = new TreeMap<>();
     for (LeaseRef lease : copiesByLease.keySet()) {
-      LeaseList.Builder leases =
-          leasesByShardId.computeIfAbsent(
-              ExtentIds.getShardId(lease.getExtentId()), _ -> LeaseList.newBuilder());
-      leases.addLeases(lease);
-      copier
-          .estimateRemainingTime(lease.getExtentId())
-          .filter(remaining -> remaining.compareTo(MAX_FINISHING_TIME) <= 0)
-          .ifPresent(_ -> leases.addFinishingLeaseIds(lease.getLeaseId()));
+      leasesByShardId
+          .computeIfAbsent(ExtentIds.getShardId(lease.getExtentId()), _ -> LeaseList.newBuilder())
+          .addLeases(lease);
     }
     leasesByShardId.forEach(
         (shardId, leases) ->

@@ -12,6 +12,7 @@ import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.rpc.RpcClient;
+import io.homeward.storage.CopyQueue;
 import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReplicaInspection;
@@ -30,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,7 +50,6 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   private final StorageClient client;
   private final ClusterExtentReader reader;
   private final Map<String, TransferQueue> queuesByRegion = new HashMap<>();
-  private final Map<Long, Transfer> transfersByExtentId = new HashMap<>();
 
   public PipelinedExtentCopier(RpcClient rpc, ClusterExtentReader reader) {
     this.rpc = rpc;
@@ -138,9 +137,12 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   }
 
   @Override
-  public Optional<Duration> estimateRemainingTime(long extentId) {
-    return Optional.ofNullable(transfersByExtentId.get(extentId))
-        .flatMap(transfer -> transfer.estimateRemainingTime(scheduler.getNanoTime()));
+  public CopyQueue getQueue(String sourceRegion) {
+    return getTransferQueue(sourceRegion);
+  }
+
+  private TransferQueue getTransferQueue(String sourceRegion) {
+    return queuesByRegion.computeIfAbsent(sourceRegion, _ -> new TransferQueue(scheduler));
   }
 
   private List<Unit> createRewriteUnits(
@@ -293,12 +295,10 @@ public final class PipelinedExtentCopier implements ExtentCopier {
 
   private <T> void runTransfer(
       ExtentLocation source, Transfer transfer, CompletableFuture<T> result, @Nullable T value) {
-    transfersByExtentId.put(source.getExtentId(), transfer);
     transfer
         .getResult()
         .whenComplete(
             (_, failure) -> {
-              transfersByExtentId.remove(source.getExtentId(), transfer);
               if (failure == null) {
                 result.complete(value);
               } else {
@@ -306,8 +306,7 @@ public final class PipelinedExtentCopier implements ExtentCopier {
               }
             });
     result.whenComplete((_, _) -> transfer.getResult().cancel(false));
-    queuesByRegion
-        .computeIfAbsent(source.getRegion(), _ -> new TransferQueue(scheduler))
-        .addTransfer(transfer);
+    getTransferQueue(source.getRegion())
+        .addTransfer(transfer, reader.getPlacementReader().isLocal(source));
   }
 }

@@ -1,6 +1,5 @@
 package io.homeward.storage.copy;
 
-import com.google.common.collect.EvictingQueue;
 import io.homeward.common.Futures;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.AppendStatus;
@@ -15,8 +14,6 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -36,9 +33,6 @@ final class Transfer {
   private static final CallOptions APPEND_OPTIONS =
       new CallOptions(TrafficClass.WRITE, Duration.ofSeconds(15));
 
-  private static final int RATE_SAMPLE_COUNT = 4;
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(4);
-
   private final StorageClient client;
   private final long extentId;
   private final List<Replica> targets;
@@ -50,13 +44,11 @@ final class Transfer {
   /** Completes once the last started unit has been sent or dropped. */
   private CompletableFuture<?> lastSend = CompletableFuture.completedFuture(null);
 
-  /** When the last few units ended, after the start of the first. */
-  private final Queue<Long> progressNanos = EvictingQueue.create(RATE_SAMPLE_COUNT);
-
   private int nextUnitIndex;
   private long nextOffset;
   private int syncedUnitCount;
   private long inFlightBytes;
+  private long remainingBytes;
 
   /** Writes whole replicas, which reserve their space at once and close at their last byte. */
   static Transfer createCopy(
@@ -106,6 +98,7 @@ final class Transfer {
     this.purpose = purpose;
     this.units = units;
     this.finalLength = finalLength;
+    remainingBytes = units.stream().mapToLong(Unit::sourceBytes).sum();
     if (units.isEmpty()) {
       result.complete(null);
     }
@@ -124,22 +117,9 @@ final class Transfer {
     return inFlightBytes;
   }
 
-  /** Records the start of the first unit, or the end of any. */
-  void recordProgress(long nowNanos) {
-    progressNanos.add(nowNanos);
-  }
-
-  boolean hasStarted() {
-    return nextUnitIndex > 0;
-  }
-
-  /** Returns nothing for a transfer that has not started, or has stalled. */
-  Optional<Duration> estimateRemainingTime(long nowNanos) {
-    if (progressNanos.stream().allMatch(nanos -> nowNanos - nanos > STALL_TIMEOUT.toNanos())) {
-      return Optional.empty();
-    }
-    long unitNanos = (nowNanos - progressNanos.element()) / Math.max(1, progressNanos.size() - 1);
-    return Optional.of(Duration.ofNanos(unitNanos).multipliedBy(units.size() - syncedUnitCount));
+  /** Returns the source bytes of the units that have not ended. */
+  long getRemainingBytes() {
+    return remainingBytes;
   }
 
   boolean hasNextUnit() {
@@ -171,6 +151,7 @@ final class Transfer {
         .handle(
             (_, failure) -> {
               inFlightBytes -= unit.sourceBytes();
+              remainingBytes -= unit.sourceBytes();
               if (failure != null) {
                 result.completeExceptionally(Futures.unwrap(failure));
               }

@@ -2,35 +2,85 @@ package io.homeward.storage.copy;
 
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.CopyQueue;
 import io.homeward.storage.MemoryLimits;
-import io.homeward.storage.read.AdaptiveWindow;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
-/** The transfers from one region, which share one window: maintenance first, then oldest first. */
-final class TransferQueue {
+/**
+ * The transfers from one region, which share one window: maintenance first, then oldest first.
+ *
+ * <p>The window doubles while units take less than a target latency, so it settles at the bytes
+ * that the path delivers in that time. The surplus waits at the senders' pacers, not on the link.
+ */
+final class TransferQueue implements CopyQueue {
+  /** Covers a round trip, a new connection's handshakes and slow start, and the targets' syncs. */
+  private static final Duration DISTANT_TARGET_LATENCY = Duration.ofMillis(1200);
+
+  private static final Duration LOCAL_TARGET_LATENCY = Duration.ofMillis(300);
   private static final int MIN_WINDOW_BYTES = 1 << 20;
   private static final int INITIAL_WINDOW_BYTES = 4 << 20;
 
+  /** A larger window is spread over several extents, so that more sources send at once. */
+  private static final int UNSHARED_WINDOW_BYTES = 12 << 20;
+
+  private static final int MAX_SHARE_COUNT = 5;
+
   private final Scheduler scheduler;
-  private final AdaptiveWindow window =
-      new AdaptiveWindow(
-          MIN_WINDOW_BYTES, INITIAL_WINDOW_BYTES, MemoryLimits.getDirectMemoryShare(8, 256 << 20));
+  private final long maxWindowBytes =
+      Math.max(MIN_WINDOW_BYTES, MemoryLimits.getDirectMemoryShare(8, 256 << 20));
   private final List<Transfer> transfers = new ArrayList<>();
+  private Runnable demandListener = () -> {};
+  private long targetLatencyNanos;
+  private long windowBytes = Math.min(INITIAL_WINDOW_BYTES, maxWindowBytes);
   private long inFlightBytes;
+  private long syncedBytes;
 
   TransferQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  void addTransfer(Transfer transfer) {
+  void addTransfer(Transfer transfer, boolean isLocal) {
+    targetLatencyNanos = (isLocal ? LOCAL_TARGET_LATENCY : DISTANT_TARGET_LATENCY).toNanos();
     int index =
         isMaintenance(transfer)
             ? (int) transfers.stream().filter(TransferQueue::isMaintenance).count()
             : transfers.size();
     transfers.add(index, transfer);
+    transfer.getResult().whenComplete((_, _) -> transfers.remove(transfer));
     startUnits();
+  }
+
+  @Override
+  public boolean needsMoreCopies() {
+    long shareBytes = getShareBytes();
+    return transfers.stream()
+            .mapToLong(transfer -> Math.min(transfer.getRemainingBytes(), shareBytes))
+            .sum()
+        < windowBytes;
+  }
+
+  @Override
+  public void setDemandListener(Runnable listener) {
+    demandListener = listener;
+  }
+
+  @Override
+  public long getWindowBytes() {
+    return windowBytes;
+  }
+
+  @Override
+  public long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
+  @Override
+  public long getSyncedBytes() {
+    return syncedBytes;
   }
 
   private static boolean isMaintenance(Transfer transfer) {
@@ -38,45 +88,56 @@ final class TransferQueue {
   }
 
   private void startUnits() {
-    while (inFlightBytes < window.getBytes()) {
-      Transfer transfer = selectTransfer();
+    while (inFlightBytes < windowBytes) {
+      Transfer transfer = selectTransfer().orElse(null);
       if (transfer == null) {
         return;
       }
       long unitBytes = transfer.getNextUnitBytes();
       long startNanos = scheduler.getNanoTime();
       inFlightBytes += unitBytes;
-      if (!transfer.hasStarted()) {
-        transfer.recordProgress(startNanos);
-      }
       transfer
           .startNextUnit()
-          .thenAcceptAsync(
-              isSynced -> finishUnit(transfer, unitBytes, startNanos, isSynced), scheduler);
+          .thenAcceptAsync(isSynced -> finishUnit(unitBytes, startNanos, isSynced), scheduler);
     }
   }
 
   /**
-   * The first transfer gets most of the window, so that it ends early and frees its source. It
-   * leaves an eighth, so that it cannot block the others.
+   * On a slow link the first transfer gets most of the window, so that it ends early and frees its
+   * source. It leaves an eighth, so that it cannot block the others.
    */
-  private @Nullable Transfer selectTransfer() {
-    transfers.removeIf(transfer -> !transfer.hasNextUnit());
-    for (Transfer transfer : transfers) {
-      if (transfer.getInFlightBytes() < window.getBytes() / 8 * 7) {
-        return transfer;
-      }
-    }
-    return transfers.isEmpty() ? null : transfers.getFirst();
+  private long getShareBytes() {
+    return Math.min(
+        windowBytes / 8 * 7, Math.max(UNSHARED_WINDOW_BYTES, windowBytes / MAX_SHARE_COUNT + 1));
   }
 
-  private void finishUnit(Transfer transfer, long unitBytes, long startNanos, boolean isSynced) {
+  /** Returns the first transfer below its share, or else the one that exceeds it least. */
+  private Optional<Transfer> selectTransfer() {
+    long shareBytes = getShareBytes();
+    List<Transfer> candidates = transfers.stream().filter(Transfer::hasNextUnit).toList();
+    return candidates.stream()
+        .filter(transfer -> transfer.getInFlightBytes() < shareBytes)
+        .findFirst()
+        .or(() -> candidates.stream().min(Comparator.comparingLong(Transfer::getInFlightBytes)));
+  }
+
+  private void finishUnit(long unitBytes, long startNanos, boolean isSynced) {
     if (isSynced) {
-      transfer.recordProgress(scheduler.getNanoTime());
-      boolean isWindowInUse = inFlightBytes >= window.getBytes() / 2;
-      window.recordCompletion(unitBytes, startNanos, scheduler.getNanoTime(), isWindowInUse);
+      syncedBytes += unitBytes;
+      resizeWindow(unitBytes, scheduler.getNanoTime() - startNanos);
     }
     inFlightBytes -= unitBytes;
     startUnits();
+    if (needsMoreCopies()) {
+      demandListener.run();
+    }
+  }
+
+  private void resizeWindow(long unitBytes, long latencyNanos) {
+    if (latencyNanos > targetLatencyNanos * 3 / 2) {
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - unitBytes / 2);
+    } else if (latencyNanos < targetLatencyNanos && inFlightBytes >= windowBytes / 2) {
+      windowBytes = Math.min(maxWindowBytes, windowBytes + unitBytes);
+    }
   }
 }

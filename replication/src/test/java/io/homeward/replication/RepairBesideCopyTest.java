@@ -1,0 +1,75 @@
+package io.homeward.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.extents.OpenExtentReport;
+import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ReadResponse;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A pending extent loses two replicas while a slow link carries its copy or its stream. */
+class RepairBesideCopyTest {
+  private static final int EXTENT_BYTES = 1_200_000;
+
+  private final SimulatedCluster cluster = new SimulatedCluster();
+  private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
+  private final long extentId = writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copySurvivesTheRepairAndANewLeader(boolean isStreamed) {
+    TaskLease expectedLease = repairDuringCopy(isStreamed);
+
+    cluster.replaceLeaders();
+
+    cluster.assertHealthyAfter(60);
+    assertThat(cluster.getRow(extentId).getLocation().getPlacement().getReplicasList())
+        .isEqualTo(expectedLease.getTargetsList());
+    writer.assertAllReadable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherWorkerTakesOverFromAKilledOne(boolean isStreamed) {
+    repairDuringCopy(isStreamed);
+
+    cluster.kill(cluster.getRow(extentId).getDisplacedLease().getWorkerNodeId());
+
+    cluster.assertHealthyAfter(60);
+    writer.assertAllReadable();
+  }
+
+  /** Returns the copy's lease. */
+  private TaskLease repairDuringCopy(boolean isStreamed) {
+    cluster.network.setExtraDelay(
+        message ->
+            Duration.ofSeconds(
+                message.body() instanceof ReadResponse && DrainTest.crossesLink(message) ? 30 : 0));
+    if (isStreamed) {
+      var report =
+          OpenExtentReport.newBuilder()
+              .setExtentId(extentId)
+              .setLength(EXTENT_BYTES)
+              .setBytesPerSecond(EXTENT_BYTES);
+      writer.catalog.reportOpenExtents(List.of(report.build()));
+      cluster.runUntil(() -> cluster.getRow(extentId).hasLease(), 5);
+    }
+    writer.sealExtent(extentId, EXTENT_BYTES);
+    cluster.runForSeconds(1);
+    TaskLease lease = cluster.getRow(extentId).getLease();
+    cluster.network.setExtraDelay(_ -> Duration.ZERO);
+
+    cluster.setState(
+        node -> node.getId() == 11 || node.getId() == 12, NodeState.NODE_STATE_REMOVED);
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getNodeIds(extentId)).hasSize(3).allMatch(nodeId -> nodeId >= 13);
+    cluster.kill(11);
+    cluster.kill(12);
+    return lease;
+  }
+}
