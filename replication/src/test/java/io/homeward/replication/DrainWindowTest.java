@@ -46,6 +46,16 @@ class DrainWindowTest {
   }
 
   @Test
+  void windowGrowsWhileConnectionsAreCold() {
+    limitLink(1000 * MEGABYTE, Duration.ofMillis(1300));
+    writeBacklog(4, 20 * MEGABYTE);
+
+    cluster.runForSeconds(4);
+
+    assertThat(queue.getInFlightBytes()).isGreaterThan(30L * MEGABYTE);
+  }
+
+  @Test
   void leasesOnlyTheExtentsThatFillTheWindowOfASlowLink() {
     limitLink(MEGABYTE, Duration.ZERO);
     List<Long> extentIds = writeBacklog(10, 5 * MEGABYTE);

@@ -24,6 +24,12 @@ final class TransferQueue implements CopyQueue {
   private static final int MIN_WINDOW_BYTES = 1 << 20;
   private static final int INITIAL_WINDOW_BYTES = 4 << 20;
 
+  /**
+   * At first all connections are cold, so up to this size the window triples, at twice the target
+   * latency.
+   */
+  private static final int MAX_STARTING_WINDOW_BYTES = 36 << 20;
+
   /** A larger window is spread over several extents, so that more sources send at once. */
   private static final int UNSHARED_WINDOW_BYTES = 12 << 20;
 
@@ -38,6 +44,7 @@ final class TransferQueue implements CopyQueue {
   private long windowBytes = Math.min(INITIAL_WINDOW_BYTES, maxWindowBytes);
   private long inFlightBytes;
   private long syncedBytes;
+  private boolean isStarting = true;
 
   TransferQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -134,10 +141,12 @@ final class TransferQueue implements CopyQueue {
   }
 
   private void resizeWindow(long unitBytes, long latencyNanos) {
-    if (latencyNanos > targetLatencyNanos * 3 / 2) {
+    isStarting &= windowBytes < MAX_STARTING_WINDOW_BYTES && latencyNanos < 2 * targetLatencyNanos;
+    if (!isStarting && latencyNanos > targetLatencyNanos * 3 / 2) {
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - unitBytes / 2);
-    } else if (latencyNanos < targetLatencyNanos && inFlightBytes >= windowBytes / 2) {
-      windowBytes = Math.min(maxWindowBytes, windowBytes + unitBytes);
+    } else if ((isStarting || latencyNanos < targetLatencyNanos)
+        && inFlightBytes >= windowBytes / 2) {
+      windowBytes = Math.min(maxWindowBytes, windowBytes + (isStarting ? 2 : 1) * unitBytes);
     }
   }
 }
