@@ -16,11 +16,16 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,12 +33,27 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An S3 client on one event loop that never queues or retries: a request takes an idle connection
- * or opens one. Any thread may call it. Its futures complete on the event loop and never fail.
+ * An S3 client on one event loop that never retries. A request takes an idle connection or opens
+ * one, and waits for the next of either while connecting takes too much time. Any thread may call
+ * it. Its futures complete on the event loop and never fail.
  */
 public final class S3Client {
   private static final int MAX_CONNECTION_COUNT = 20_000;
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * Connecting gets one part in this many of the thread's time. Once half of the ephemeral ports
+   * are in use, Linux searches for milliseconds in each connect. A thread that did nothing else
+   * would read no response, and so need ever more connections.
+   */
+  private static final int CONNECT_TIME_FACTOR = 8;
+
+  private static final long CONNECT_BURST_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** A longer call has loaded classes or was descheduled. */
+  private static final long MAX_CONNECT_COST_NANOS = Duration.ofMillis(5).toNanos();
+
+  private record UnsentRequest(Exchange exchange, S3Request request, long queuedNanos) {}
 
   private final BenchTarget target;
   private final EventLoopScheduler scheduler;
@@ -41,7 +61,10 @@ public final class S3Client {
   private final RequestSigner signer;
   private final Map<URI, SequencedSet<Connection>> idleConnections = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
+  private final SequencedMap<URI, Queue<UnsentRequest>> unsentRequests = new LinkedHashMap<>();
   private @Nullable SslContext sslContext;
+  private long nextConnectNanos = System.nanoTime() - CONNECT_BURST_NANOS;
+  private boolean isConnectScheduled;
 
   /** A request fails once its connection has made no progress for {@code timeout}. */
   public S3Client(BenchTarget target, EventLoopScheduler scheduler, Duration timeout) {
@@ -60,13 +83,53 @@ public final class S3Client {
           SequencedSet<Connection> idle = getIdleConnections(endpoint);
           if (!idle.isEmpty()) {
             idle.removeLast().start(exchange, request);
-          } else if (connections.size() >= MAX_CONNECTION_COUNT) {
-            exchange.finish(S3Response.NOT_SENT, "too many connections");
           } else {
-            connect(endpoint, exchange, request);
+            unsentRequests
+                .computeIfAbsent(endpoint, _ -> new ArrayDeque<>())
+                .add(new UnsentRequest(exchange, request, System.nanoTime()));
+            openConnections();
           }
         });
     return exchange.result;
+  }
+
+  /** Opens connections for unsent requests, within this thread's budget for that. */
+  private void openConnections() {
+    while (!unsentRequests.isEmpty() && !isConnectScheduled) {
+      long nowNanos = System.nanoTime();
+      if (nextConnectNanos - nowNanos > 0) {
+        isConnectScheduled = true;
+        scheduler.schedule(
+            Duration.ofNanos(nextConnectNanos - nowNanos),
+            () -> {
+              isConnectScheduled = false;
+              openConnections();
+            });
+        return;
+      }
+      URI endpoint = unsentRequests.firstEntry().getKey();
+      UnsentRequest unsent = takeUnsentRequest(endpoint);
+      if (connections.size() >= MAX_CONNECTION_COUNT
+          || nowNanos - unsent.queuedNanos() > timeout.toNanos()) {
+        unsent.exchange().finish(S3Response.NOT_SENT, "too many connections");
+      } else {
+        connect(endpoint, unsent.exchange(), unsent.request());
+        nextConnectNanos =
+            Math.max(nextConnectNanos, nowNanos - CONNECT_BURST_NANOS)
+                + CONNECT_TIME_FACTOR
+                    * Math.min(System.nanoTime() - nowNanos, MAX_CONNECT_COST_NANOS);
+      }
+    }
+  }
+
+  /** Moves {@code endpoint} behind the others, so that they take turns. */
+  private UnsentRequest takeUnsentRequest(URI endpoint) {
+    Queue<UnsentRequest> queue = Objects.requireNonNull(unsentRequests.remove(endpoint));
+    UnsentRequest unsent = queue.remove();
+    if (!queue.isEmpty()) {
+      unsentRequests.put(endpoint, queue);
+    }
+    return unsent;
   }
 
   private SequencedSet<Connection> getIdleConnections(URI endpoint) {
@@ -150,10 +213,13 @@ public final class S3Client {
       Exchange current = exchange;
       if (current != null && current.receive(channel, message)) {
         exchange = null;
-        if (current.isConnectionReusable() && channel.isActive()) {
-          getIdleConnections(endpoint).add(this);
-        } else {
+        if (!current.isConnectionReusable() || !channel.isActive()) {
           channel.close();
+        } else if (unsentRequests.containsKey(endpoint)) {
+          UnsentRequest next = takeUnsentRequest(endpoint);
+          start(next.exchange(), next.request());
+        } else {
+          getIdleConnections(endpoint).add(this);
         }
         current.complete();
       }
