@@ -165,8 +165,12 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<RequestPermit> admitRequest(
       String accessKeyId, String bucketName, RequestKind kind) {
-    Optional<Bucket> bucket = context.clusterView().getSnapshot().findBucket(bucketName);
-    return admission.admitRequest(accessKeyId, bucket.map(Bucket::getHomeRegion).orElse(""), kind);
+    ClusterSnapshot snapshot = context.clusterView().getSnapshot();
+    // The id is not verified yet, and invented ones must not get shares of their own.
+    return admission.admitRequest(
+        snapshot.findAccessKey(accessKeyId).isPresent() ? accessKeyId : "",
+        snapshot.findBucket(bucketName).map(Bucket::getHomeRegion).orElse(""),
+        kind);
   }
 
   @Override

@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ObjectStore {
   /**
-   * Completes when an authenticated request may start, or fails with {@code SLOW_DOWN}. {@code
-   * accessKeyId} is empty for an anonymous request, and the bucket need not exist.
+   * Completes when a request may start, or fails with {@code SLOW_DOWN}. {@code accessKeyId} is not
+   * verified yet, and is empty for an anonymous request. The bucket need not exist.
    */
   CompletableFuture<RequestPermit> admitRequest(
       String accessKeyId, String bucketName, RequestKind kind);

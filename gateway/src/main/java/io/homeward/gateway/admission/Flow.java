@@ -1,5 +1,6 @@
 package io.homeward.gateway.admission;
 
+import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
 import io.homeward.common.load.DecayingSum;
 import io.homeward.common.load.DelayMeter;
@@ -7,7 +8,7 @@ import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -15,112 +16,99 @@ import java.util.random.RandomGenerator;
 /**
  * The requests of one kind, from one access key, for one home region, on one event loop.
  *
- * <p>A flow has no limit until it keeps more than its share of requests in the queues on its path.
- * By Little's law their number is its rate times the delay. It then gets a limit on its requests in
- * flight, which follows the rule of FAST TCP: grow by the share, shrink by what is queued. Flows
- * that meet at a bottleneck thereby converge on equal costs per second, on all gateways, and a flow
- * that needs less is never limited. See journal/overload.md.
+ * <p>A request waits while the flow is at its {@link ConcurrencyLimit}, or has used its quota for
+ * this pass of the loop. The quota keeps passes short, so running requests and other flows go
+ * before a backlog. Only a long queue makes the flow shed, and it then refuses whatever cannot
+ * start soon. See journal/overload.md.
  */
 final class Flow {
-  // The delay that a limit aims for. A longer one makes batches larger and raises the goodput, so
-  // it
-  // applies to a load that may still be sustainable, and the shorter one once half is refused.
-  private static final double MAX_TARGET_SECONDS = 0.16;
+  // The delay that the limit aims for. A longer one makes batches larger and outlasts jitter, so it
+  // applies while nothing is refused. The shorter one applies once half is refused.
+  private static final double MAX_TARGET_SECONDS = 0.3;
   private static final double MIN_TARGET_SECONDS = 0.07;
+
+  /** On a path that is always slow, the shorter target is its usual delay plus this. */
+  private static final double MIN_TARGET_MARGIN_SECONDS = 0.03;
+
+  /** A longer delay is never taken for the usual one. */
+  private static final long MAX_USUAL_DELAY_NANOS = Duration.ofMillis(160).toNanos();
 
   /** The requests of cost 1 that a flow may keep queued beyond the target. */
   private static final double QUEUE_SHARE = 16;
 
-  // A surge of other requests beside small uploads may add only this to their usual delay, and has
-  // only this part of a share.
+  /** Reads and listings yield to small uploads if they have grown this much more than those. */
+  private static final double SURGE_FACTOR = 2;
+
+  /** What a flow that yields may add to the usual delay of small uploads. */
   private static final double YIELDING_MARGIN_SECONDS = 0.007;
+
   private static final double YIELDING_SHARE_FACTOR = 0.125;
 
-  /** A client with this many connections above the limit is delayed, and not refused. */
-  private static final int MAX_WAITING_COUNT = 64;
+  /** The requests of cost 1 that a flow may start in one pass, which take about 4 ms. */
+  private static final int PASS_QUOTA = Integer.getInteger("x.quota", 32);
+
+  /** Refusals cost CPU time too. With at most this many per start, they cannot take all of it. */
+  private static final int REFUSALS_PER_START = Integer.getInteger("x.refusals", 8);
+
+  // A queue beyond either bound shows an overload. A shorter one may follow a stall, an election or
+  // a step in the load, and drains by itself.
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MAX_WAITING_COUNT = 4096;
+
+  /** A queue that needs longer than this to drain is too long after half the wait. */
+  private static final double MAX_DRAIN_SECONDS = 3;
+
+  /** A queue up to this length comes from a client with few connections, and cannot grow. */
+  private static final int SHORT_QUEUE_COUNT = 64;
 
   /** Well below the 60 s after which clients give up. */
-  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long MAX_SHORT_QUEUE_WAIT_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** After a refusal the clients are known to be many, so for this time nobody waits. */
-  private static final long SHEDDING_NANOS = Duration.ofSeconds(2).toNanos();
+  /** A flow sheds until it has refused nothing for this time. */
+  private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The time over which an error in the limit is corrected. It exceeds the feedback's age. */
-  private static final double CORRECTION_SECONDS = 0.3;
+  /** A light flow sheds for longer, until about this many requests have arrived. */
+  private static final int SHEDDING_ARRIVAL_COUNT = 30;
 
-  /** A decrease keeps this share of the requests that are in flight without being queued. */
-  private static final double MIN_PATH_USE = 0.8;
-
-  /** After this time below half the target, the limit grows by its own size per such time. */
-  private static final double RECOVERY_SECONDS = 0.7;
-
-  /** Growth by this factor makes a flow the likely cause of a delay. It is limited at once. */
-  private static final double SURGE_FACTOR = 1.3;
-
-  /** Applies instead while another flow is limited, and so already explains the delay. */
-  private static final double SECOND_SURGE_FACTOR = 2.5;
-
-  /** A steady flow outlasts the backlog of an election or of a slow sync without a limit. */
-  private static final double STEADY_FLOW_GRACE_SECONDS = 1;
-
-  /** Outlasts the backlog that another flow has caused before it was limited. */
-  private static final double BYSTANDER_GRACE_SECONDS = 3;
-
-  /** A flow below this fraction of the heaviest one is a bystander, even if it has grown. */
-  private static final double LIGHT_FLOW_FRACTION = 0.25;
-
-  /**
-   * What all flows of an event loop have in common.
-   *
-   * @param shareFactor scales the shares down when many flows divide the load
-   * @param maxCostRate the admitted cost per second of the heaviest flow
-   * @param isBusy whether enough requests arrive to be the cause of a delay
-   * @param usualWriteDelaySeconds infinite without small uploads
-   * @param refusedShare sets one target for all flows, since a higher one would take everything
-   */
-  record LoopLoad(
-      double shareFactor,
-      double maxCostRate,
-      boolean isBusy,
-      boolean hasLimitedFlow,
-      double usualWriteDelaySeconds,
-      double refusedShare) {}
+  /** The wait while shedding, which bridges the time between two batches of answers. */
+  private static final long SHEDDING_WAIT_NANOS = Duration.ofMillis(25).toNanos();
 
   private record WaitingRequest(CompletableFuture<RequestPermit> permit, long arrivalNanos) {}
 
   private final Scheduler scheduler;
-  private final RandomGenerator random;
   private final RequestKind kind;
+  private final ConcurrencyLimit limit;
 
   /** Counts a refusal, and returns its failure. */
-  private final Supplier<Throwable> refuse;
+  private final Supplier<Throwable> countRefusal;
 
   private final DecayingSum arrivals = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum admissions = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
-  private final DecayingSum completions = new DecayingSum(Duration.ofMillis(300));
-  private final DelayMeter latency = new DelayMeter();
   private final DelayMeter usualDelay = new DelayMeter(Duration.ofMinutes(1));
-  private final Queue<WaitingRequest> waitingRequests = new ArrayDeque<>();
-  private double limit = Double.POSITIVE_INFINITY;
-  private int maxWaitingCount;
-  private int inFlightCount;
-
-  /** Since the last update. Answers arrive in batches, so the momentary count may be far lower. */
-  private int peakInFlightCount;
-
-  private double congestedSeconds;
-  private double recoveredSeconds;
+  private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
+  private LoopLoad load = LoopLoad.IDLE;
+  private int passStartCount;
+  private int passRefusalCount;
   private long sheddingEndNanos;
+  private boolean isNextPassScheduled;
   private boolean isYielding;
-  private boolean isAdmittingWaiting;
+  private boolean isServingQueue;
 
-  Flow(Scheduler scheduler, RandomGenerator random, RequestKind kind, Supplier<Throwable> refuse) {
+  Flow(
+      Scheduler scheduler,
+      RandomGenerator random,
+      RequestKind kind,
+      Supplier<Throwable> countRefusal) {
     this.scheduler = scheduler;
-    this.random = random;
     this.kind = kind;
-    this.refuse = refuse;
+    this.countRefusal = countRefusal;
+    limit = new ConcurrencyLimit(random);
     sheddingEndNanos = scheduler.getNanoTime();
+  }
+
+  RequestKind getKind() {
+    return kind;
   }
 
   /** Returns the rough CPU time of a request, in small uploads. */
@@ -130,6 +118,14 @@ final class Flow {
       case BULK_WRITE -> 16;
       case LISTING -> 64;
     };
+  }
+
+  double getArrivalRate(long nowNanos) {
+    return arrivals.getRate(nowNanos);
+  }
+
+  double getUsualRate(long nowNanos) {
+    return usualAdmissions.getRate(nowNanos);
   }
 
   double getAdmittedCostRate(long nowNanos) {
@@ -142,15 +138,8 @@ final class Flow {
     return isShedding(nowNanos) && !isYielding ? getCost() * Math.max(0, refusedRate) : 0;
   }
 
-  /** Returns infinity unless this is a flow of small uploads. */
-  double getUsualWriteDelaySeconds(long nowNanos) {
-    return kind == RequestKind.WRITE
-        ? usualDelay.getNanos(nowNanos) / 1e9
-        : Double.POSITIVE_INFINITY;
-  }
-
-  boolean isLimited() {
-    return Double.isFinite(limit);
+  double getUsualDelaySeconds(long nowNanos) {
+    return usualDelay.getNanos(nowNanos) / 1e9;
   }
 
   boolean hasWaitingRequests() {
@@ -158,147 +147,183 @@ final class Flow {
   }
 
   boolean isIdle(long nowNanos) {
-    return inFlightCount == 0 && !hasWaitingRequests() && arrivals.getValue(nowNanos) < 0.01;
+    return !hasWaitingRequests() && arrivals.getValue(nowNanos) < 0.01;
   }
 
   CompletableFuture<RequestPermit> admitRequest(long nowNanos) {
     arrivals.add(1, nowNanos);
-    if (!hasWaitingRequests() && isBelowLimit()) {
+    if (!hasWaitingRequests() && canStart()) {
       return CompletableFuture.completedFuture(issuePermit(nowNanos));
     }
-    if (isShedding(nowNanos) || waitingRequests.size() >= maxWaitingCount) {
-      startShedding(nowNanos);
-      return CompletableFuture.failedFuture(refuse.get());
+    if (canRefuse(nowNanos) && waitingRequests.size() + 1 > getSheddingQueueLength(nowNanos)) {
+      return CompletableFuture.failedFuture(recordRefusal(nowNanos));
     }
     var waiting = new WaitingRequest(new CompletableFuture<>(), nowNanos);
     waitingRequests.add(waiting);
     return waiting.permit();
   }
 
-  /** Adapts the limit to the {@code delayNanos} on this flow's path. */
-  void updateLimit(long delayNanos, LoopLoad load, double elapsedSeconds, long nowNanos) {
-    usualDelay.addSample(Math.min(delayNanos, (long) (MAX_TARGET_SECONDS * 1e9)), nowNanos);
-    if (!isLimited()) {
-      isYielding =
-          kind != RequestKind.WRITE
-              && isSurging(load, nowNanos)
-              && Double.isFinite(load.usualWriteDelaySeconds());
+  /** Adapts the flow to the {@code delayNanos} on its path. */
+  void update(long delayNanos, LoopLoad newLoad, double elapsedSeconds, long nowNanos) {
+    load = newLoad;
+    boolean hasExcess = isShedding(nowNanos) || waitingRequests.size() > getPassQuota();
+    if (!limit.isSet()) {
+      isYielding = (isYielding && hasExcess) || isSurgingBesideUploads(nowNanos);
     }
-    double targetSeconds = getTargetSeconds(load);
-    double excessSeconds = delayNanos / 1e9 - targetSeconds;
-    double share = QUEUE_SHARE * load.shareFactor() / getCost();
-    boolean isCongested = load.isBusy() && arrivals.getRate(nowNanos) * excessSeconds > share;
-    congestedSeconds = isCongested ? congestedSeconds + elapsedSeconds : 0;
-    recoveredSeconds = excessSeconds < -targetSeconds / 2 ? recoveredSeconds + elapsedSeconds : 0;
-    // Clients that wait are few, and must not starve however costly their requests are.
-    double minLimit = 2 * Math.max(share, load.shareFactor());
-    if (isShedding(nowNanos)) {
-      share *= isYielding ? YIELDING_SHARE_FACTOR : 1;
-      minLimit = 2 * share;
+    boolean isOverloaded = hasExcess || limit.isSet();
+    usualDelay.addSample(
+        Math.min(delayNanos, isOverloaded ? usualDelay.getNanos(nowNanos) : MAX_USUAL_DELAY_NANOS),
+        nowNanos);
+    limit.update(
+        delayNanos / 1e9,
+        getTarget(nowNanos),
+        load.isBusy() ? arrivals.getRate(nowNanos) : 0,
+        hasExcess,
+        elapsedSeconds,
+        nowNanos);
+    if (hasWaitingRequests() && isQueueTooLong(nowNanos)) {
+      startShedding(nowNanos);
     }
-    if (!isLimited()) {
-      if (isCongested && congestedSeconds > getGraceSeconds(load, nowNanos)) {
-        limit = peakInFlightCount;
-      }
-    } else if (!isShedding(nowNanos) && !isCongested && peakInFlightCount < limit / 2) {
-      limit = Double.POSITIVE_INFINITY;
-    } else {
-      correctLimit(share, excessSeconds, elapsedSeconds, nowNanos);
-    }
-    limit = Math.max(limit, minLimit);
-    maxWaitingCount = (int) (MAX_WAITING_COUNT * load.shareFactor());
-    peakInFlightCount = inFlightCount;
-    admitWaitingRequests();
-    if (hasWaitingRequests()
-        && nowNanos - waitingRequests.element().arrivalNanos() > MAX_WAIT_NANOS) {
+    serveQueue();
+  }
+
+  /** Starts shedding if the oldest request could no longer wait for an index call's timeout. */
+  void shedOverdueRequests(long nowNanos) {
+    if (getLongestWaitNanos(nowNanos)
+        > Deadlines.GIVE_UP.minus(Deadlines.INDEX_REQUEST).toNanos()) {
       startShedding(nowNanos);
     }
   }
 
-  private double getTargetSeconds(LoopLoad load) {
+  private void startShedding(long nowNanos) {
+    double factor = Math.clamp(SHEDDING_ARRIVAL_COUNT / arrivals.getRate(nowNanos), 1, 10);
+    sheddingEndNanos = nowNanos + (long) (factor * SHEDDING_NANOS);
+  }
+
+  private boolean isSurgingBesideUploads(long nowNanos) {
+    return (kind == RequestKind.READ || kind == RequestKind.LISTING)
+        && load.hasSmallUploads()
+        && arrivals.getRate(nowNanos) > SURGE_FACTOR * load.writeGrowth() * getUsualRate(nowNanos);
+  }
+
+  private ConcurrencyLimit.Target getTarget(long nowNanos) {
+    double share = QUEUE_SHARE * load.shareFactor() / getCost();
+    // Clients that wait are few, and must not starve however costly their requests are.
+    double minLimit = 2 * Math.max(share, load.shareFactor());
+    if (isShedding(nowNanos)) {
+      share = QUEUE_SHARE * getShareFactor() / getCost();
+      minLimit = 2 * share;
+    }
+    return new ConcurrencyLimit.Target(getTargetSeconds(), share, minLimit, !isYielding);
+  }
+
+  private double getTargetSeconds() {
     if (isYielding) {
       return Math.min(MAX_TARGET_SECONDS, load.usualWriteDelaySeconds() + YIELDING_MARGIN_SECONDS);
     }
-    // Beyond 70%, the refusals themselves cause much of the delay, and more of them only add
-    // retries.
-    double retryStorm = Math.clamp(10 * (load.refusedShare() - 0.7), 0, 1);
-    double severity = Math.min(1, 2 * load.refusedShare()) - retryStorm;
-    return MAX_TARGET_SECONDS - severity * (MAX_TARGET_SECONDS - MIN_TARGET_SECONDS);
+    double minSeconds =
+        load.hasSmallUploads()
+            ? Math.max(
+                MIN_TARGET_SECONDS, load.usualWriteDelaySeconds() + MIN_TARGET_MARGIN_SECONDS)
+            : MIN_TARGET_SECONDS;
+    double severity = Math.min(1, 2 * load.refusedShare());
+    return MAX_TARGET_SECONDS - severity * (MAX_TARGET_SECONDS - minSeconds);
   }
 
-  private boolean isSurging(LoopLoad load, long nowNanos) {
-    double factor = load.hasLimitedFlow() ? SECOND_SURGE_FACTOR : SURGE_FACTOR;
-    return arrivals.getRate(nowNanos) > factor * usualAdmissions.getRate(nowNanos);
+  private double getShareFactor() {
+    return load.shareFactor() * (isYielding ? YIELDING_SHARE_FACTOR : 1);
   }
 
-  private double getGraceSeconds(LoopLoad load, long nowNanos) {
-    if (getCost() * arrivals.getRate(nowNanos) < LIGHT_FLOW_FRACTION * load.maxCostRate()) {
-      return BYSTANDER_GRACE_SECONDS;
-    }
-    if (isSurging(load, nowNanos)) {
-      return 0;
-    }
-    return load.hasLimitedFlow() ? BYSTANDER_GRACE_SECONDS : STEADY_FLOW_GRACE_SECONDS;
+  private int getPassQuota() {
+    return Math.max(2, (int) (PASS_QUOTA * getShareFactor() / getCost()));
   }
 
-  private void correctLimit(
-      double share, double excessSeconds, double elapsedSeconds, long nowNanos) {
-    double rate = completions.getRate(nowNanos);
-    double change = (share - rate * excessSeconds) * elapsedSeconds / CORRECTION_SECONDS;
-    if (recoveredSeconds > RECOVERY_SECONDS) {
-      // Slow uploads complete rarely, so their rate alone would raise the limit too slowly.
-      change = Math.max(change, limit * elapsedSeconds / RECOVERY_SECONDS);
-    }
-    if (change < 0) {
-      // A long delay is reported late, so the decrease must stop before the path would be empty.
-      double unqueuedCount = rate * (latency.getNanos(nowNanos) / 1e9 - excessSeconds);
-      double usedLimit = Math.min(limit, peakInFlightCount + 1);
-      limit = Math.clamp(MIN_PATH_USE * unqueuedCount, usedLimit + change, usedLimit);
-    } else {
-      limit = Math.min(limit + change, 3 * (peakInFlightCount + 1 + 2 * share));
-    }
+  /** Returns the number of requests that start in half of {@link #SHEDDING_WAIT_NANOS}. */
+  private double getSheddingQueueLength(long nowNanos) {
+    return admissions.getRate(nowNanos) * SHEDDING_WAIT_NANOS / 2e9;
   }
 
-  /** The limit's fraction is a probability, which matters when hundreds of flows share a loop. */
-  private boolean isBelowLimit() {
-    return inFlightCount + 1 <= limit
-        || (inFlightCount < limit && inFlightCount + random.nextDouble() < limit);
+  private long getLongestWaitNanos(long nowNanos) {
+    return nowNanos - waitingRequests.element().arrivalNanos();
+  }
+
+  private boolean isQueueTooLong(long nowNanos) {
+    double scaledCount = waitingRequests.size() / load.shareFactor();
+    long waitNanos = getLongestWaitNanos(nowNanos);
+    if (scaledCount <= SHORT_QUEUE_COUNT) {
+      return waitNanos > MAX_SHORT_QUEUE_WAIT_NANOS;
+    }
+    double drainSeconds =
+        waitingRequests.size() / Math.max(admissions.getRate(nowNanos), getUsualRate(nowNanos));
+    return (scaledCount > MAX_WAITING_COUNT && waitNanos > MAX_WAIT_NANOS / 20)
+        || waitNanos > MAX_WAIT_NANOS
+        || (waitNanos > MAX_WAIT_NANOS / 2 && drainSeconds > MAX_DRAIN_SECONDS);
   }
 
   private boolean isShedding(long nowNanos) {
     return nowNanos - sheddingEndNanos < 0;
   }
 
-  private void startShedding(long nowNanos) {
-    sheddingEndNanos = nowNanos + SHEDDING_NANOS;
-    while (hasWaitingRequests()) {
-      waitingRequests.remove().permit().completeExceptionally(refuse.get());
+  private boolean canStart() {
+    return isWithinQuota(passStartCount, getPassQuota()) && limit.allowsRequest();
+  }
+
+  private boolean canRefuse(long nowNanos) {
+    return isShedding(nowNanos)
+        && isWithinQuota(passRefusalCount, REFUSALS_PER_START * getPassQuota());
+  }
+
+  /** Counts are reset only when one is exhausted, so a light load costs few timers. */
+  private boolean isWithinQuota(int count, int quota) {
+    if (count >= quota && !isNextPassScheduled) {
+      isNextPassScheduled = true;
+      // Unlike a task that a task adds, a timer lets the loop serve its sockets first.
+      scheduler.schedule(Duration.ZERO, this::startNextPass);
     }
+    return count < quota;
+  }
+
+  private void startNextPass() {
+    isNextPassScheduled = false;
+    passStartCount = 0;
+    passRefusalCount = 0;
+    serveQueue();
+  }
+
+  private Throwable recordRefusal(long nowNanos) {
+    passRefusalCount++;
+    startShedding(nowNanos);
+    return countRefusal.get();
   }
 
   private RequestPermit issuePermit(long nowNanos) {
-    peakInFlightCount = Math.max(peakInFlightCount, ++inFlightCount);
+    passStartCount++;
+    limit.recordStart();
     admissions.add(1, nowNanos);
     usualAdmissions.add(1, nowNanos);
-    return () -> releasePermit(nowNanos);
+    return () -> {
+      limit.recordCompletion(nowNanos, scheduler.getNanoTime());
+      serveQueue();
+    };
   }
 
-  private void releasePermit(long startNanos) {
-    long nowNanos = scheduler.getNanoTime();
-    inFlightCount--;
-    completions.add(1, nowNanos);
-    latency.addSample(nowNanos - startNanos, nowNanos);
-    admitWaitingRequests();
-  }
-
-  private void admitWaitingRequests() {
-    if (isAdmittingWaiting) {
+  /** While shedding, the newest request starts first, since its client has waited least. */
+  private void serveQueue() {
+    if (isServingQueue || !hasWaitingRequests()) {
       return;
     }
-    isAdmittingWaiting = true;
-    while (hasWaitingRequests() && isBelowLimit()) {
-      waitingRequests.remove().permit().complete(issuePermit(scheduler.getNanoTime()));
+    isServingQueue = true;
+    long nowNanos = scheduler.getNanoTime();
+    while (hasWaitingRequests()
+        && getLongestWaitNanos(nowNanos) > SHEDDING_WAIT_NANOS
+        && canRefuse(nowNanos)) {
+      waitingRequests.remove().permit().completeExceptionally(recordRefusal(nowNanos));
     }
-    isAdmittingWaiting = false;
+    while (hasWaitingRequests() && canStart()) {
+      WaitingRequest next =
+          isShedding(nowNanos) ? waitingRequests.removeLast() : waitingRequests.remove();
+      next.permit().complete(issuePermit(nowNanos));
+    }
+    isServingQueue = false;
   }
 }

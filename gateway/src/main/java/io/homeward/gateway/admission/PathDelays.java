@@ -1,5 +1,6 @@
 package io.homeward.gateway.admission;
 
+import io.homeward.common.Deadlines;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.index.IndexClient;
 import io.homeward.index.IndexQueue;
@@ -12,6 +13,11 @@ import io.homeward.objectapi.RequestKind;
  */
 public record PathDelays(IndexClient index, UploadService uploads)
     implements RequestAdmission.PathDelay {
+  @Override
+  public boolean isSilent(String homeRegion) {
+    return !index.hasAnsweredWithin(homeRegion, Deadlines.MAX_START_WAIT);
+  }
+
   @Override
   public long getNanos(String homeRegion, RequestKind kind) {
     long writeNanos =

@@ -39,9 +39,6 @@ public final class RequestAdmission {
   private static final int MIN_BURST_COST = 200;
   private static final int MIN_SUSTAINED_COST = 600;
 
-  /** This many flows have a full share. With more, their sum stays the same. */
-  private static final int FULL_SHARE_COUNT = 2;
-
   /** Already wrapped, because a future would record a stack trace for each new wrapper. */
   private final CompletionException refusal =
       new CompletionException(
@@ -53,6 +50,10 @@ public final class RequestAdmission {
   @FunctionalInterface
   public interface PathDelay {
     long getNanos(String homeRegion, RequestKind kind);
+
+    default boolean isSilent(String homeRegion) {
+      return false;
+    }
   }
 
   private record FlowKey(String accessKeyId, String homeRegion, RequestKind kind) {}
@@ -130,41 +131,21 @@ public final class RequestAdmission {
     double elapsedSeconds = Math.min(MAX_ELAPSED_SECONDS, (nowNanos - updatedNanos) / 1e9);
     updatedNanos = nowNanos;
     flows.values().removeIf(flow -> flow.isIdle(nowNanos));
-    Flow.LoopLoad load = measureLoad(nowNanos);
+    boolean isBusy =
+        burstCost.getValue(nowNanos) > MIN_BURST_COST
+            || sustainedCost.getValue(nowNanos) > MIN_SUSTAINED_COST;
+    LoopLoad load = LoopLoad.measure(flows.values(), isBusy, nowNanos);
     // An admitted request may end at once, and its connection may then start the next one.
     for (FlowKey key : List.copyOf(flows.keySet())) {
       Flow flow = flows.get(key);
       if (flow != null) {
         long delayNanos = loopDelayNanos + pathDelay.getNanos(key.homeRegion(), key.kind());
-        flow.updateLimit(delayNanos, load, elapsedSeconds, scheduler.getNanoTime());
+        if (flow.hasWaitingRequests() && pathDelay.isSilent(key.homeRegion())) {
+          // A request that started now would be refused too late (P3).
+          flow.shedOverdueRequests(nowNanos);
+        }
+        flow.update(delayNanos, load, elapsedSeconds, scheduler.getNanoTime());
       }
     }
-  }
-
-  private Flow.LoopLoad measureLoad(long nowNanos) {
-    double sum = 0;
-    double sumOfSquares = 0;
-    double maxCostRate = 0;
-    double refusedCostRate = 0;
-    double usualWriteDelaySeconds = Double.POSITIVE_INFINITY;
-    for (Flow flow : flows.values()) {
-      double costRate = flow.getAdmittedCostRate(nowNanos);
-      sum += costRate;
-      refusedCostRate += flow.getRefusedCostRate(nowNanos);
-      sumOfSquares += costRate * costRate;
-      maxCostRate = Math.max(maxCostRate, costRate);
-      usualWriteDelaySeconds =
-          Math.min(usualWriteDelaySeconds, flow.getUsualWriteDelaySeconds(nowNanos));
-    }
-    // The number of equal flows with the same sums, to which a light flow adds almost nothing.
-    double effectiveFlowCount = sumOfSquares == 0 ? 1 : sum * sum / sumOfSquares;
-    return new Flow.LoopLoad(
-        Math.min(1, FULL_SHARE_COUNT / effectiveFlowCount),
-        maxCostRate,
-        burstCost.getValue(nowNanos) > MIN_BURST_COST
-            || sustainedCost.getValue(nowNanos) > MIN_SUSTAINED_COST,
-        flows.values().stream().anyMatch(Flow::isLimited),
-        usualWriteDelaySeconds,
-        refusedCostRate / Math.max(1, refusedCostRate + sum));
   }
 }

@@ -137,6 +137,73 @@ class RequestAdmissionTest {
     assertThat(client.refusedCount).isZero();
   }
 
+  @Test
+  void refusesNothingAfterStepWhileTheServerWarmsUp() {
+    var client = new Client("key", RequestKind.WRITE, 0.16 * CAPACITY);
+    runFor(20);
+    client.restart(0.6 * CAPACITY);
+    capacity = 0.4 * CAPACITY;
+    runFor(3);
+    capacity = CAPACITY;
+    runFor(10);
+
+    assertThat(client.refusedCount).isZero();
+  }
+
+  @Test
+  void refusesNoListingsThatGrowWithTheUploads() {
+    var uploader = new Client("key", RequestKind.WRITE, 800);
+    var lister = new Client("key", RequestKind.LISTING, 100);
+    capacity = 10 * CAPACITY;
+    runFor(30);
+    uploader.restart(3000);
+    lister.restart(375);
+    fixedDelayNanos = Duration.ofMillis(40).toNanos();
+    runFor(30);
+
+    assertThat(uploader.refusedCount + lister.refusedCount).isZero();
+  }
+
+  @Test
+  void refusesNothingBelowCapacityBetweenRandomStalls() {
+    var client = new Client("key", RequestKind.WRITE, 0.5 * CAPACITY);
+    for (int i = 0; i < 30; i++) {
+      runFor(1 + random.nextInt(4));
+      stallServer(Duration.ofMillis(random.nextInt(1000)));
+    }
+
+    assertThat(client.refusedCount).isZero();
+  }
+
+  @Test
+  void keepsGoodputBetweenStallsInOverload() {
+    var client = new Client("key", RequestKind.WRITE, 0.5 * CAPACITY);
+    runFor(20);
+    client.restart(3 * CAPACITY);
+    for (int i = 0; i < 30; i++) {
+      runFor(1);
+      stallServer(Duration.ofMillis(200));
+    }
+
+    assertThat(client.getGoodput()).isGreaterThan(0.9 * 0.8 * CAPACITY);
+  }
+
+  @Test
+  void startsOtherFlowsAndTimersBeforeTheBacklogOfOneFlow() {
+    RequestAdmission admission = loops.getFirst().admission;
+    var backlog =
+        IntStream.range(0, 1000)
+            .mapToObj(_ -> admission.admitRequest("storm", "sin", RequestKind.READ))
+            .toList();
+    var startedCount =
+        sleep(0).thenApply(_ -> backlog.stream().filter(CompletableFuture::isDone).count());
+
+    assertThat(admission.admitRequest("bystander", "sin", RequestKind.WRITE)).isCompleted();
+    assertThat(scheduler.await(startedCount)).isLessThan(100);
+    scheduler.runFor(Duration.ofMillis(1));
+    assertThat(backlog).allSatisfy(permit -> assertThat(permit).isCompleted());
+  }
+
   @ParameterizedTest
   @EnumSource
   void refusesNothingOnSlowMachineAtLowRate(RequestKind kind) {
@@ -159,6 +226,11 @@ class RequestAdmissionTest {
 
     assertThat(client.refusedCount).isZero();
     assertThat(client.getGoodput() * getCost(kind)).isGreaterThan(0.8 * capacity);
+  }
+
+  private void stallServer(Duration duration) {
+    serverIdleNanos =
+        Math.max(serverIdleNanos, scheduler.getNanoTime() + ONE_WAY_NANOS) + duration.toNanos();
   }
 
   private void runFor(int seconds) {

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@link Exchange} at a time. The socket is not read while a decoded message waits in the
- * queue, so the queue holds at most one read.
+ * queue, so the queue holds at most two reads.
  *
  * <p>A small upload runs on the loop that the {@link LoopBalancer} selects. Any other request may
  * need a core for long, and runs on the loop that accepted the connection. The connection moves
@@ -142,8 +143,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       isProcessingQueue = false;
     }
-    if (channel.config().isAutoRead() != queue.isEmpty() && channel.isActive()) {
-      channel.config().setAutoRead(queue.isEmpty());
+    // Nothing usually follows a complete body, and pausing the socket costs two system calls.
+    boolean isReading =
+        queue.isEmpty() || (queue.size() == 1 && queue.element() instanceof LastHttpContent);
+    if (channel.config().isAutoRead() != isReading && channel.isActive()) {
+      channel.config().setAutoRead(isReading);
     }
   }
 

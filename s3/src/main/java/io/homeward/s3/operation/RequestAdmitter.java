@@ -1,8 +1,8 @@
 package io.homeward.s3.operation;
 
 import com.google.common.primitives.Longs;
+import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.RequestKind;
-import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
@@ -11,7 +11,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Runs an operation between the store's admission of it and its answer. */
+/**
+ * Runs a request between the store's admission of it and its answer. Admission precedes the
+ * signature check, which would be a third of a refusal's cost.
+ */
 final class RequestAdmitter {
   /** A DeleteObjects body of about this size names as many keys as a bulk write may cost. */
   private static final long MAX_SMALL_DELETE_BYTES = 1024;
@@ -19,14 +22,13 @@ final class RequestAdmitter {
   private RequestAdmitter() {}
 
   static CompletableFuture<S3Response> runAdmitted(
-      Operation operation, RequestContext context, Supplier<CompletableFuture<S3Response>> run) {
-    AccessKey accessKey = context.caller().accessKey();
-    return context
-        .store()
-        .admitRequest(
-            accessKey == null ? "" : accessKey.getId(),
-            context.request().bucketName(),
-            classifyRequest(operation, context.request()))
+      ObjectStore store,
+      String accessKeyId,
+      Operation operation,
+      S3Request request,
+      Supplier<CompletableFuture<S3Response>> run) {
+    return store
+        .admitRequest(accessKeyId, request.bucketName(), classifyRequest(operation, request))
         .thenCompose(
             permit ->
                 CompletableFuture.completedFuture(permit)
