@@ -30,6 +30,21 @@ A forced resume can lose entries that an absent voter has already applied. Count
 the high half of the term needed no stored field, keeps the comparison of logs right, and rules out a
 collision with the absent voter's terms.
 
+### Why a resume waits for all five voters
+
+In a fault run, uploads stopped for 40 s while two voters were absent and others had restarted. That wait
+is required. A commit may be on only three disks, and a restarted disk may be rolled back. Three voters
+that have not restarted elect a leader without any resume, so at a resume at least three are absent or
+restarted, and a commit may be on exactly those:
+
+| Absent | Restarted among the others | The commit's only good copies |
+|---|---|---|
+| 2 | at least 1, which may be rolled back | the two absent voters |
+| 1 | at least 2, which may both be rolled back | the absent voter |
+
+Both cases lose at most two disks, so P1 covers them. Witnesses cannot replace the absent voters, since
+they are up to 3 s behind.
+
 ## What failed
 
 - A voter that restarted within one election timeout still counted as live. Its successor was added as
