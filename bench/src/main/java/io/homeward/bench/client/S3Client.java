@@ -1,5 +1,7 @@
 package io.homeward.bench.client;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.homeward.bench.BenchTarget;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
@@ -24,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -34,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An S3 client on one event loop that never retries. A request takes an idle connection or opens
- * one, and waits for the next of either while connecting takes too much time. Any thread may call
- * it. Its futures complete on the event loop and never fail.
+ * one, and waits for the next of either while connecting takes too much time or too many ports. Any
+ * thread may call it. Its futures complete on the event loop and never fail.
  */
 public final class S3Client {
   private static final int MAX_CONNECTION_COUNT = 20_000;
@@ -48,6 +51,9 @@ public final class S3Client {
    */
   private static final int CONNECT_TIME_FACTOR = 8;
 
+  /** Stays below that half on machines with only 16,384 ephemeral ports. */
+  private static final int MAX_ENDPOINT_CONNECTION_COUNT = 7500;
+
   private static final long CONNECT_BURST_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A longer call has loaded classes or was descheduled. */
@@ -55,6 +61,8 @@ public final class S3Client {
 
   private record UnsentRequest(Exchange exchange, S3Request request, long queuedNanos) {}
 
+  private final int maxEndpointConnectionCount;
+  private final Multiset<URI> connectedEndpoints = HashMultiset.create();
   private final BenchTarget target;
   private final EventLoopScheduler scheduler;
   private final Duration timeout;
@@ -68,12 +76,18 @@ public final class S3Client {
 
   /** A request fails once its connection has made no progress for {@code timeout}. */
   public S3Client(BenchTarget target, EventLoopScheduler scheduler, Duration timeout) {
+    this(target, scheduler, timeout, 1);
+  }
+
+  /** Creates one of {@code clientCount} clients that share the machine's ports. */
+  public S3Client(
+      BenchTarget target, EventLoopScheduler scheduler, Duration timeout, int clientCount) {
+    maxEndpointConnectionCount = MAX_ENDPOINT_CONNECTION_COUNT / clientCount;
     this.target = target;
     this.scheduler = scheduler;
     this.timeout = timeout;
     signer = new RequestSigner(target);
-    scheduler.scheduleRepeatedly(
-        Duration.ofSeconds(1), () -> List.copyOf(connections).forEach(Connection::closeIfStalled));
+    scheduler.scheduleRepeatedly(Duration.ofSeconds(1), this::checkTimeouts);
   }
 
   public CompletableFuture<S3Response> send(URI endpoint, S3Request request) {
@@ -95,7 +109,14 @@ public final class S3Client {
 
   /** Opens connections for unsent requests, within this thread's budget for that. */
   private void openConnections() {
-    while (!unsentRequests.isEmpty() && !isConnectScheduled) {
+    while (!isConnectScheduled) {
+      Optional<URI> next =
+          unsentRequests.keySet().stream()
+              .filter(endpoint -> connectedEndpoints.count(endpoint) < maxEndpointConnectionCount)
+              .findFirst();
+      if (next.isEmpty()) {
+        return;
+      }
       long nowNanos = System.nanoTime();
       if (nextConnectNanos - nowNanos > 0) {
         isConnectScheduled = true;
@@ -107,19 +128,31 @@ public final class S3Client {
             });
         return;
       }
-      URI endpoint = unsentRequests.firstEntry().getKey();
-      UnsentRequest unsent = takeUnsentRequest(endpoint);
-      if (connections.size() >= MAX_CONNECTION_COUNT
-          || nowNanos - unsent.queuedNanos() > timeout.toNanos()) {
+      UnsentRequest unsent = takeUnsentRequest(next.get());
+      if (connections.size() >= MAX_CONNECTION_COUNT) {
         unsent.exchange().finish(S3Response.NOT_SENT, "too many connections");
       } else {
-        connect(endpoint, unsent.exchange(), unsent.request());
+        connect(next.get(), unsent.exchange(), unsent.request());
         nextConnectNanos =
             Math.max(nextConnectNanos, nowNanos - CONNECT_BURST_NANOS)
                 + CONNECT_TIME_FACTOR
                     * Math.min(System.nanoTime() - nowNanos, MAX_CONNECT_COST_NANOS);
       }
     }
+  }
+
+  private void checkTimeouts() {
+    List.copyOf(connections).forEach(Connection::closeIfStalled);
+    for (var entry : List.copyOf(unsentRequests.entrySet())) {
+      Queue<UnsentRequest> queue = entry.getValue();
+      while (!queue.isEmpty()
+          && System.nanoTime() - queue.element().queuedNanos() > timeout.toNanos()) {
+        takeUnsentRequest(entry.getKey())
+            .exchange()
+            .finish(S3Response.NOT_SENT, "no free connection");
+      }
+    }
+    openConnections();
   }
 
   /** Moves {@code endpoint} behind the others, so that they take turns. */
@@ -150,13 +183,14 @@ public final class S3Client {
             .connect(endpoint.getHost(), port);
     var connection = new Connection(endpoint, attempt.channel());
     connections.add(connection);
+    connectedEndpoints.add(endpoint);
     attempt.addListener(
         _ -> {
           if (!attempt.isSuccess()) {
             // A socket that could not be created reports that on another thread.
             scheduler.dispatch(
                 () -> {
-                  connections.remove(connection);
+                  connection.forget();
                   exchange.finish(S3Response.NOT_SENT, "cannot connect");
                 });
             return;
@@ -244,10 +278,16 @@ public final class S3Client {
       close("connection failed: " + cause.getClass().getSimpleName());
     }
 
+    void forget() {
+      if (connections.remove(this)) {
+        connectedEndpoints.remove(endpoint);
+      }
+    }
+
     private void close(String cause) {
       Exchange interrupted = exchange;
       exchange = null;
-      connections.remove(this);
+      forget();
       getIdleConnections(endpoint).remove(this);
       channel.close();
       if (interrupted != null) {

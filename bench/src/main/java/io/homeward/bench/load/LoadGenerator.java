@@ -61,7 +61,7 @@ public final class LoadGenerator {
     this.startNanos = startNanos;
     measureNanos = startNanos + plan.warmUp().toNanos();
     endNanos = measureNanos + plan.duration().toNanos();
-    client = new S3Client(target, scheduler, plan.timeout());
+    client = new S3Client(target, scheduler, plan.timeout(), plan.threadCount());
     report =
         new LoadReport(
             plan.duration().toNanos() / 1e9,
