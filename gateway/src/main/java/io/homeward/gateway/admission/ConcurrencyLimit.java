@@ -20,11 +20,16 @@ final class ConcurrencyLimit {
   /** The time over which an error in the limit is corrected. It exceeds the feedback's age. */
   private static final double CORRECTION_SECONDS = 0.3;
 
+  /** A path with jitter needs this many times as much in its queue to stay busy. */
+  private static final double JITTER_FACTOR = 6;
+
+  /** Every target already covers this much. */
+  private static final double MIN_JITTER_SECONDS = 0.03;
+
+  private static final double MAX_JITTER_MARGIN_SECONDS = 0.2;
+
   /** A decrease keeps this share of the requests that are in flight without being queued. */
   private static final double MIN_PATH_USE = 0.8;
-
-  /** The time constant of the peak rate. A shorter stall says nothing about the capacity. */
-  private static final double PEAK_RATE_SECONDS = 3;
 
   /** After this time below half the target, the limit grows by its own size per such time. */
   private static final double RECOVERY_SECONDS = 0.7;
@@ -33,20 +38,28 @@ final class ConcurrencyLimit {
    * What a flow may keep queued.
    *
    * @param queueShare the requests that it may keep queued beyond {@code delaySeconds}
-   * @param keepsPeakRate whether the limit should still allow the recent peak rate after a stall
+   * @param ignoresJitter whether jitter raises the target
    */
-  record Target(double delaySeconds, double queueShare, double minLimit, boolean keepsPeakRate) {}
+  record Target(double delaySeconds, double queueShare, double minLimit, boolean ignoresJitter) {}
 
   private final RandomGenerator random;
   private final DecayingSum completions = new DecayingSum(Duration.ofMillis(300));
   private final DelayMeter latency = new DelayMeter();
+
+  /** The part of the latency that is not queueing delay, such as the round trip. */
+  private final DelayMeter baseLatency = new DelayMeter(Duration.ofSeconds(2));
+
+  /** The mean size of the delay's second difference, which is 0 while a queue grows or drains. */
+  private final DelayMeter jitter = new DelayMeter(Duration.ofSeconds(2));
+
+  private double lastDelaySeconds;
+  private double lastIncreaseSeconds;
   private double limit = Double.POSITIVE_INFINITY;
   private int inFlightCount;
 
   /** Since the last update. Answers arrive in batches, so the momentary count may be far lower. */
   private int peakInFlightCount;
 
-  private double peakRate;
   private double recoveredSeconds;
 
   ConcurrencyLimit(RandomGenerator random) {
@@ -86,9 +99,14 @@ final class ConcurrencyLimit {
       boolean hasExcess,
       double elapsedSeconds,
       long nowNanos) {
-    peakRate =
-        Math.max(
-            completions.getRate(nowNanos), peakRate * (1 - elapsedSeconds / PEAK_RATE_SECONDS));
+
+    baseLatency.addSample(
+        Math.max(0, latency.getNanos(nowNanos) - (long) (delaySeconds * 1e9)), nowNanos);
+    double increaseSeconds = delaySeconds - lastDelaySeconds;
+
+    jitter.addSample((long) (1e9 * Math.abs(increaseSeconds - lastIncreaseSeconds)), nowNanos);
+    lastDelaySeconds = delaySeconds;
+    lastIncreaseSeconds = increaseSeconds;
     recoveredSeconds =
         delaySeconds < target.delaySeconds() / 2 ? recoveredSeconds + elapsedSeconds : 0;
     double thresholdSeconds = Math.min(MAX_UNLIMITED_DELAY_SECONDS, target.delaySeconds());
@@ -98,14 +116,23 @@ final class ConcurrencyLimit {
     } else if (!hasExcess && !isCongested && peakInFlightCount < limit / 2) {
       limit = Double.POSITIVE_INFINITY;
     } else {
-      correctLimit(target, delaySeconds - target.delaySeconds(), elapsedSeconds, nowNanos);
+      correctLimit(target, delaySeconds, elapsedSeconds, nowNanos);
     }
     limit = Math.max(limit, target.minLimit());
     peakInFlightCount = inFlightCount;
   }
 
   private void correctLimit(
-      Target target, double excessSeconds, double elapsedSeconds, long nowNanos) {
+      Target target, double delaySeconds, double elapsedSeconds, long nowNanos) {
+    double targetSeconds = target.delaySeconds();
+    if (target.ignoresJitter()) {
+      targetSeconds +=
+          Math.clamp(
+              JITTER_FACTOR * (jitter.getNanos(nowNanos) / 1e9 - MIN_JITTER_SECONDS),
+              0,
+              MAX_JITTER_MARGIN_SECONDS);
+    }
+    double excessSeconds = delaySeconds - targetSeconds;
     double rate = completions.getRate(nowNanos);
     double change =
         (target.queueShare() - rate * excessSeconds) * elapsedSeconds / CORRECTION_SECONDS;
@@ -113,15 +140,13 @@ final class ConcurrencyLimit {
       // Slow uploads complete rarely, so their rate alone would raise the limit too slowly.
       change = Math.max(change, limit * elapsedSeconds / RECOVERY_SECONDS);
     }
-    if (change < 0) {
-      // A long delay is reported late, so the decrease must stop before the path would be empty.
-      double unqueuedCount =
-          (target.keepsPeakRate() ? peakRate : rate)
-              * (latency.getNanos(nowNanos) / 1e9 - excessSeconds);
-      double usedLimit = Math.min(limit, peakInFlightCount + 1);
-      limit = Math.clamp(MIN_PATH_USE * unqueuedCount, usedLimit + change, limit);
-    } else {
-      limit = Math.min(limit + change, 3 * (peakInFlightCount + 1 + 2 * target.queueShare()));
-    }
+    double corrected =
+        change < 0 ? Math.min(limit, peakInFlightCount + 1) + change : limit + change;
+    // A long delay is reported late, so a decrease must stop before the path would be empty.
+    double unqueuedCount = rate * (baseLatency.getNanos(nowNanos) / 1e9 + targetSeconds);
+    limit =
+        Math.min(
+            Math.max(corrected, Math.min(limit, MIN_PATH_USE * unqueuedCount)),
+            3 * (peakInFlightCount + 1 + 2 * target.queueShare()));
   }
 }

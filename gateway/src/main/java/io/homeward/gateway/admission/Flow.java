@@ -45,10 +45,10 @@ final class Flow {
   private static final double YIELDING_SHARE_FACTOR = 0.125;
 
   /** The requests of cost 1 that a flow may start in one pass, which take about 4 ms. */
-  private static final int PASS_QUOTA = Integer.getInteger("x.quota", 32);
+  private static final int PASS_QUOTA = 32;
 
   /** Refusals cost CPU time too. With at most this many per start, they cannot take all of it. */
-  private static final int REFUSALS_PER_START = Integer.getInteger("x.refusals", 8);
+  private static final int REFUSALS_PER_START = 8;
 
   // A queue beyond either bound shows an overload. A shorter one may follow a stall, an election or
   // a step in the load, and drains by itself.
@@ -68,7 +68,7 @@ final class Flow {
   private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A light flow sheds for longer, until about this many requests have arrived. */
-  private static final int SHEDDING_ARRIVAL_COUNT = 30;
+  private static final int SHEDDING_ARRIVAL_COUNT = 60;
 
   /** The wait while shedding, which bridges the time between two batches of answers. */
   private static final long SHEDDING_WAIT_NANOS = Duration.ofMillis(25).toNanos();

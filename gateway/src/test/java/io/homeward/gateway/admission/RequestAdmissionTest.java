@@ -189,6 +189,19 @@ class RequestAdmissionTest {
   }
 
   @Test
+  void keepsGoodputInOverloadWhileTheDelayFluctuates() {
+    var client = new Client("key", RequestKind.WRITE, 0.5 * CAPACITY);
+    runFor(20);
+    client.restart(3 * CAPACITY);
+    for (int i = 0; i < 300; i++) {
+      fixedDelayNanos = (long) (150e6 * random.nextExponential());
+      scheduler.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(client.getGoodput()).isGreaterThan(0.9 * CAPACITY);
+  }
+
+  @Test
   void startsOtherFlowsAndTimersBeforeTheBacklogOfOneFlow() {
     RequestAdmission admission = loops.getFirst().admission;
     var backlog =
