@@ -21,12 +21,13 @@ import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.read.VersionReader;
 import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.CopyService;
+import io.homeward.gateway.upload.DeleteService;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.index.IndexClient;
-import io.homeward.index.IndexException;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.Deletion;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
@@ -38,8 +39,6 @@ import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
-import io.homeward.protocol.index.DeleteObject;
-import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
@@ -75,6 +74,7 @@ public final class Gateway implements ObjectStore {
   private final UploadService uploads;
   private final ReadService reads;
   private final CopyService copies;
+  private final DeleteService deletes;
   private final MultipartService multipart;
   private final RequestAdmission admission;
   private Cancellable maintenanceTimer = () -> {};
@@ -98,6 +98,7 @@ public final class Gateway implements ObjectStore {
     reads =
         new ReadService(settings, context, index, indexAccess, new SourceReader(reader, catalog));
     multipart = new MultipartService(context, index, uploads);
+    deletes = new DeleteService(context, index, uploads);
     copies = new CopyService(context, regions, uploads);
     admission =
         new RequestAdmission(
@@ -250,18 +251,13 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<Void> deleteObject(
       BucketAccess access, String key, WriteCondition condition) {
-    var delete = DeleteObject.newBuilder().setKey(key).setCondition(condition).build();
-    return uploads.callInSession(
-        access,
-        (sessionId, bucket) ->
-            index
-                .deleteObjects(sessionId, bucket, List.of(delete))
-                .thenAccept(
-                    statuses -> {
-                      if (statuses.getFirst() != IndexStatus.INDEX_STATUS_OK) {
-                        throw new IndexException(statuses.getFirst(), "");
-                      }
-                    }));
+    return deleteObjects(access, List.of(new Deletion(key, condition))).getFirst();
+  }
+
+  @Override
+  public List<CompletableFuture<Void>> deleteObjects(
+      BucketAccess access, List<Deletion> deletions) {
+    return deletes.deleteObjects(access, deletions);
   }
 
   @Override

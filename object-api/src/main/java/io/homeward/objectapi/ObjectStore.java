@@ -85,6 +85,14 @@ public interface ObjectStore {
   /** Deletes the key. A missing key is a success, unless {@code condition} names an ETag. */
   CompletableFuture<Void> deleteObject(BucketAccess access, String key, WriteCondition condition);
 
+  /** Like {@link #deleteObject} for each of {@code deletions}. Returns their outcomes in order. */
+  default List<CompletableFuture<Void>> deleteObjects(
+      BucketAccess access, List<Deletion> deletions) {
+    return deletions.stream()
+        .map(each -> deleteObject(access, each.key(), each.condition()))
+        .toList();
+  }
+
   /**
    * Copies the selected bytes of {@code source}, an unread reader from this store that the caller
    * closes afterwards. The store computes the MD5 and the checksum, with {@link ContentDigester}.

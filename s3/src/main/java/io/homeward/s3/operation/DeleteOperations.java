@@ -2,6 +2,7 @@ package io.homeward.s3.operation;
 
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.Deletion;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.auth.AccessControl;
@@ -14,6 +15,8 @@ import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.XmlElement;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -62,9 +65,33 @@ final class DeleteOperations {
           S3Limits.MAX_PAGE_ENTRY_COUNT, objects.size());
     }
     boolean isQuiet = Boolean.parseBoolean(root.getChildText("Quiet").trim());
-    return Futures.collectAll(
-            objects.stream().map(object -> deleteListed(context, access, object)).toList())
-        .thenApply(outcomes -> S3Response.createXml(describeOutcomes(outcomes, isQuiet)));
+    List<CompletableFuture<Deletion>> checks =
+        objects.stream()
+            .map(
+                object ->
+                    CompletableFuture.completedFuture(object)
+                        .thenApply(each -> createDeletion(context, access, each)))
+            .toList();
+    List<Deletion> deletions =
+        checks.stream()
+            .filter(check -> !check.isCompletedExceptionally())
+            .map(CompletableFuture::join)
+            .toList();
+    Iterator<CompletableFuture<Void>> results =
+        context.store().deleteObjects(access, deletions).iterator();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int index = 0; index < objects.size(); index++) {
+      NamedObject object = objects.get(index);
+      outcomes.add(
+          checks
+              .get(index)
+              .thenCompose(_ -> results.next())
+              .handle(
+                  (_, failure) ->
+                      new Outcome(object, failure == null ? null : S3Exception.from(failure))));
+    }
+    return Futures.collectAll(outcomes)
+        .thenApply(all -> S3Response.createXml(describeOutcomes(all, isQuiet)));
   }
 
   private static NamedObject parseObject(XmlElement element) {
@@ -78,29 +105,19 @@ final class DeleteOperations {
         element.getChildText("Key"), element.getChildText("VersionId"), entityTag);
   }
 
-  private static CompletableFuture<Outcome> deleteListed(
+  private static Deletion createDeletion(
       RequestContext context, BucketAccess access, NamedObject object) {
-    return CompletableFuture.completedFuture(object.key())
-        .thenCompose(
-            key -> {
-              String bucketName = access.bucket().getName();
-              if (S3Request.checkKeyLength(key).isEmpty()) {
-                throw S3Error.INVALID_ARGUMENT.createException("The key is empty");
-              }
-              if (!context.caller().isAllowed(Action.ACTION_DELETE, bucketName, key)) {
-                throw AccessControl.createDenial(
-                    context.caller(), Action.ACTION_DELETE, bucketName, key);
-              }
-              Operation.checkVersionId(object.versionId());
-              WriteCondition condition =
-                  WriteCondition.newBuilder()
-                      .addAllIfMatchEtags(EntityTags.parseList(object.entityTag()))
-                      .build();
-              return context.store().deleteObject(access, key, condition);
-            })
-        .handle(
-            (_, failure) ->
-                new Outcome(object, failure == null ? null : S3Exception.from(failure)));
+    String bucketName = access.bucket().getName();
+    String key = S3Request.checkKeyLength(object.key());
+    if (key.isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.createException("The key is empty");
+    }
+    if (!context.caller().isAllowed(Action.ACTION_DELETE, bucketName, key)) {
+      throw AccessControl.createDenial(context.caller(), Action.ACTION_DELETE, bucketName, key);
+    }
+    Operation.checkVersionId(object.versionId());
+    List<String> entityTags = EntityTags.parseList(object.entityTag());
+    return new Deletion(key, WriteCondition.newBuilder().addAllIfMatchEtags(entityTags).build());
   }
 
   private static XmlWriter describeOutcomes(List<Outcome> outcomes, boolean isQuiet) {
