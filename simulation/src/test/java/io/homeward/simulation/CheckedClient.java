@@ -86,7 +86,7 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
   }
 
   CompletableFuture<Void> copyObject(String sourceKey, String key) {
-    return openObject(sourceKey, new ByteSelection.All())
+    return openObject(sourceKey, new ByteSelection.All(), ReadIntent.LOCATE)
         .thenCompose(
             source -> {
               ClientWrite original = getWrite(source);
@@ -106,7 +106,7 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
   }
 
   CompletableFuture<Void> readObject(String key, ByteSelection selection) {
-    return openObject(key, selection)
+    return openObject(key, selection, ReadIntent.PREFETCH)
         .thenCompose(
             reader -> {
               byte[] content = getWrite(reader).createContent();
@@ -155,11 +155,12 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
             });
   }
 
-  private CompletableFuture<ObjectReader> openObject(String name, ByteSelection selection) {
+  private CompletableFuture<ObjectReader> openObject(
+      String name, ByteSelection selection, ReadIntent intent) {
     long startedNanos = cluster.timeline.getNanoTime();
     var key = new ObjectKey(bucket.getId(), name);
     return getStore()
-        .openObject(createAccess(), name, selection, ReadIntent.PREFETCH)
+        .openObject(createAccess(), name, selection, intent)
         .whenComplete(
             (reader, failure) -> {
               if (failure == null) {

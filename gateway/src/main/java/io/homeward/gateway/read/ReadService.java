@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadService {
   private static final int MAX_INLINE_BYTES = 256 << 10;
+  private static final int MAX_INLINE_SOURCE_BYTES = 1 << 20;
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
 
   private record CacheKey(long bucketId, String key, ByteSelection selection) {}
@@ -91,11 +92,11 @@ public final class ReadService {
           FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
           // The readers of a new, popular object would otherwise all fetch the same bytes.
           boolean isFetcher = isInlined && cached == null && fetchedKeys.add(cacheKey);
+          int firstByteCount = isFetcher || cached != null ? MAX_INLINE_BYTES : 0;
           LookupRequest request =
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
-                  .setMaxInlineBytes(
-                      isFetcher || cached != null || isWholeInlined ? MAX_INLINE_BYTES : 0)
+                  .setMaxInlineBytes(isWholeInlined ? MAX_INLINE_SOURCE_BYTES : firstByteCount)
                   .setInlinesOnlyWhole(isWholeInlined)
                   .setReaderRegion(context.region())
                   .setCachedVersion(cached == null ? 0 : cached.version())

@@ -1,5 +1,6 @@
 package io.homeward.gateway.relay;
 
+import io.homeward.common.ConcurrencyLimiter;
 import io.homeward.common.Futures;
 import io.homeward.common.PayloadAllocator;
 import io.homeward.extents.ExtentCatalogClient;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -49,6 +51,10 @@ public final class Relay {
   /** Shorter than the caller's timeout, so that the caller learns which replica is silent. */
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Each holds at most 1 MiB, from its read until its replicas have answered. */
+  private static final int MAX_RUNNING_CHUNK_COPIES = 32;
+
+  private final ConcurrencyLimiter chunkCopies;
   private final StorageClient storage;
   private final SourceReader sources;
 
@@ -56,6 +62,7 @@ public final class Relay {
   private final Map<Long, CompletableFuture<?>> lastSendsByExtentId = new HashMap<>();
 
   private Relay(RpcClient rpc, SourceReader sources) {
+    chunkCopies = new ConcurrencyLimiter(rpc.getScheduler(), MAX_RUNNING_CHUNK_COPIES);
     storage = new StorageClient(rpc);
     this.sources = sources;
   }
@@ -78,20 +85,28 @@ public final class Relay {
       return appendBytes(request, envelope.payload());
     }
     long extentId = request.getExtent().getExtentId();
-    CompletableFuture<ByteBuf> read = readSource(request.getSource());
-    CompletableFuture<CompletableFuture<RelayAppendResponse>> sent =
-        lastSendsByExtentId
-            .getOrDefault(extentId, CompletableFuture.completedFuture(null))
-            .thenCompose(_ -> read)
-            .handle(
-                (bytes, failure) ->
-                    failure == null
-                        ? appendBytes(request, bytes)
-                        : CompletableFuture.completedFuture(
-                            RelayAppendResponse.getDefaultInstance()));
-    lastSendsByExtentId.put(extentId, sent);
+    var sent = new CompletableFuture<Void>();
+    CompletableFuture<?> previousSend =
+        Objects.requireNonNullElse(
+            lastSendsByExtentId.put(extentId, sent), CompletableFuture.completedFuture(null));
     sent.thenRun(() -> lastSendsByExtentId.remove(extentId, sent));
-    return sent.thenCompose(response -> response);
+    return chunkCopies.submit(() -> copyChunk(request, previousSend, sent));
+  }
+
+  /** Appends after {@code previousSend}, and then completes {@code sent}. */
+  private CompletableFuture<RelayAppendResponse> copyChunk(
+      RelayAppendRequest request, CompletableFuture<?> previousSend, CompletableFuture<Void> sent) {
+    CompletableFuture<ByteBuf> read =
+        CompletableFuture.completedFuture(request.getSource()).thenCompose(this::readSource);
+    return previousSend
+        .thenCompose(_ -> read)
+        .handle(
+            (bytes, failure) ->
+                failure == null
+                    ? appendBytes(request, bytes)
+                    : CompletableFuture.completedFuture(RelayAppendResponse.getDefaultInstance()))
+        .whenComplete((_, _) -> sent.complete(null))
+        .thenCompose(response -> response);
   }
 
   private CompletableFuture<RelayAppendResponse> appendBytes(

@@ -39,12 +39,14 @@ final class UploadBody implements Chunk.Listener {
   /** Covers the bandwidth-delay product of a long link. */
   private static final int REMOTE_WINDOW_BYTES = 24 << 20;
 
+  /** A copy's chunks hold no memory here, and a relay limits those that it works on. */
+  private static final int COPY_WINDOW_BYTES = 96 << 20;
+
   private final ChunkWriter writer;
   private final BufferBudget buffers;
   private final Supplier<RegionStatus> destination;
   private final long maxSize;
   private final RequestDeadline deadline;
-  private final int windowBytes;
   private final List<Chunk> chunksInFlight = new ArrayList<>();
   private final TreeMap<Integer, StoredRange> rangesByChunkIndex = new TreeMap<>();
 
@@ -53,6 +55,7 @@ final class UploadBody implements Chunk.Listener {
 
   private @Nullable ByteBuf partialChunk;
   private @Nullable CompletableFuture<Void> windowOpened;
+  private int windowBytes;
   private int chunkCount;
   private long sentBytes;
   private long bytesInFlight;
@@ -90,6 +93,7 @@ final class UploadBody implements Chunk.Listener {
 
   /** Adds stored bytes of the destination's region, at most {@link #CHUNK_BYTES} of them. */
   CompletableFuture<Void> writeSource(SourceBytes source) {
+    windowBytes = COPY_WINDOW_BYTES;
     if (!stored.isDone()) {
       int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
       sendChunk(length, Unpooled.EMPTY_BUFFER, source, ChunkKind.COPY);

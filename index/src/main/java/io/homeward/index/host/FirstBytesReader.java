@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 /** Reads the bytes that travel with the reply to a lookup. It belongs to one scheduler. */
 @FunctionalInterface
 public interface FirstBytesReader {
-  /** Returns a verified prefix of the bytes of {@code fragments}. The caller releases it. */
+  /** Returns the verified bytes of {@code fragments}. The caller releases it. */
   CompletableFuture<ByteBuf> readFirstBytes(
       List<Fragment> fragments, List<ExtentLocation> locations);
 
@@ -25,7 +25,7 @@ public interface FirstBytesReader {
               extentId ->
                   CompletableFuture.failedFuture(
                       new IllegalStateException("extentId=" + extentId + " has moved")));
-      return stream.readNext().whenComplete((_, _) -> stream.close());
+      return stream.readRemaining().whenComplete((_, _) -> stream.close());
     };
   }
 }

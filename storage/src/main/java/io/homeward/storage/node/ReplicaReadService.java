@@ -2,6 +2,7 @@ package io.homeward.storage.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.common.ConcurrencyLimiter;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
@@ -39,12 +40,12 @@ final class ReplicaReadService {
   private final Disk disk;
   private final Counter readBytesCounter;
   private final Counter corruptionCounter;
-  private final ReadQueue foregroundQueue;
-  private final ReadQueue backgroundQueue;
+  private final ConcurrencyLimiter foregroundQueue;
+  private final ConcurrencyLimiter backgroundQueue;
 
   ReplicaReadService(ReplicaStore store, Disk disk, Scheduler scheduler, MeterRegistry meters) {
-    foregroundQueue = new ReadQueue(scheduler, MAX_FOREGROUND_READ_COUNT);
-    backgroundQueue = new ReadQueue(scheduler, MAX_BACKGROUND_READ_COUNT);
+    foregroundQueue = new ConcurrencyLimiter(scheduler, MAX_FOREGROUND_READ_COUNT);
+    backgroundQueue = new ConcurrencyLimiter(scheduler, MAX_BACKGROUND_READ_COUNT);
     this.store = store;
     this.disk = disk;
     readBytesCounter = meters.counter("homeward.storage.read.bytes");
@@ -58,7 +59,7 @@ final class ReplicaReadService {
     if (replica == null || Placements.getEndOffset(ranges.getLast()) > replica.getLength()) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_MISSING));
     }
-    ReadQueue queue = request.getBackground() ? backgroundQueue : foregroundQueue;
+    ConcurrencyLimiter queue = request.getBackground() ? backgroundQueue : foregroundQueue;
     if (queue.isFull()) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
     }

@@ -21,11 +21,11 @@ final class FragmentStream implements ExtentStream {
   /** The rest of a fragment up to this length takes one request. */
   private static final int MAX_UNSPLIT_BYTES = 256 << 10;
 
-  /** From another region, a short first chunk arrives ahead of the read-ahead. */
+  /** A short first chunk arrives ahead of the read-ahead. */
   private static final int FIRST_CHUNK_BYTES = 16 << 10;
 
-  // Within a region a read is quick, so a stream starts on demand. A viewer that stalls or leaves
-  // then costs little more than its socket takes.
+  // Within a region a read is quick, so a long stream starts on demand. A viewer that stalls or
+  // leaves then costs little more than its socket takes.
   private static final int ON_DEMAND_BYTES = 1 << 20;
   private static final int ON_DEMAND_CHUNK_BYTES = 128 << 10;
 
@@ -64,8 +64,8 @@ final class FragmentStream implements ExtentStream {
     this.reads = reads;
     this.scheduler = scheduler;
     this.budget = budget;
-    remainingOnDemandBytes =
-        !fragments.isEmpty() && reads.isLocal(fragments.getFirst()) ? ON_DEMAND_BYTES : 0;
+    boolean isLong = fragments.stream().mapToLong(Fragment::getLength).sum() > ON_DEMAND_BYTES;
+    remainingOnDemandBytes = isLong && reads.isLocal(fragments.getFirst()) ? ON_DEMAND_BYTES : 0;
     window =
         new AdaptiveWindow(
             2 * CHUNK_BYTES, budget.isContended() ? 0 : INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);

@@ -57,6 +57,18 @@ class ClusterExtentReaderTest {
   }
 
   @Test
+  void readsNothingAheadForNearbyViewerThatStalls() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+
+    try (ExtentStream stream = cluster.openStream(NEARBY_CLIENT, extent, 0, data.length)) {
+      cluster.scheduler.await(stream.readNext()).release();
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.takeReadNodeIds()).hasSize(1);
+  }
+
+  @Test
   void failsOverToLastGoodCopyThenFails() {
     ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
     cluster.stopNode(11);
