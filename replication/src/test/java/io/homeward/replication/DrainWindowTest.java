@@ -56,6 +56,31 @@ class DrainWindowTest {
   }
 
   @Test
+  void windowFitsASlowerLinkOnceItsBytesHaveArrived() {
+    limitLink(25 * MEGABYTE, Duration.ZERO);
+    writeBacklog(8, 20 * MEGABYTE);
+    cluster.runUntil(() -> queue.getWindowBytes() > 30 * MEGABYTE, 10);
+
+    limitLink(MEGABYTE, Duration.ZERO);
+    cluster.runForSeconds(60);
+
+    assertThat(queue.getWindowBytes()).isLessThan(8L * MEGABYTE);
+  }
+
+  @Test
+  void readsThatWaitAtABusySourceAreNotRepeated() {
+    cluster.network.setExtraDelay(
+        message ->
+            Duration.ofSeconds(
+                message.body() instanceof ReadRequest && message.targetNodeId() == 11 ? 3 : 0));
+    long extentId = writer.writeExtent(20 * MEGABYTE, 11, 12, 13);
+
+    cluster.runUntil(() -> cluster.isAtHome(extentId), 60);
+
+    assertThat(DrainTest.countRequestedBytes(cluster)).isEqualTo(20L * MEGABYTE);
+  }
+
+  @Test
   void leasesOnlyTheExtentsThatFillTheWindowOfASlowLink() {
     limitLink(MEGABYTE, Duration.ZERO);
     List<Long> extentIds = writeBacklog(10, 5 * MEGABYTE);

@@ -143,7 +143,8 @@ final class TransferQueue implements CopyQueue {
   private void resizeWindow(long unitBytes, long latencyNanos) {
     isStarting &= windowBytes < MAX_STARTING_WINDOW_BYTES && latencyNanos < 2 * targetLatencyNanos;
     if (!isStarting && latencyNanos > targetLatencyNanos * 3 / 2) {
-      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - unitBytes / 2);
+      long surplusBytes = unitBytes - unitBytes * targetLatencyNanos / latencyNanos;
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - surplusBytes);
     } else if ((isStarting || latencyNanos < targetLatencyNanos)
         && inFlightBytes >= windowBytes / 2) {
       windowBytes = Math.min(maxWindowBytes, windowBytes + (isStarting ? 2 : 1) * unitBytes);

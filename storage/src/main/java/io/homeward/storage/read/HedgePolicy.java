@@ -33,6 +33,9 @@ final class HedgePolicy {
 
   private static final int LATENCY_FACTOR = 3;
 
+  /** Copies home wait at their sources' pacers on purpose, and longest at the busiest source. */
+  private static final Duration MAX_COPY_QUEUE_DELAY = Duration.ofSeconds(5);
+
   private final CallKind kind;
   private final SourceHealth health;
   private final LatencyEstimator latency;
@@ -81,6 +84,7 @@ final class HedgePolicy {
     boolean isOvertaken = latestAnsweredStartNanos - startNanos >= 0;
     // A cache node hedges its own reads, so what matters is only whether it runs.
     if (kind == CallKind.CACHE
+        || mayBeWaitingForPacer(nodeId, startNanos, elapsedNanos)
         || !budget.allowsHedge()
         || elapsedNanos < LATENCY_FACTOR * latency.getMeanNanos()
         || (!isOvertaken && elapsedNanos < kind.overdueDelay.toNanos())) {
@@ -88,5 +92,13 @@ final class HedgePolicy {
     }
     budget.recordHedge();
     return true;
+  }
+
+  /** The first check of a call sends a probe, which a running node answers before the second. */
+  private boolean mayBeWaitingForPacer(int nodeId, long startNanos, long elapsedNanos) {
+    return kind == CallKind.REMOTE_BACKGROUND
+        && elapsedNanos < MAX_COPY_QUEUE_DELAY.toNanos()
+        && (elapsedNanos < 2 * kind.minHedgeDelay.toNanos()
+            || health.hasAnsweredProbeSince(nodeId, startNanos));
   }
 }

@@ -28,6 +28,7 @@ final class SourceHealth {
   private final Map<Integer, Long> penaltyEndNanosByNode = new HashMap<>();
   private final Map<Integer, Long> probeEndNanosByNode = new HashMap<>();
   private final Map<Integer, Long> stoppedEndNanosByNode = new HashMap<>();
+  private final Map<Integer, Long> probeAnswerNanosByNode = new HashMap<>();
   private final Map<PolicyKey, HedgePolicy> policies = new HashMap<>();
 
   SourceHealth(RpcClient rpc, StorageTopology topology) {
@@ -67,6 +68,7 @@ final class SourceHealth {
               (_, failure) -> {
                 if (failure == null) {
                   stoppedEndNanosByNode.remove(nodeId);
+                  probeAnswerNanosByNode.put(nodeId, getScheduler().getNanoTime());
                 } else {
                   stoppedEndNanosByNode.put(
                       nodeId, getScheduler().getNanoTime() + PENALTY_DURATION.toNanos());
@@ -74,6 +76,10 @@ final class SourceHealth {
               });
     }
     return isInFuture(stoppedEndNanosByNode, nodeId) || !topology.isLive(nodeId);
+  }
+
+  boolean hasAnsweredProbeSince(int nodeId, long startNanos) {
+    return probeAnswerNanosByNode.getOrDefault(nodeId, startNanos) - startNanos > 0;
   }
 
   private boolean isInFuture(Map<Integer, Long> nanosByNode, int nodeId) {
