@@ -7,7 +7,7 @@ import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.rpc.tls.PemCredentials;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -15,10 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** Index nodes of region sin that listen on consecutive ports of one host. */
-record BenchmarkNetwork(CertificateAuthority authority, String host, int basePort) {
+/** Index nodes of region sin that listen on consecutive ports, and take turns on {@code hosts}. */
+record BenchmarkNetwork(CertificateAuthority authority, List<String> hosts, int basePort) {
   /** Processes that share {@code directory} share a certificate authority. */
-  static BenchmarkNetwork open(Path directory, String host) throws IOException {
+  static BenchmarkNetwork open(Path directory, String... hosts) throws IOException {
     Path certificate = Files.createDirectories(directory).resolve("ca.crt");
     Path privateKey = directory.resolve("ca.key");
     if (!Files.exists(privateKey)) {
@@ -29,22 +29,26 @@ record BenchmarkNetwork(CertificateAuthority authority, String host, int basePor
     var credentials =
         new PemCredentials(Files.readString(certificate), Files.readString(privateKey));
     return new BenchmarkNetwork(
-        new CertificateAuthority(credentials), host, Integer.getInteger("basePort", 9100));
+        new CertificateAuthority(credentials), List.of(hosts), Integer.getInteger("basePort", 9100));
   }
 
-  RpcNode startNode(int nodeId, String region, String listenHost, EventLoops loops) {
+  RpcNode startNode(int nodeId, String region, EventLoops loops, MeterRegistry meters) {
     var tls =
         new NodeTls(
             authority.getCredentials().certificate(),
             authority.issueNodeCertificate(nodeId, List.of("localhost")));
-    var address = new InetSocketAddress(listenHost, basePort + nodeId);
+    var address = new InetSocketAddress(hosts.size() == 1 ? hosts.getFirst() : "0.0.0.0", basePort + nodeId);
     var rpc =
         new RpcNode(
             new RpcNodeOptions(nodeId, region, address, Optional.empty(), tls),
-            id -> Optional.of(new Peer(id, id == nodeId ? region : "sin", host, basePort + id)),
+            id -> Optional.of(new Peer(id, id == nodeId ? region : "sin", getHost(id), basePort + id)),
             loops,
-            new SimpleMeterRegistry());
+            meters);
     rpc.start();
     return rpc;
+  }
+
+  private String getHost(int nodeId) {
+    return hosts.get((nodeId - 1) % hosts.size());
   }
 }

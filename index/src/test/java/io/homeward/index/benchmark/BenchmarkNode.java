@@ -22,7 +22,7 @@ import io.homeward.index.host.ShardLoop;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.TrafficClass;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,12 +35,13 @@ import java.util.function.Function;
 
 /** An index node on real disks and sockets, with a server's event loops and one for a client. */
 final class BenchmarkNode implements AutoCloseable {
-  static final int SHARD_COUNT = 4;
+  static final int SHARD_COUNT = Integer.getInteger("shardCount", 4);
+  private static final int LOOP_COUNT = 4;
 
   private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
 
-  private final EventLoops loops = new EventLoops("shard", SHARD_COUNT + 1);
-  private final EventLoops networkLoops = new EventLoops("loop", SHARD_COUNT);
+  private final EventLoops loops = new EventLoops("shard", LOOP_COUNT + 1);
+  private final EventLoops networkLoops = new EventLoops("loop", LOOP_COUNT);
   private final EventLoops consensusLoop = new EventLoops("consensus", 1);
   private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
   private final RpcNode rpc;
@@ -48,10 +49,9 @@ final class BenchmarkNode implements AutoCloseable {
   private final IndexNode indexNode;
   private final IndexClient client;
 
-  BenchmarkNode(int nodeId, Path directory, BenchmarkNetwork network, ClusterView view) {
-    var meters = new SimpleMeterRegistry();
+  BenchmarkNode(int nodeId, Path directory, BenchmarkNetwork network, ClusterView view, MeterRegistry meters) {
     var health = new InMemoryClusterHealth();
-    rpc = network.startNode(nodeId, "sin", network.host(), networkLoops);
+    rpc = network.startNode(nodeId, "sin", networkLoops, meters);
     rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
     host =
         new RaftHost(
@@ -63,7 +63,7 @@ final class BenchmarkNode implements AutoCloseable {
             meters,
             _ -> System.exit(1));
     List<ShardLoop> shardLoops = new ArrayList<>();
-    for (int index = 0; index < SHARD_COUNT; index++) {
+    for (int index = 0; index < LOOP_COUNT; index++) {
       var router = new IndexRouter(rpc.getClient(loops.getScheduler(index)), view, health);
       var environment =
           new LeaderEnvironment(
@@ -100,12 +100,12 @@ final class BenchmarkNode implements AutoCloseable {
                 (_, _) -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)),
             IndexSettings.DEFAULTS);
     indexNode.start(rpc, networkLoops.getSchedulers());
-    var router = new IndexRouter(rpc.getClient(loops.getScheduler(SHARD_COUNT)), view, health);
+    var router = new IndexRouter(rpc.getClient(loops.getScheduler(LOOP_COUNT)), view, health);
     client = new ShardedIndexClient(router, meters);
   }
 
   <T> CompletableFuture<T> callClient(Function<IndexClient, CompletableFuture<T>> request) {
-    return Futures.startOn(loops.getScheduler(SHARD_COUNT), () -> request.apply(client));
+    return Futures.startOn(loops.getScheduler(LOOP_COUNT), () -> request.apply(client));
   }
 
   boolean hasState(int shardId, GroupStatus.State state) {

@@ -19,6 +19,7 @@ import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +55,7 @@ final class IndexBenchmark {
     var view = new InMemoryClusterView(TestMaps.createMap(1, BenchmarkNode.SHARD_COUNT, "sin"));
     var network = BenchmarkNetwork.open(directory, "127.0.0.1");
     long startNanos = System.nanoTime();
-    try (var node = new BenchmarkNode(1, directory, network, view)) {
+    try (var node = new BenchmarkNode(1, directory, network, view, new SimpleMeterRegistry())) {
       IntStream.rangeClosed(1, BenchmarkNode.SHARD_COUNT)
           .forEach(shardId -> awaitState(node, shardId, State.LEADER));
       printDuration("start", startNanos);
@@ -123,7 +124,7 @@ final class IndexBenchmark {
         });
     long startNanos = System.nanoTime();
     node.setVoters(1, List.of(1, 2));
-    try (var newNode = new BenchmarkNode(2, directory, network, view)) {
+    try (var newNode = new BenchmarkNode(2, directory, network, view, new SimpleMeterRegistry())) {
       awaitState(newNode, 1, State.FOLLOWER);
       printDuration("rebuild-one-shard", startNanos);
     }
