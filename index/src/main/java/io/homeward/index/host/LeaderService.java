@@ -48,6 +48,7 @@ final class LeaderService implements AutoCloseable {
       Shard shard,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
+      NewKeyMarker newKeys,
       IndexSettings settings) {
     this.loop = loop;
     this.group = group;
@@ -56,7 +57,7 @@ final class LeaderService implements AutoCloseable {
     sessions =
         new SessionVerifier(
             homeRegion, loop.createCatalogClient(), ShardQueries.readHeader(group.getLocalState()));
-    writes = new WriteProposer(shard.getId(), loop, group);
+    writes = new WriteProposer(shard.getId(), loop, group, newKeys);
     catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
     releases = new ReleaseDelivery(loop, group);
     uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());

@@ -31,6 +31,7 @@ final class ShardReplica {
   private final IndexSettings settings;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final ShardStateMachine stateMachine;
+  private final NewKeyMarker newKeys;
   private final LeaderRelay relay;
   private final Cancellable registration;
   private final Cancellable leadershipSubscription;
@@ -57,6 +58,7 @@ final class ShardReplica {
             scheduler,
             stateMachine);
     group.setCommitWitness(() -> new WitnessSurvey(loop.router(), shard).findLastCommit());
+    newKeys = new NewKeyMarker(group, loop.router().getClusterView());
     relay =
         new LeaderRelay(
             nodeId, loop.router().getRpcClient(), group::getLeadership, this::serveLocally);
@@ -122,7 +124,7 @@ final class ShardReplica {
       stopLeaderService();
     }
     if (leadership.isLeader() && leaderService == null) {
-      leaderService = new LeaderService(shard, loop, group, settings);
+      leaderService = new LeaderService(shard, loop, group, newKeys, settings);
       leaderServiceTerm = leadership.term();
     }
     if (leadership.isLeader()) {

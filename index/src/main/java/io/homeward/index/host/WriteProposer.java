@@ -45,8 +45,10 @@ final class WriteProposer {
   private final ShardLoop loop;
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
+  private final NewKeyMarker newKeys;
 
-  WriteProposer(int shardId, ShardLoop loop, ReplicatedGroup<Command, CommandResult> group) {
+  WriteProposer(int shardId, ShardLoop loop, ReplicatedGroup<Command, CommandResult> group, NewKeyMarker newKeys) {
+    this.newKeys = newKeys;
     this.shardId = shardId;
     this.loop = loop;
     this.group = group;
@@ -180,6 +182,6 @@ final class WriteProposer {
   }
 
   private CompletableFuture<CommandResult> logWrite(Write write) {
-    return group.propose(Command.newBuilder().setWrite(write).build());
+    return newKeys.logWrite(write);
   }
 }

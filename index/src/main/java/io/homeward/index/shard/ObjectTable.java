@@ -33,7 +33,7 @@ final class ObjectTable {
     this.ownership = ownership;
   }
 
-  CommandResult putObject(KeyValueBatch batch, long nowMillis, long bucketId, PutObject put) {
+  CommandResult putObject(KeyValueBatch batch, long nowMillis, long bucketId, PutObject put, boolean isNewKey) {
     var row = ObjectRow.newBuilder().setInfo(put.getInfo());
     List<SegmentRow> segments = new ArrayList<>();
     if (put.getFragmentsCount() <= MAX_INLINE_FRAGMENT_COUNT) {
@@ -44,7 +44,7 @@ final class ObjectTable {
       }
     }
     byte[] rowKey = RowKeys.createObjectKey(bucketId, put.getKey());
-    ObjectInfo info = replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments);
+    ObjectInfo info = isNewKey ? storeVersion(batch, nowMillis, rowKey, row, segments) : replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments);
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder()
         .setVersion(info.getVersion())
@@ -75,6 +75,10 @@ final class ObjectTable {
       // A new leader's wall clock may be behind, and If-Modified-Since relies on the order.
       modifiedMillis = Math.max(nowMillis, previous.getInfo().getLastModifiedMillis());
     }
+    return storeVersion(batch, modifiedMillis, rowKey, row, segments);
+  }
+
+  private ObjectInfo storeVersion(KeyValueBatch batch, long modifiedMillis, byte[] rowKey, ObjectRow.Builder row, List<SegmentRow> segments) {
     long version = numbers.allocateNumber(batch);
     long offset = 0;
     for (int index = 0; index < segments.size(); index++) {

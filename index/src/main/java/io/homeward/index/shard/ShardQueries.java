@@ -14,6 +14,10 @@ import java.util.List;
 public final class ShardQueries {
   private ShardQueries() {}
 
+  public static boolean hasObject(KeyValueReader store, long bucketId, String key) {
+    return store.get(RowKeys.createObjectKey(bucketId, key)) != null;
+  }
+
   public static QueryResult runQuery(KeyValueReader store, Query query) {
     var result = QueryResult.newBuilder();
     long bucketId = query.getBucketId();

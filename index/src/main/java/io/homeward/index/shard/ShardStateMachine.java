@@ -62,7 +62,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     lastEntry = context;
     switch (command.getKindCase()) {
       case WRITE -> {
-        return applyWriteOnce(batch, context, command.getWrite());
+        return applyWriteOnce(batch, context, command.getWrite(), command.getIsNewKey());
       }
       case CATALOG -> {
         return CommandResult.newBuilder()
@@ -95,7 +95,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   }
 
   /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
-  private CommandResult applyWriteOnce(KeyValueBatch batch, EntryContext context, Write write) {
+  private CommandResult applyWriteOnce(KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
     ResultRow last = results.findRowNotBefore(batch, write);
     if (last != null) {
       if (WriteResults.compareWrite(write, last.getIncarnation(), last.getSequence()) == 0) {
@@ -108,7 +108,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     }
     CommandResult result;
     try {
-      result = applyWrite(batch, context, write);
+      result = applyWrite(batch, context, write, isNewKey);
     } catch (IndexException refusal) {
       result = createRefusal(refusal);
     }
@@ -116,7 +116,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     return result;
   }
 
-  private CommandResult applyWrite(KeyValueBatch batch, EntryContext context, Write write) {
+  private CommandResult applyWrite(KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
     fences.checkSession(write.getSessionId());
     // Entries are logged in the order of (term, stamp). So a write that passes this check precedes
     // every write that began after its gateway stopped waiting.
@@ -131,7 +131,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     long nowMillis = context.epochMillis();
     fences.checkAccess(bucketId, write.getMapVersion());
     return switch (write.getMutationCase()) {
-      case PUT_OBJECT -> objects.putObject(batch, nowMillis, bucketId, write.getPutObject());
+      case PUT_OBJECT -> objects.putObject(batch, nowMillis, bucketId, write.getPutObject(), isNewKey);
       case DELETE_OBJECTS -> objects.deleteObjects(batch, bucketId, write.getDeleteObjects());
       case CREATE_UPLOAD ->
           uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());
