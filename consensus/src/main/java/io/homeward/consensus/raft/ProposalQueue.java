@@ -31,12 +31,14 @@ final class ProposalQueue<C extends MessageLite, R> {
   static final int FORMAT_VERSION = 1;
 
   /**
-   * An entry costs as much CPU as dozens of commands, so a group that receives this many per batch
-   * interval proposes only in every second one. See journal/raft-batching.md.
+   * An entry costs as much CPU as a dozen commands, so only a group that receives this many per batch
+   * interval proposes twice in each. See journal/raft-batching.md.
    */
-  private static final int BUSY_COMMAND_COUNT = 8;
+  private static final int BUSY_COMMAND_COUNT = 16;
 
-  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+  /** Covers the p99 of replication, so that an entry rarely waits for an earlier one. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 8;
+
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final int MAX_WAITING_ENTRY_COUNT = 128;
 
@@ -202,9 +204,9 @@ final class ProposalQueue<C extends MessageLite, R> {
   }
 
   private long chooseInterval(int commandCount, long nowNanos) {
-    long elapsedNanos = Math.max(batchIntervalNanos, nowNanos - lastEntryNanos);
+    long elapsedNanos = Math.max(batchIntervalNanos / 2, nowNanos - lastEntryNanos);
     lastEntryNanos = nowNanos;
     boolean isBusy = commandCount * batchIntervalNanos >= BUSY_COMMAND_COUNT * elapsedNanos;
-    return isBusy ? 2 * batchIntervalNanos : batchIntervalNanos;
+    return isBusy ? batchIntervalNanos / 2 : batchIntervalNanos;
   }
 }
