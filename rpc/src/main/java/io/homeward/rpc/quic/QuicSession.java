@@ -65,6 +65,11 @@ public final class QuicSession {
     return isUsable;
   }
 
+  /** Returns whether this node opened the connection, and so sends the requests. */
+  boolean isOutbound() {
+    return expectedNodeId.isPresent();
+  }
+
   boolean isOpen() {
     return channel.isOpen();
   }
@@ -111,7 +116,7 @@ public final class QuicSession {
       }
       exchange.setRoundTripNanos(statistics.getNow().rtt());
     }
-    if (expectedNodeId.isPresent()) {
+    if (isOutbound()) {
       exchange.addHeartbeat(nowNanos);
     }
   }

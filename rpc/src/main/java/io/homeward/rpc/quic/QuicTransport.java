@@ -39,8 +39,11 @@ public final class QuicTransport implements AutoCloseable {
   /** The gauge of the paths to a region, with the tags target_region and transport. */
   public static final String PATH_GAUGE_NAME = "homeward.quic.paths";
 
-  /** Under load, messages wait up to this long to share a datagram. */
-  private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  /**
+   * Under load, requests wait up to this long to share a datagram. Responses never wait, since those
+   * of one log entry come together.
+   */
+  private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   /** A handshake needs no credentials to start, and its source address may be forged. */
   private static final int MAX_HANDSHAKE_COUNT = 1024;
@@ -194,7 +197,9 @@ public final class QuicTransport implements AutoCloseable {
     for (QueuedMessage queued = outbox.poll(); queued != null; queued = outbox.poll()) {
       queued.session().addMessage(queued.message(), nowNanos);
       busySessions.add(queued.session());
-      nextBatchNanos = nowNanos + BATCH_INTERVAL_NANOS;
+      if (queued.session().isOutbound()) {
+        nextBatchNanos = nowNanos + BATCH_INTERVAL_NANOS;
+      }
     }
     long minDelayNanos = Long.MAX_VALUE;
     for (QuicSession session : List.copyOf(busySessions)) {
