@@ -43,6 +43,12 @@ final class BatchExchange {
   /** How long an acknowledgement waits for a batch that goes the other way. */
   static final long ACK_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
+  /**
+   * After this many packets without a loss, too few messages need their copy to affect the p99. A
+   * copy then waits as long as an acknowledgement for a datagram to share.
+   */
+  static final int LOSS_FREE_PACKET_COUNT = 1000;
+
   private static final long RESEND_MARGIN_NANOS = 2 * ACK_DELAY_NANOS;
   private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -78,6 +84,9 @@ final class BatchExchange {
   private final ArrayDeque<Batch> uncopiedBatches = new ArrayDeque<>();
   private final ArrayDeque<Batch> unacknowledgedBatches = new ArrayDeque<>();
   private long roundTripNanos = Duration.ofMillis(300).toNanos();
+  private long maxCopyDelayNanos = MAX_COPY_DELAY_NANOS;
+  private long lostPacketCount;
+  private long sentPacketCountAtLoss;
   private int unacknowledgedBytes;
   private long lastSequence;
   private long highestAcknowledgedSequence;
@@ -93,6 +102,16 @@ final class BatchExchange {
 
   void setRoundTripNanos(long nanos) {
     roundTripNanos = nanos;
+  }
+
+  /** Takes the connection's totals, and delays copies less while packets are being lost. */
+  void observePacketCounts(long sentCount, long lostCount) {
+    if (lostCount != lostPacketCount) {
+      lostPacketCount = lostCount;
+      sentPacketCountAtLoss = sentCount;
+    }
+    boolean isLossFree = sentCount - sentPacketCountAtLoss >= LOSS_FREE_PACKET_COUNT;
+    maxCopyDelayNanos = isLossFree ? ACK_DELAY_NANOS : MAX_COPY_DELAY_NANOS;
   }
 
   /** Queues a message for the {@link #flush} that must follow at the same time. */
@@ -130,7 +149,7 @@ final class BatchExchange {
       addHeartbeat(nowNanos);
     }
     if (unsentBatches.isEmpty()
-        && !isDue(uncopiedBatches, MAX_COPY_DELAY_NANOS, nowNanos)
+        && !isDue(uncopiedBatches, maxCopyDelayNanos, nowNanos)
         && (unreportedBatchCount == 0 || nowNanos - ackDueNanos < 0)) {
       return;
     }
@@ -148,7 +167,7 @@ final class BatchExchange {
     return Math.min(
         unreportedBatchCount == 0 ? Long.MAX_VALUE : ackDueNanos - nowNanos,
         Math.min(
-            getRemainingNanos(uncopiedBatches, MAX_COPY_DELAY_NANOS, nowNanos),
+            getRemainingNanos(uncopiedBatches, maxCopyDelayNanos, nowNanos),
             getRemainingNanos(unacknowledgedBatches, getResendDelayNanos(), nowNanos)));
   }
 

@@ -115,6 +115,7 @@ public final class QuicSession {
         return;
       }
       exchange.setRoundTripNanos(statistics.getNow().rtt());
+      exchange.observePacketCounts(statistics.getNow().sent(), statistics.getNow().lost());
     }
     if (isOutbound()) {
       exchange.addHeartbeat(nowNanos);

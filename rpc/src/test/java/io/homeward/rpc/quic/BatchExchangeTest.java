@@ -67,6 +67,26 @@ class BatchExchangeTest {
   }
 
   @Test
+  void copiesShareDatagramsOnALossFreeLinkAndAreSentSoonerAfterALoss() {
+    sender.exchange.observePacketCounts(BatchExchange.LOSS_FREE_PACKET_COUNT, 0);
+    sender.isLost = () -> nowMillis == 1000 || nowMillis == 3000;
+    for (int step = 0; step < 100; step++) {
+      sendMessages(1);
+      advance(20);
+    }
+    advance(1000);
+    assertThat(sender.datagramCount).isEqualTo(101);
+    assertThat(countDeliveredWithin(DELAY_MILLIS + 8)).isEqualTo(99);
+    assertThat(countDeliveredWithin(DELAY_MILLIS + 25)).isEqualTo(100);
+
+    sender.exchange.observePacketCounts(2L * BatchExchange.LOSS_FREE_PACKET_COUNT, 1);
+    sendMessages(1);
+    advance(1000);
+    assertThat(countDeliveredWithin(DELAY_MILLIS + 8)).isEqualTo(100);
+    assertThat(divertedIds).isEmpty();
+  }
+
+  @Test
   void sendsEachMessageTwiceAndThenDivertsItOnceWhenTheLinkDropsEverything() {
     sender.isLost = () -> true;
 
