@@ -1,5 +1,6 @@
 package io.homeward.index.benchmark;
 
+import com.google.common.base.Verify;
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.GroupStatus.State;
@@ -95,6 +96,7 @@ final class CommitCostBenchmark {
     List<Samples> samples = new ArrayList<>();
     if (!gateways.isEmpty()) {
       phases.forEach(phase -> samples.add(new Samples(phase.rate() * phase.seconds())));
+      Verify.verify(Instant.now().isBefore(start), "The process started after start=%s", start);
       sleepUntil(start);
       Thread.ofPlatform().name("generator").start(() -> offerCommits(gateways, phases, samples));
     }
