@@ -1,5 +1,6 @@
 package io.homeward.index.host;
 
+import java.util.concurrent.Executor;
 import com.google.common.primitives.Ints;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
@@ -34,11 +35,15 @@ public final class IndexNode {
   private static final Logger LOG = LoggerFactory.getLogger(IndexNode.class);
 
   /** A replica, which is opened on its scheduler once any predecessor has stopped. */
-  private record HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
+  private record HostedShard(Scheduler scheduler, Executor writeExecutor, CompletableFuture<ShardReplica> replica) {
     <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
+      return call(operation, scheduler);
+    }
+
+    <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation, Executor executor) {
       return scheduler.isCurrentThread() && replica.isDone()
           ? replica.thenCompose(operation)
-          : replica.thenComposeAsync(operation, scheduler);
+          : replica.thenComposeAsync(operation, executor);
     }
   }
 
@@ -140,7 +145,7 @@ public final class IndexNode {
                   Envelope.of(response.setLeader(replica.getLeaderHint()).build()));
     }
     CompletableFuture<Envelope<ShardResponse>> response =
-        shard.call(replica -> replica.handleRequest(request));
+        shard.call(replica -> replica.handleRequest(request), request.getCommand().hasWrite() ? shard.writeExecutor() : shard.scheduler());
     return request.getQuery().hasLookup()
         ? response.thenCompose(answer -> lookups.enrichResponse(request, answer))
         : response;
@@ -208,7 +213,7 @@ public final class IndexNode {
             _ -> new ShardReplica(nodeId, shard, loop, groupHost, registry, settings),
             shardScheduler);
     logFailure(replica, "open", shard.getId());
-    return new HostedShard(shardScheduler, replica);
+    return new HostedShard(shardScheduler, new BatchingExecutor(shardScheduler), replica);
   }
 
   private void removeShard(int shardId) {

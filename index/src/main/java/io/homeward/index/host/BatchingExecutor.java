@@ -1,0 +1,69 @@
+package io.homeward.index.host;
+
+import io.homeward.common.Scheduler;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Runs tasks on a scheduler, in order. While they are frequent the scheduler polls for them once a
+ * millisecond, because a wake-up costs as much CPU as a write. Any thread may call it.
+ */
+final class BatchingExecutor implements Executor {
+  static final long INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** Log entries are proposed on whole milliseconds, and a poll just before them delays no write. */
+  private static final long LEAD_NANOS = INTERVAL_NANOS / 20;
+
+  private static final int MIN_TASKS_PER_POLL = 3;
+
+  private final Scheduler scheduler;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isRunScheduled = new AtomicBoolean();
+
+  // Only the scheduler uses the remaining fields.
+  private long intervalEndNanos;
+  private int intervalTaskCount;
+
+  BatchingExecutor(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    intervalEndNanos = scheduler.getNanoTime();
+  }
+
+  /** {@code task} must not throw. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    requestRun();
+  }
+
+  private void requestRun() {
+    if (isRunScheduled.compareAndSet(false, true)) {
+      scheduler.execute(this::runTasks);
+    }
+  }
+
+  private void runTasks() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - intervalEndNanos >= 0) {
+      intervalEndNanos = nowNanos + INTERVAL_NANOS - Math.floorMod(nowNanos + LEAD_NANOS, INTERVAL_NANOS);
+      intervalTaskCount = 0;
+    }
+    // Tasks that arrive meanwhile wait for the next run, so that they starve no other work.
+    for (int count = tasks.size(); count > 0; count--) {
+      intervalTaskCount++;
+      tasks.remove().run();
+    }
+    if (intervalTaskCount >= MIN_TASKS_PER_POLL) {
+      long delayNanos = Math.max(0, intervalEndNanos - scheduler.getNanoTime());
+      scheduler.schedule(Duration.ofNanos(delayNanos), this::runTasks);
+      return;
+    }
+    isRunScheduled.set(false);
+    if (!tasks.isEmpty()) {
+      requestRun();
+    }
+  }
+}
