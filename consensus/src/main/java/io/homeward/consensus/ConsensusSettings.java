@@ -9,9 +9,9 @@ import java.util.Optional;
  *
  * @param electionTimeout how long a follower waits for its leader before it starts an election. It
  *     grows up to eightfold while timeouts repeat, as on an overloaded machine.
- * @param batchInterval a group proposes one log entry per interval, or two from 16 commands
- *     per interval, unless entries are full. Longer intervals save CPU and fsyncs, and add as much
- *     to a commit.
+ * @param batchInterval a group proposes one log entry per interval, or two from 16 commands per
+ *     interval, unless entries are full. Longer intervals save CPU and fsyncs, and add as much to a
+ *     commit.
  * @param snapshotIntervalBytes the log growth after which a replica takes a snapshot. It bounds the
  *     replay after a restart.
  * @param blockCacheBytes the cache of index blocks, outside the heap, shared by all groups

@@ -31,8 +31,8 @@ final class ProposalQueue<C extends MessageLite, R> {
   static final int FORMAT_VERSION = 1;
 
   /**
-   * An entry costs as much CPU as a dozen commands, so only a group that receives this many per batch
-   * interval proposes twice in each. See journal/raft-batching.md.
+   * An entry costs as much CPU as a dozen commands, so only a group that receives this many per
+   * batch interval proposes twice in each. See journal/raft-batching.md.
    */
   private static final int BUSY_COMMAND_COUNT = 16;
 

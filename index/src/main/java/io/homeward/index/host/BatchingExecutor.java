@@ -14,7 +14,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class BatchingExecutor implements Executor {
   static final long INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Log entries are proposed on whole milliseconds, and a poll just before them delays no write. */
+  /**
+   * Log entries are proposed on whole milliseconds, and a poll just before them delays no write.
+   */
   private static final long LEAD_NANOS = INTERVAL_NANOS / 20;
 
   private static final int MIN_TASKS_PER_POLL = 3;
@@ -48,7 +50,8 @@ final class BatchingExecutor implements Executor {
   private void runTasks() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - intervalEndNanos >= 0) {
-      intervalEndNanos = nowNanos + INTERVAL_NANOS - Math.floorMod(nowNanos + LEAD_NANOS, INTERVAL_NANOS);
+      intervalEndNanos =
+          nowNanos + INTERVAL_NANOS - Math.floorMod(nowNanos + LEAD_NANOS, INTERVAL_NANOS);
       intervalTaskCount = 0;
     }
     // Tasks that arrive meanwhile wait for the next run, so that they starve no other work.

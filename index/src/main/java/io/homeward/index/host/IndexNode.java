@@ -1,6 +1,5 @@
 package io.homeward.index.host;
 
-import java.util.concurrent.Executor;
 import com.google.common.primitives.Ints;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,12 +35,14 @@ public final class IndexNode {
   private static final Logger LOG = LoggerFactory.getLogger(IndexNode.class);
 
   /** A replica, which is opened on its scheduler once any predecessor has stopped. */
-  private record HostedShard(Scheduler scheduler, Executor writeExecutor, CompletableFuture<ShardReplica> replica) {
+  private record HostedShard(
+      Scheduler scheduler, Executor writeExecutor, CompletableFuture<ShardReplica> replica) {
     <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
       return call(operation, scheduler);
     }
 
-    <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation, Executor executor) {
+    <T> CompletableFuture<T> call(
+        Function<ShardReplica, CompletableFuture<T>> operation, Executor executor) {
       return scheduler.isCurrentThread() && replica.isDone()
           ? replica.thenCompose(operation)
           : replica.thenComposeAsync(operation, executor);
@@ -145,7 +147,9 @@ public final class IndexNode {
                   Envelope.of(response.setLeader(replica.getLeaderHint()).build()));
     }
     CompletableFuture<Envelope<ShardResponse>> response =
-        shard.call(replica -> replica.handleRequest(request), request.getCommand().hasWrite() ? shard.writeExecutor() : shard.scheduler());
+        shard.call(
+            replica -> replica.handleRequest(request),
+            request.getCommand().hasWrite() ? shard.writeExecutor() : shard.scheduler());
     return request.getQuery().hasLookup()
         ? response.thenCompose(answer -> lookups.enrichResponse(request, answer))
         : response;

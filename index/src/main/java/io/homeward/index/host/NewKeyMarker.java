@@ -1,6 +1,5 @@
 package io.homeward.index.host;
 
-import java.io.UncheckedIOException;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.homeward.cluster.ClusterView;
@@ -13,6 +12,7 @@ import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Write;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -78,7 +78,8 @@ final class NewKeyMarker {
     try {
       return !ShardQueries.hasObject(group.getLocalState(), bucketId, key);
     } catch (UncheckedIOException _) {
-      // The store has reported the failure, so the replica stops and the next leader gets the write.
+      // The store has reported the failure, so the replica stops and the next leader gets the
+      // write.
       return false;
     }
   }

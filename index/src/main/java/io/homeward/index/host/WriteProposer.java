@@ -47,7 +47,11 @@ final class WriteProposer {
   private final ReplicatedGroup<Command, CommandResult> group;
   private final NewKeyMarker newKeys;
 
-  WriteProposer(int shardId, ShardLoop loop, ReplicatedGroup<Command, CommandResult> group, NewKeyMarker newKeys) {
+  WriteProposer(
+      int shardId,
+      ShardLoop loop,
+      ReplicatedGroup<Command, CommandResult> group,
+      NewKeyMarker newKeys) {
     this.newKeys = newKeys;
     this.shardId = shardId;
     this.loop = loop;

@@ -33,7 +33,8 @@ final class ObjectTable {
     this.ownership = ownership;
   }
 
-  CommandResult putObject(KeyValueBatch batch, long nowMillis, long bucketId, PutObject put, boolean isNewKey) {
+  CommandResult putObject(
+      KeyValueBatch batch, long nowMillis, long bucketId, PutObject put, boolean isNewKey) {
     var row = ObjectRow.newBuilder().setInfo(put.getInfo());
     List<SegmentRow> segments = new ArrayList<>();
     if (put.getFragmentsCount() <= MAX_INLINE_FRAGMENT_COUNT) {
@@ -44,7 +45,10 @@ final class ObjectTable {
       }
     }
     byte[] rowKey = RowKeys.createObjectKey(bucketId, put.getKey());
-    ObjectInfo info = isNewKey ? storeVersion(batch, nowMillis, rowKey, row, segments) : replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments);
+    ObjectInfo info =
+        isNewKey
+            ? storeVersion(batch, nowMillis, rowKey, row, segments)
+            : replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments);
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder()
         .setVersion(info.getVersion())
@@ -78,7 +82,12 @@ final class ObjectTable {
     return storeVersion(batch, modifiedMillis, rowKey, row, segments);
   }
 
-  private ObjectInfo storeVersion(KeyValueBatch batch, long modifiedMillis, byte[] rowKey, ObjectRow.Builder row, List<SegmentRow> segments) {
+  private ObjectInfo storeVersion(
+      KeyValueBatch batch,
+      long modifiedMillis,
+      byte[] rowKey,
+      ObjectRow.Builder row,
+      List<SegmentRow> segments) {
     long version = numbers.allocateNumber(batch);
     long offset = 0;
     for (int index = 0; index < segments.size(); index++) {

@@ -95,7 +95,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   }
 
   /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
-  private CommandResult applyWriteOnce(KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
+  private CommandResult applyWriteOnce(
+      KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
     ResultRow last = results.findRowNotBefore(batch, write);
     if (last != null) {
       if (WriteResults.compareWrite(write, last.getIncarnation(), last.getSequence()) == 0) {
@@ -116,7 +117,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     return result;
   }
 
-  private CommandResult applyWrite(KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
+  private CommandResult applyWrite(
+      KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
     fences.checkSession(write.getSessionId());
     // Entries are logged in the order of (term, stamp). So a write that passes this check precedes
     // every write that began after its gateway stopped waiting.
@@ -131,7 +133,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     long nowMillis = context.epochMillis();
     fences.checkAccess(bucketId, write.getMapVersion());
     return switch (write.getMutationCase()) {
-      case PUT_OBJECT -> objects.putObject(batch, nowMillis, bucketId, write.getPutObject(), isNewKey);
+      case PUT_OBJECT ->
+          objects.putObject(batch, nowMillis, bucketId, write.getPutObject(), isNewKey);
       case DELETE_OBJECTS -> objects.deleteObjects(batch, bucketId, write.getDeleteObjects());
       case CREATE_UPLOAD ->
           uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());

@@ -6,10 +6,10 @@ import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.extents.SessionIds;
 import io.homeward.index.IndexClient;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.ShardedIndexClient;
-import io.homeward.extents.SessionIds;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
@@ -30,7 +30,8 @@ final class BenchmarkGateway {
   BenchmarkGateway(int nodeId, BenchmarkNetwork network, ClusterView view, MeterRegistry meters) {
     var loops = new EventLoops("gateway", 1);
     scheduler = loops.getScheduler(0);
-    RpcClient rpc = network.startNode(nodeId, "usw", loops, meters).getClient(loops.getScheduler(0));
+    RpcClient rpc =
+        network.startNode(nodeId, "usw", loops, meters).getClient(loops.getScheduler(0));
     var router = new IndexRouter(new ObservingClient(rpc), view, new InMemoryClusterHealth());
     client = new ShardedIndexClient(router, meters);
     sessionId = SessionIds.create(nodeId, (int) (System.currentTimeMillis() / 1000));

@@ -29,7 +29,9 @@ record BenchmarkNetwork(CertificateAuthority authority, List<String> hosts, int 
     var credentials =
         new PemCredentials(Files.readString(certificate), Files.readString(privateKey));
     return new BenchmarkNetwork(
-        new CertificateAuthority(credentials), List.of(hosts), Integer.getInteger("basePort", 9100));
+        new CertificateAuthority(credentials),
+        List.of(hosts),
+        Integer.getInteger("basePort", 9100));
   }
 
   RpcNode startNode(int nodeId, String region, EventLoops loops, MeterRegistry meters) {
@@ -37,11 +39,14 @@ record BenchmarkNetwork(CertificateAuthority authority, List<String> hosts, int 
         new NodeTls(
             authority.getCredentials().certificate(),
             authority.issueNodeCertificate(nodeId, List.of("localhost")));
-    var address = new InetSocketAddress(hosts.size() == 1 ? hosts.getFirst() : "0.0.0.0", basePort + nodeId);
+    var address =
+        new InetSocketAddress(hosts.size() == 1 ? hosts.getFirst() : "0.0.0.0", basePort + nodeId);
     var rpc =
         new RpcNode(
             new RpcNodeOptions(nodeId, region, address, Optional.empty(), tls),
-            id -> Optional.of(new Peer(id, id == nodeId ? region : "sin", getHost(id), basePort + id)),
+            id ->
+                Optional.of(
+                    new Peer(id, id == nodeId ? region : "sin", getHost(id), basePort + id)),
             loops,
             meters);
     rpc.start();

@@ -49,7 +49,12 @@ final class BenchmarkNode implements AutoCloseable {
   private final IndexNode indexNode;
   private final IndexClient client;
 
-  BenchmarkNode(int nodeId, Path directory, BenchmarkNetwork network, ClusterView view, MeterRegistry meters) {
+  BenchmarkNode(
+      int nodeId,
+      Path directory,
+      BenchmarkNetwork network,
+      ClusterView view,
+      MeterRegistry meters) {
     var health = new InMemoryClusterHealth();
     rpc = network.startNode(nodeId, "sin", networkLoops, meters);
     rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));

@@ -47,7 +47,9 @@ final class CommitCostBenchmark {
     }
   }
 
-  /** The times of one phase's commits, from their scheduled start, and of their part in the index. */
+  /**
+   * The times of one phase's commits, from their scheduled start, and of their part in the index.
+   */
   private record Samples(int[] totalMicros, int[] indexMicros, CountDownLatch pendingCommits) {
     Samples(int count) {
       this(new int[count], new int[count], new CountDownLatch(count));
@@ -60,7 +62,8 @@ final class CommitCostBenchmark {
       Arrays.stream(totalMicros).forEach(totals::recordValue);
       Arrays.stream(indexMicros).forEach(indexTimes::recordValue);
       long limit = totals.lowestEquivalentValue(totals.getValueAtPercentile(99));
-      int[] slowest = IntStream.range(0, totalMicros.length).filter(i -> totalMicros[i] >= limit).toArray();
+      int[] slowest =
+          IntStream.range(0, totalMicros.length).filter(i -> totalMicros[i] >= limit).toArray();
       return "  commit %s failures=%d%n  in_index %s%n  slowest_percent mean=%.1f in_index=%.1f"
           .formatted(
               PhaseMeters.formatMillis(totals),
@@ -102,7 +105,8 @@ final class CommitCostBenchmark {
     }
     List<String> reports = measurePhases(meters, start, phases);
     for (int index = 0; index < phases.size(); index++) {
-      System.out.printf("phase=%d rate=%d%n%s%n", index + 1, phases.get(index).rate(), reports.get(index));
+      System.out.printf(
+          "phase=%d rate=%d%n%s%n", index + 1, phases.get(index).rate(), reports.get(index));
       if (!samples.isEmpty()) {
         System.out.println(samples.get(index).awaitReport());
       }
@@ -131,7 +135,8 @@ final class CommitCostBenchmark {
     while (Instant.now().isBefore(end)) {
       for (int shardId = 1; shardId <= BenchmarkNode.SHARD_COUNT; shardId++) {
         if (node.hasState(shardId, State.LEADER)) {
-          node.transferLeadership(shardId, 1 + (shardId - 1) % Integer.getInteger("leaderCount", INDEX_NODE_COUNT));
+          node.transferLeadership(
+              shardId, 1 + (shardId - 1) % Integer.getInteger("leaderCount", INDEX_NODE_COUNT));
         }
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
@@ -156,7 +161,9 @@ final class CommitCostBenchmark {
                 (indexMicros, failure) -> {
                   samples.indexMicros()[index] = failure == null ? indexMicros : 0;
                   samples.totalMicros()[index] =
-                      failure == null ? (int) ((System.nanoTime() - dueNanos) / 1000) : FAILURE_MICROS;
+                      failure == null
+                          ? (int) ((System.nanoTime() - dueNanos) / 1000)
+                          : FAILURE_MICROS;
                   samples.pendingCommits().countDown();
                 });
       }

@@ -81,7 +81,8 @@ final class PhaseMeters extends SimpleMeterRegistry {
       for (Path thread : threads) {
         try {
           String name = Files.readString(thread.resolve("comm")).replaceAll("[-#\\d\\s]+$| ", "");
-          long nanos = Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+          long nanos =
+              Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
           coresByName.merge(name, takeIncrease(thread, nanos) / 1e9 / seconds, Double::sum);
         } catch (IOException _) {
           // The thread has ended. The process's total includes it.

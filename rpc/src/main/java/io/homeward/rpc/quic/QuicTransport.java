@@ -40,8 +40,8 @@ public final class QuicTransport implements AutoCloseable {
   public static final String PATH_GAUGE_NAME = "homeward.quic.paths";
 
   /**
-   * Under load, requests wait up to this long to share a datagram. Responses never wait, since those
-   * of one log entry come together.
+   * Under load, requests wait up to this long to share a datagram. Responses never wait, since
+   * those of one log entry come together.
    */
   private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
