@@ -2,10 +2,13 @@ package io.homeward.consensus.disk;
 
 import io.homeward.consensus.ConsensusSettings;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -39,7 +42,7 @@ final class RocksResources implements AutoCloseable {
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     logPartitioner = new SstPartitionerFixedPrefixFactory(GroupLog.PREFIX_LENGTH);
     logOptions =
-        createCommonOptions()
+        setCommonOptions(new Options())
             .setWriteBufferSize(LOG_WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(8)
             // Every flush spans all groups, so its compaction rewrites the whole next level. With
@@ -56,9 +59,13 @@ final class RocksResources implements AutoCloseable {
             .setAllowConcurrentMemtableWrite(false)
             .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(blockCache));
     rowOptions =
-        createCommonOptions()
-            .setWriteBufferSize(settings.writeBufferBytes())
-            .setMaxWriteBufferNumber(4)
+        setCommonOptions(createOptionsWithInsertHints())
+            // Small memtables take inserts faster, and large flushes need less compaction. Every
+            // replica compacts, but only the leader reads. See journal/commit-path.md.
+            .setWriteBufferSize(settings.writeBufferBytes() / 2)
+            .setMaxWriteBufferNumber(8)
+            .setMinWriteBufferNumberToMerge(4)
+            .setLevel0FileNumCompactionTrigger(8)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -87,8 +94,19 @@ final class RocksResources implements AutoCloseable {
     return rowOptions;
   }
 
-  private static Options createCommonOptions() {
-    return new Options()
+  /** An insert then starts at the previous one with the same table byte and first number. */
+  private static Options createOptionsWithInsertHints() {
+    // The Java API has no setter for it.
+    var properties = new Properties();
+    properties.put("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.9");
+    try (var database = new DBOptions();
+        var family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      return new Options(database, family).setAllowConcurrentMemtableWrite(false);
+    }
+  }
+
+  private static Options setCommonOptions(Options options) {
+    return options
         .setCreateIfMissing(true)
         .setAllowFAllocate(false)
         .setBytesPerSync(WRITE_BACK_BYTES)
