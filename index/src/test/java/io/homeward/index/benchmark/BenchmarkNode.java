@@ -25,6 +25,7 @@ import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,7 @@ final class BenchmarkNode implements AutoCloseable {
               group.addLeadershipListener(
                   leadership -> {
                     if (leadership.isLeader()) {
-                      System.err.println("elected shardId=" + shardId);
+                      System.err.println("elected shardId=" + shardId + " at " + Instant.now());
                     }
                   });
               replicasByShardId.put(shardId, new Replica(scheduler, group));
