@@ -1,5 +1,6 @@
 package io.homeward.index;
 
+import java.util.concurrent.Future;
 import static io.homeward.index.SimulatedIndex.BUCKET;
 import static io.homeward.index.SimulatedIndex.hash;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,31 +52,36 @@ class NewKeyTest {
   void conditionalPutSeesPendingPut() {
     client.startPut(client.createPut("key", "first"));
 
-    assertConditionalPutFails();
+    cluster.assertStatus(putIfAbsent("key"), IndexStatus.INDEX_STATUS_PRECONDITION_FAILED);
   }
 
   @Test
-  void conditionalPutSeesPendingCompletion() {
-    String uploadId =
-        scheduler
-            .await(
-                client.index.createUpload(
-                    client.sessionId, BUCKET, UploadInfo.newBuilder().setKey("key").build()))
-            .getUploadId();
-    var part = PartInfo.newBuilder().setPartNumber(1).setSize(1).setMd5(hash("part"));
-    var put = PutPart.newBuilder().setKey("key").setUploadId(uploadId).setPart(part);
-    put.addFragments(client.allocateFragment(1));
-    scheduler.await(client.index.putPart(client.sessionId, BUCKET, put.build()).answer());
-    var completion = UploadCompletion.newBuilder().setUploadId(uploadId);
-    completion.addPartsBuilder().setPartNumber(1).setMd5(part.getMd5());
-    client.index.completeUpload(client.sessionId, BUCKET, "key", completion.build());
+  void onlyOneOfAConditionalCompletionAndAConditionalPutSucceeds() {
+    for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
+      String key = "key" + delayMicros;
+      CompletableFuture<ObjectInfo> completion = completeIfAbsent(key);
+      scheduler.runFor(Duration.ofNanos(1000L * delayMicros));
+      CompletableFuture<ObjectInfo> put = putIfAbsent(key);
+      scheduler.runFor(Duration.ofSeconds(1));
 
-    assertConditionalPutFails();
+      assertThat(List.of(completion.state(), put.state()))
+          .containsExactlyInAnyOrder(Future.State.SUCCESS, Future.State.FAILED);
+    }
   }
 
-  private void assertConditionalPutFails() {
-    cluster.assertStatus(
-        client.startPut(client.createPut("key", "second").setCondition(IF_ABSENT)).answer(),
-        IndexStatus.INDEX_STATUS_PRECONDITION_FAILED);
+  private CompletableFuture<ObjectInfo> putIfAbsent(String key) {
+    return client.startPut(client.createPut(key, "second").setCondition(IF_ABSENT)).answer();
+  }
+
+  private CompletableFuture<ObjectInfo> completeIfAbsent(String key) {
+    var upload = UploadInfo.newBuilder().setKey(key).build();
+    String uploadId = scheduler.await(client.index.createUpload(client.sessionId, BUCKET, upload)).getUploadId();
+    var part = PartInfo.newBuilder().setPartNumber(1).setSize(1).setMd5(hash("part"));
+    var put = PutPart.newBuilder().setKey(key).setUploadId(uploadId).setPart(part);
+    put.addFragments(client.allocateFragment(1));
+    scheduler.await(client.index.putPart(client.sessionId, BUCKET, put.build()).answer());
+    var completion = UploadCompletion.newBuilder().setUploadId(uploadId).setCondition(IF_ABSENT);
+    completion.addPartsBuilder().setPartNumber(1).setMd5(part.getMd5());
+    return client.index.completeUpload(client.sessionId, BUCKET, key, completion.build());
   }
 }

@@ -45,10 +45,8 @@ final class ObjectTable {
       }
     }
     byte[] rowKey = RowKeys.createObjectKey(bucketId, put.getKey());
-    ObjectInfo info =
-        isNewKey
-            ? storeVersion(batch, nowMillis, rowKey, row, segments)
-            : replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments);
+    ObjectRow previous = isNewKey ? null : Rows.findRow(batch, ObjectRow.parser(), rowKey);
+    ObjectInfo info = replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments, previous);
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder()
         .setVersion(info.getVersion())
@@ -65,6 +63,10 @@ final class ObjectTable {
       ObjectRow.Builder row,
       List<SegmentRow> segments) {
     ObjectRow previous = Rows.findRow(batch, ObjectRow.parser(), rowKey);
+    return replaceVersion(batch, nowMillis, rowKey, condition, row, segments, previous);
+  }
+
+  private ObjectInfo replaceVersion(KeyValueBatch batch, long nowMillis, byte[] rowKey, WriteCondition condition, ObjectRow.Builder row, List<SegmentRow> segments, @Nullable ObjectRow previous) {
     IndexStatus status = evaluateCondition(condition, previous);
     if (status != IndexStatus.INDEX_STATUS_OK) {
       throw new IndexException(
@@ -79,15 +81,6 @@ final class ObjectTable {
       // A new leader's wall clock may be behind, and If-Modified-Since relies on the order.
       modifiedMillis = Math.max(nowMillis, previous.getInfo().getLastModifiedMillis());
     }
-    return storeVersion(batch, modifiedMillis, rowKey, row, segments);
-  }
-
-  private ObjectInfo storeVersion(
-      KeyValueBatch batch,
-      long modifiedMillis,
-      byte[] rowKey,
-      ObjectRow.Builder row,
-      List<SegmentRow> segments) {
     long version = numbers.allocateNumber(batch);
     long offset = 0;
     for (int index = 0; index < segments.size(); index++) {
