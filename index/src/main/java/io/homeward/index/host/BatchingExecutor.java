@@ -1,5 +1,6 @@
 package io.homeward.index.host;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
 import java.util.Queue;
@@ -21,8 +22,15 @@ final class BatchingExecutor implements Executor {
 
   private static final int MIN_TASKS_PER_POLL = 3;
 
+  /** Between two runs the scheduler finishes the writes that it has begun. */
+  static final int MAX_TASKS_PER_RUN = 256;
+
+  /** About a second of a leader's work, so that accepted writes meet their deadlines. */
+  static final int MAX_TASK_COUNT = 32_768;
+
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger taskCount = new AtomicInteger();
   private final AtomicBoolean isRunScheduled = new AtomicBoolean();
 
   // Only the scheduler uses the remaining fields.
@@ -34,10 +42,15 @@ final class BatchingExecutor implements Executor {
     intervalEndNanos = scheduler.getNanoTime();
   }
 
+  boolean isFull() {
+    return taskCount.get() >= MAX_TASK_COUNT;
+  }
+
   /** {@code task} must not throw. */
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
+    taskCount.incrementAndGet();
     requestRun();
   }
 
@@ -54,18 +67,19 @@ final class BatchingExecutor implements Executor {
           nowNanos + INTERVAL_NANOS - Math.floorMod(nowNanos + LEAD_NANOS, INTERVAL_NANOS);
       intervalTaskCount = 0;
     }
-    // Tasks that arrive meanwhile wait for the next run, so that they starve no other work.
-    for (int count = tasks.size(); count > 0; count--) {
-      intervalTaskCount++;
+    int runCount = Math.min(taskCount.get(), MAX_TASKS_PER_RUN);
+    for (int index = 0; index < runCount; index++) {
       tasks.remove().run();
     }
-    if (intervalTaskCount >= MIN_TASKS_PER_POLL) {
+    taskCount.addAndGet(-runCount);
+    intervalTaskCount += runCount;
+    if (runCount < MAX_TASKS_PER_RUN && intervalTaskCount >= MIN_TASKS_PER_POLL) {
       long delayNanos = Math.max(0, intervalEndNanos - scheduler.getNanoTime());
       scheduler.schedule(Duration.ofNanos(delayNanos), this::runTasks);
       return;
     }
     isRunScheduled.set(false);
-    if (!tasks.isEmpty()) {
+    if (taskCount.get() > 0) {
       requestRun();
     }
   }

@@ -36,7 +36,7 @@ public final class IndexNode {
 
   /** A replica, which is opened on its scheduler once any predecessor has stopped. */
   private record HostedShard(
-      Scheduler scheduler, Executor writeExecutor, CompletableFuture<ShardReplica> replica) {
+      Scheduler scheduler, BatchingExecutor writeExecutor, CompletableFuture<ShardReplica> replica) {
     <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
       return call(operation, scheduler);
     }
@@ -127,7 +127,7 @@ public final class IndexNode {
   private CompletableFuture<Envelope<ShardResponse>> callShard(
       ShardRequest request, LoopDelays delays) {
     HostedShard shard = shardsById.get(request.getShardId());
-    if (shard == null) {
+    if (shard == null || (request.getCommand().hasWrite() && shard.writeExecutor().isFull())) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
     }
     long arrivalNanos = scheduler.getNanoTime();

@@ -1,5 +1,7 @@
 package io.homeward.index.host;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.testkit.SimulatedScheduler;
@@ -25,6 +27,20 @@ class BatchingExecutorTest {
             each -> each.startedNanos() - each.submittedNanos() <= BatchingExecutor.INTERVAL_NANOS);
     assertThat(frequent.stream().map(Execution::startedNanos).distinct()).hasSizeLessThan(110);
     assertThat(rare).hasSize(100).allMatch(each -> each.startedNanos() == each.submittedNanos());
+  }
+
+  @Test
+  void backlogIsBoundedAndStarvesNoOtherTask() {
+    var runCount = new AtomicInteger();
+    while (!executor.isFull()) {
+      executor.execute(runCount::incrementAndGet);
+    }
+
+    assertThat(scheduler.await(CompletableFuture.supplyAsync(runCount::get, scheduler)))
+        .isEqualTo(BatchingExecutor.MAX_TASKS_PER_RUN);
+    scheduler.runFor(Duration.ofNanos(1));
+    assertThat(runCount).hasValue(BatchingExecutor.MAX_TASK_COUNT);
+    assertThat(executor.isFull()).isFalse();
   }
 
   private List<Execution> submitTasks(int count, Duration gap) {
