@@ -36,7 +36,13 @@ final class WriteProposer {
   /** How long before its deadline a write stops waiting for repair, so that the refusal arrives. */
   private static final long REFUSAL_MARGIN_MILLIS = Deadlines.INDEX_REQUEST.toMillis() / 5;
 
-  private record WriteId(long sessionId, long sequence) {}
+  private record WriteId(long sessionId, long sequence) {
+    /** The default hash collides, since sessions and sequences are both dense. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(sessionId * 0x9E3779B97F4A7C15L + sequence);
+    }
+  }
 
   /** A duplicate of a write in progress shares its log entry. */
   private final Map<WriteId, CompletableFuture<CommandResult>> proposalsById = new HashMap<>();

@@ -14,23 +14,31 @@ import org.jspecify.annotations.Nullable;
  * so the identities of those writes are also held in memory.
  */
 final class WriteResults {
-  private static final int MAX_CACHED_SLOT_COUNT = 1 << 16;
+  /** Higher request slots are used only in an overload, and then cost a read. */
+  private static final int MAX_CACHED_SLOT_COUNT = 4096;
 
-  private static final class WriteId {
-    int incarnation;
-    long sequence;
+  /** The latest sequence in each request slot of one session, or 0 if it is not known. */
+  private static final class SessionSlots {
+    final int incarnation;
+    long[] sequences = new long[0];
+
+    SessionSlots(int incarnation) {
+      this.incarnation = incarnation;
+    }
   }
 
-  private final Map<Long, WriteId> lastWritesBySlot = new HashMap<>();
+  private final Map<Integer, SessionSlots> sessionsByGatewaySlot = new HashMap<>();
 
   void clearCache() {
-    lastWritesBySlot.clear();
+    sessionsByGatewaySlot.clear();
   }
 
   /** Returns the slot's row if that belongs to {@code write} or to a later one. */
   @Nullable ResultRow findRowNotBefore(KeyValueBatch batch, Write write) {
-    WriteId last = lastWritesBySlot.get(getCacheKey(write));
-    if (last != null && compareWrite(write, last.incarnation, last.sequence) > 0) {
+    SessionSlots session = getSession(write);
+    int slot = write.getRequestSlot();
+    long lastSequence = slot >= 0 && slot < session.sequences.length ? session.sequences[slot] : 0;
+    if (lastSequence > 0 && write.getSequence() > lastSequence) {
       return null;
     }
     ResultRow row = Rows.findRow(batch, ResultRow.parser(), createRowKey(write));
@@ -40,13 +48,13 @@ final class WriteResults {
   }
 
   void putResult(KeyValueBatch batch, Write write, CommandResult result) {
-    if (lastWritesBySlot.size() >= MAX_CACHED_SLOT_COUNT) {
-      clearCache();
+    SessionSlots session = getSession(write);
+    int slot = write.getRequestSlot();
+    if (slot >= 0 && slot < MAX_CACHED_SLOT_COUNT) {
+      session.sequences = Longs.ensureCapacity(session.sequences, slot + 1, slot / 2);
+      session.sequences[slot] = write.getSequence();
     }
-    WriteId last = lastWritesBySlot.computeIfAbsent(getCacheKey(write), _ -> new WriteId());
-    last.incarnation = SessionIds.getIncarnation(write.getSessionId());
-    last.sequence = write.getSequence();
-    var row = ResultRow.newBuilder().setIncarnation(last.incarnation).setSequence(last.sequence);
+    var row = ResultRow.newBuilder().setIncarnation(session.incarnation).setSequence(write.getSequence());
     batch.put(createRowKey(write), row.setResult(result).build().toByteArray());
   }
 
@@ -62,9 +70,12 @@ final class WriteResults {
     return (long) SessionIds.getSlot(write.getSessionId()) << Integer.SIZE | write.getRequestSlot();
   }
 
-  /** Permutes the slots, because {@link Long#hashCode} would fold their two small halves. */
-  private static long getCacheKey(Write write) {
-    return getSlot(write) * 0x9E3779B97F4A7C15L;
+  /** The sessions of a gateway slot share their rows, so one session evicts another. */
+  private SessionSlots getSession(Write write) {
+    int incarnation = SessionIds.getIncarnation(write.getSessionId());
+    return sessionsByGatewaySlot.compute(
+        SessionIds.getSlot(write.getSessionId()),
+        (_, known) -> known != null && known.incarnation == incarnation ? known : new SessionSlots(incarnation));
   }
 
   private static byte[] createRowKey(Write write) {
