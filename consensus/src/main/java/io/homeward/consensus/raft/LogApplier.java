@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class LogApplier<C extends MessageLite, R> {
   private static final byte[] APPLIED_STATE_KEY = {Keys.RESERVED_PREFIX};
   private static final int FORMAT_VERSION = 1;
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
 
   private record ParsedEntry<C extends MessageLite, R>(
       EntryContext context,
