@@ -1,12 +1,12 @@
 package io.homeward.index.host;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs tasks on a scheduler, in order. While they are frequent the scheduler polls for them once a

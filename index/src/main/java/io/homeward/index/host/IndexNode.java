@@ -36,7 +36,9 @@ public final class IndexNode {
 
   /** A replica, which is opened on its scheduler once any predecessor has stopped. */
   private record HostedShard(
-      Scheduler scheduler, BatchingExecutor writeExecutor, CompletableFuture<ShardReplica> replica) {
+      Scheduler scheduler,
+      BatchingExecutor writeExecutor,
+      CompletableFuture<ShardReplica> replica) {
     <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
       return call(operation, scheduler);
     }

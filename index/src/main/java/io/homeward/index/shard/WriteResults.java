@@ -1,5 +1,6 @@
 package io.homeward.index.shard;
 
+import com.google.common.primitives.Longs;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.extents.SessionIds;
 import io.homeward.protocol.index.CommandResult;
@@ -54,7 +55,8 @@ final class WriteResults {
       session.sequences = Longs.ensureCapacity(session.sequences, slot + 1, slot / 2);
       session.sequences[slot] = write.getSequence();
     }
-    var row = ResultRow.newBuilder().setIncarnation(session.incarnation).setSequence(write.getSequence());
+    var row =
+        ResultRow.newBuilder().setIncarnation(session.incarnation).setSequence(write.getSequence());
     batch.put(createRowKey(write), row.setResult(result).build().toByteArray());
   }
 
@@ -75,7 +77,10 @@ final class WriteResults {
     int incarnation = SessionIds.getIncarnation(write.getSessionId());
     return sessionsByGatewaySlot.compute(
         SessionIds.getSlot(write.getSessionId()),
-        (_, known) -> known != null && known.incarnation == incarnation ? known : new SessionSlots(incarnation));
+        (_, known) ->
+            known != null && known.incarnation == incarnation
+                ? known
+                : new SessionSlots(incarnation));
   }
 
   private static byte[] createRowKey(Write write) {
