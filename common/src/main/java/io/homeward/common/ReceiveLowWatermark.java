@@ -36,4 +36,14 @@ public final class ReceiveLowWatermark {
       channel.config().setOption(SO_RCVLOWAT, newBytes);
     }
   }
+
+  /**
+   * Makes a channel that is about to connect offer a window of about {@code sizeBytes}, not 64 KiB.
+   * Linux enlarges the receive buffer to hold the watermark, and keeps tuning it afterwards, which
+   * SO_RCVBUF would end.
+   */
+  public static void enlargeInitialWindow(Channel channel, int sizeBytes) {
+    channel.config().setOption(SO_RCVLOWAT, sizeBytes);
+    channel.config().setOption(SO_RCVLOWAT, 1);
+  }
 }

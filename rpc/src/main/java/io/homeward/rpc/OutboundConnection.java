@@ -3,6 +3,7 @@ package io.homeward.rpc;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.EventLoops;
+import io.homeward.common.ReceiveLowWatermark;
 import io.homeward.protocol.rpc.Hello;
 import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.RpcException.Reason;
@@ -14,6 +15,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 /** One connection to another node, and the calls that wait on it. Used only on its event loop. */
 final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  /** The first response of a distant node need then not wait a round trip for a window update. */
+  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
 
   /** A new connection recovers sooner than one whose retransmission timer has backed off. */
   private static final int MAX_SILENT_CHECKS = 6;
@@ -78,7 +83,16 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .localAddress(
                 simulator.isPresent() ? LinkPreamble.getSourceAddress(node.getPort()) : null)
-            .handler(decoder)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel unconnected) {
+                    if (trafficClass.isPaced() && !peer.region().equals(options.region())) {
+                      ReceiveLowWatermark.enlargeInitialWindow(unconnected, INITIAL_WINDOW_BYTES);
+                    }
+                    unconnected.pipeline().addLast(decoder);
+                  }
+                })
             .connect(
                 simulator.orElseGet(
                     () -> InetSocketAddress.createUnresolved(peer.host(), peer.port())));
