@@ -4,9 +4,15 @@ import static io.homeward.index.SimulatedIndex.BUCKET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.index.SimulatedIndex.Client;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.ScanRequest;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ListedObject;
+import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
@@ -57,6 +63,34 @@ class ListingTest {
 
     assertThat(page.getObjectsCount()).isEqualTo(1000);
     assertThat(page.getNextStartAfter()).isEqualTo(keys.get(999));
+  }
+
+  /** A gateway of release 0.1.0 does not ask for packed objects. */
+  @Test
+  void listsEveryFieldButMetadataInBothEncodings() {
+    List<ListedObject> expected = new ArrayList<>();
+    for (String key : List.of("clips/😀", "clips/😁", "clips/😁/thumbnail")) {
+      PutObject.Builder put = client.createPut(key, key);
+      put.getInfoBuilder().getChecksumBuilder().setValue(SimulatedIndex.hash(key));
+      if (!expected.isEmpty()) {
+        put.getInfoBuilder()
+            .getMetadataBuilder()
+            .setContentType("x".repeat(300 * (expected.size() - 1)));
+      }
+      ObjectInfo info = scheduler.await(client.startPut(put).answer());
+      expected.add(
+          ListedObject.newBuilder().setKey(key).setInfo(info.toBuilder().clearMetadata()).build());
+    }
+    var query = ListQuery.newBuilder().setMaxEntryCount(10).build();
+    var unpacked =
+        Query.newBuilder()
+            .setBucketId(BUCKET.bucketId())
+            .setMapVersion(BUCKET.mapVersion())
+            .setList(ScanRequest.newBuilder().setQuery(query));
+
+    assertThat(listPage(query).getObjectsList()).isEqualTo(expected);
+    assertThat(scheduler.await(client.router.runQuery(1, unpacked)).getPage().getObjectsList())
+        .isEqualTo(expected);
   }
 
   @Test

@@ -82,12 +82,13 @@ class ReadPathTest {
   }
 
   @Test
-  void attachesTheSourceOfACopyOnlyAsAWhole() {
+  void attachesFewerBytesIfTheWholeDoesNotFit() {
     client.put("key", "value");
-    LookupRequest.Builder request = createLookup().setInlinesOnlyWhole(true);
+    LookupRequest.Builder request = createLookup().setMaxPartialInlineBytes(2);
 
     assertThat(countInlineBytes(request.setMaxInlineBytes(5))).isEqualTo(5);
-    assertThat(countInlineBytes(request.setMaxInlineBytes(4))).isZero();
+    assertThat(countInlineBytes(request.setMaxInlineBytes(4))).isEqualTo(2);
+    assertThat(countInlineBytes(request.setMaxPartialInlineBytes(0))).isZero();
   }
 
   private static LookupRequest.Builder createLookup() {

@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadService {
   private static final int MAX_INLINE_BYTES = 256 << 10;
+
+  /** A longer object needs a second round trip, which starts only when the reply has arrived. */
+  private static final int MAX_PARTIAL_INLINE_BYTES = 48 << 10;
+
   private static final int MAX_INLINE_SOURCE_BYTES = 1 << 20;
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
 
@@ -97,7 +101,7 @@ public final class ReadService {
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
                   .setMaxInlineBytes(isWholeInlined ? MAX_INLINE_SOURCE_BYTES : firstByteCount)
-                  .setInlinesOnlyWhole(isWholeInlined)
+                  .setMaxPartialInlineBytes(isWholeInlined ? 0 : MAX_PARTIAL_INLINE_BYTES)
                   .setReaderRegion(context.region())
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();

@@ -9,6 +9,7 @@ import io.homeward.index.IndexClient;
 import io.homeward.index.IndexException;
 import io.homeward.index.IndexQueue;
 import io.homeward.index.KeyHash;
+import io.homeward.index.PackedObjects;
 import io.homeward.index.PendingWrite;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AbortUpload;
@@ -220,8 +221,15 @@ public final class ShardedIndexClient implements IndexClient {
     List<Shard> shards = getSnapshot().getShards(bucket.homeRegion());
     int shardId = shards.get(Math.floorMod(listingCount++, shards.size())).getId();
     return router
-        .runQuery(shardId, createQuery(bucket).setList(scan), createDeadlineNanos(bucket))
-        .thenApply(QueryResult::getPage);
+        .runQuery(
+            shardId,
+            createQuery(bucket).setList(scan.setPacksObjects(true)),
+            createDeadlineNanos(bucket))
+        .thenApply(
+            result ->
+                result.getPage().toBuilder()
+                    .addAllObjects(PackedObjects.decodeObjects(result.getPackedObjects()))
+                    .build());
   }
 
   private PendingWrite<CommandResult> submitWrite(

@@ -1,20 +1,25 @@
 package io.homeward.index.host;
 
-import com.google.common.collect.Iterables;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.homeward.common.Futures;
+import io.homeward.index.PackedObjects;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ScanEntry;
 import io.homeward.protocol.index.ScanRequest;
 import io.homeward.protocol.index.ScanResult;
+import io.homeward.protocol.index.ScannedObject;
 import io.homeward.protocol.object.ListPage;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,21 +31,28 @@ import java.util.concurrent.CompletableFuture;
 final class ListingMerge {
   static final int MAX_ENTRY_COUNT = 1000;
 
-  /** The position of an entry: its key or common prefix in UTF-8, and any upload id. */
-  private record Position(ByteString name, String uploadId) {}
+  /** {@code name} is the key or the common prefix, in UTF-8. */
+  @SuppressWarnings("ArrayRecordComponent") // Only ORDER compares entries.
+  private record Entry(byte[] name, ScanEntry scanned) {
+    String getUploadId() {
+      return scanned.getUpload().getUploadId();
+    }
+  }
 
-  private static final Comparator<Position> ORDER =
-      Comparator.comparing(Position::name, ByteString.unsignedLexicographicalComparator())
-          .thenComparing(Position::uploadId);
+  private static final Comparator<Entry> ORDER =
+      (first, second) -> {
+        int order = Arrays.compareUnsigned(first.name(), second.name());
+        return order != 0 ? order : first.getUploadId().compareTo(second.getUploadId());
+      };
 
   private final IndexRouter router;
   private final Query query;
   private final long deadlineNanos;
   private final int maxEntryCount;
-  private final NavigableMap<Position, ScanEntry> entries = new TreeMap<>(ORDER);
+  private List<Entry> entries = new ArrayList<>();
 
   /** The last entry received from each shard that has more. */
-  private final Map<Integer, Position> lastPositionsByShardId = new TreeMap<>();
+  private final Map<Integer, Entry> lastEntriesByShardId = new TreeMap<>();
 
   /** All scans, in all rounds, share {@code deadlineNanos}. */
   ListingMerge(IndexRouter router, Query query, long deadlineNanos) {
@@ -50,7 +62,7 @@ final class ListingMerge {
     maxEntryCount = Math.clamp(query.getList().getQuery().getMaxEntryCount(), 0, MAX_ENTRY_COUNT);
   }
 
-  CompletableFuture<ListPage> mergeShards(List<Shard> shards) {
+  CompletableFuture<QueryResult> mergeShards(List<Shard> shards) {
     // Keys are hashed, so a shard's share is binomial. Four standard deviations cover it.
     double share = (double) maxEntryCount / shards.size();
     int firstCount = (int) Math.min(maxEntryCount, share + 4 * Math.sqrt(share) + 2);
@@ -60,23 +72,30 @@ final class ListingMerge {
             .toList());
   }
 
-  private CompletableFuture<ListPage> finishRound(List<CompletableFuture<Void>> scans) {
+  /** Call it after the merge. */
+  int getPageEntryCount() {
+    return Math.min(entries.size(), maxEntryCount);
+  }
+
+  private CompletableFuture<QueryResult> finishRound(List<CompletableFuture<Void>> scans) {
     return scans.isEmpty()
         ? CompletableFuture.completedFuture(createPage())
         : Futures.collectAll(scans).thenCompose(_ -> finishRound(scanShortShards()));
   }
 
   private List<CompletableFuture<Void>> scanShortShards() {
+    sortAndDeduplicate();
     List<CompletableFuture<Void>> scans = new ArrayList<>();
-    new TreeMap<>(lastPositionsByShardId)
+    new TreeMap<>(lastEntriesByShardId)
         .forEach(
             (shardId, last) -> {
-              int missingCount = maxEntryCount - entries.headMap(last, true).size();
+              int missingCount =
+                  maxEntryCount - (Collections.binarySearch(entries, last, ORDER) + 1);
               if (missingCount > 0) {
                 ScanRequest.Builder scan = query.getList().toBuilder();
                 scan.getQueryBuilder()
-                    .setStartAfterBytes(last.name())
-                    .setStartAfterUploadId(last.uploadId());
+                    .setStartAfterBytes(ByteString.copyFrom(last.name()))
+                    .setStartAfterUploadId(last.getUploadId());
                 scans.add(scanShard(shardId, scan, missingCount));
               }
             });
@@ -91,39 +110,60 @@ final class ListingMerge {
   }
 
   private void addEntries(int shardId, ScanResult scan) {
-    scan.getEntriesList().forEach(entry -> entries.put(getPosition(entry), entry));
+    scan.getEntriesList().forEach(entry -> entries.add(createEntry(entry)));
     if (scan.getHasMore() && scan.getEntriesCount() > 0) {
-      lastPositionsByShardId.put(shardId, getPosition(scan.getEntriesList().getLast()));
+      lastEntriesByShardId.put(shardId, entries.getLast());
     } else {
-      lastPositionsByShardId.remove(shardId);
+      lastEntriesByShardId.remove(shardId);
     }
   }
 
-  private ListPage createPage() {
-    var page = ListPage.newBuilder();
-    for (ScanEntry entry : Iterables.limit(entries.values(), maxEntryCount)) {
-      switch (entry.getKindCase()) {
-        case OBJECT -> page.addObjects(entry.getObject());
-        case UPLOAD -> page.addUploads(entry.getUpload());
-        default -> page.addCommonPrefixes(entry.getCommonPrefix());
+  /** The sort merges the shards' runs. Several shards may have the same common prefix. */
+  private void sortAndDeduplicate() {
+    entries.sort(ORDER);
+    List<Entry> distinct = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      if (distinct.isEmpty() || ORDER.compare(distinct.getLast(), entry) != 0) {
+        distinct.add(entry);
       }
     }
-    if (entries.size() > maxEntryCount || !lastPositionsByShardId.isEmpty()) {
-      Position last = List.copyOf(entries.keySet()).get(maxEntryCount - 1);
-      page.setTruncated(true)
-          .setNextStartAfterBytes(last.name())
-          .setNextStartAfterUploadId(last.uploadId());
-    }
-    return page.build();
+    entries = distinct;
   }
 
-  private static Position getPosition(ScanEntry entry) {
-    return switch (entry.getKindCase()) {
-      case OBJECT -> new Position(ByteString.copyFromUtf8(entry.getObject().getKey()), "");
-      case UPLOAD ->
-          new Position(
-              ByteString.copyFromUtf8(entry.getUpload().getKey()), entry.getUpload().getUploadId());
-      default -> new Position(ByteString.copyFromUtf8(entry.getCommonPrefix()), "");
-    };
+  private QueryResult createPage() {
+    var page = ListPage.newBuilder();
+    List<ScannedObject> objects = new ArrayList<>();
+    for (Entry entry : entries.subList(0, getPageEntryCount())) {
+      ScanEntry scanned = entry.scanned();
+      switch (scanned.getKindCase()) {
+        case OBJECT -> objects.add(scanned.getObject());
+        case UPLOAD -> page.addUploads(scanned.getUpload());
+        default -> page.addCommonPrefixes(scanned.getCommonPrefix());
+      }
+    }
+    if (entries.size() > maxEntryCount || !lastEntriesByShardId.isEmpty()) {
+      Entry last = entries.get(maxEntryCount - 1);
+      page.setTruncated(true)
+          .setNextStartAfterBytes(ByteString.copyFrom(last.name()))
+          .setNextStartAfterUploadId(last.getUploadId());
+    }
+    ByteString packed = PackedObjects.encodeObjects(objects);
+    var result = QueryResult.newBuilder();
+    if (query.getList().getPacksObjects()) {
+      result.setPackedObjects(packed);
+    } else {
+      page.addAllObjects(PackedObjects.decodeObjects(packed));
+    }
+    return result.setPage(page).build();
+  }
+
+  private static Entry createEntry(ScanEntry scanned) {
+    byte[] name =
+        switch (scanned.getKindCase()) {
+          case OBJECT -> scanned.getObject().getKey().toByteArray();
+          case UPLOAD -> scanned.getUpload().getKey().getBytes(UTF_8);
+          default -> scanned.getCommonPrefix().getBytes(UTF_8);
+        };
+    return new Entry(name, scanned);
   }
 }

@@ -111,15 +111,15 @@ final class ListingService {
     ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
     String homeRegion =
         snapshot.findShard(listing.request().getShardId()).orElseThrow().getHomeRegion();
-    return new ListingMerge(
-            router, listing.request().getQuery(), listing.arrivalNanos() + listing.timeoutNanos())
+    var merge =
+        new ListingMerge(
+            router, listing.request().getQuery(), listing.arrivalNanos() + listing.timeoutNanos());
+    return merge
         .mergeShards(snapshot.getShards(homeRegion))
         .thenApply(
-            page -> {
-              int entryCount =
-                  page.getObjectsCount() + page.getUploadsCount() + page.getCommonPrefixesCount();
-              meanEntryCount += SMOOTHING_FACTOR * (entryCount - meanEntryCount);
-              return QueryResult.newBuilder().setPage(page).build();
+            result -> {
+              meanEntryCount += SMOOTHING_FACTOR * (merge.getPageEntryCount() - meanEntryCount);
+              return result;
             })
         .exceptionally(
             failure -> {

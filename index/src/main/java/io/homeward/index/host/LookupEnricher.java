@@ -94,14 +94,16 @@ final class LookupEnricher {
   }
 
   private List<Fragment> selectInlineFragments(List<ExtentLocation> locations) {
-    long remainingBytes = Math.min(request.getMaxInlineBytes(), MAX_INLINE_BYTES);
-    if (request.getCachedVersion() == result.getInfo().getVersion()
-        || (request.getInlinesOnlyWhole() && result.getRange().getLength() > remainingBytes)) {
+    if (request.getCachedVersion() == result.getInfo().getVersion()) {
       return List.of();
+    }
+    long remainingBytes = Math.min(request.getMaxInlineBytes(), MAX_INLINE_BYTES);
+    if (request.hasMaxPartialInlineBytes() && result.getRange().getLength() > remainingBytes) {
+      remainingBytes = Math.min(remainingBytes, request.getMaxPartialInlineBytes());
     }
     List<Fragment> selected = new ArrayList<>();
     for (Fragment fragment : result.getFragmentsList()) {
-      if (remainingBytes <= 0 || !isAtHome(fragment, locations)) {
+      if (remainingBytes <= 0 || !isNearestAtHome(fragment, locations)) {
         break;
       }
       selected.add(
@@ -111,11 +113,12 @@ final class LookupEnricher {
     return selected;
   }
 
-  private boolean isAtHome(Fragment fragment, List<ExtentLocation> locations) {
+  private boolean isNearestAtHome(Fragment fragment, List<ExtentLocation> locations) {
     return locations.stream()
         .anyMatch(
             location ->
                 location.getExtentId() == fragment.getExtentId()
+                    && !location.getRegion().equals(request.getReaderRegion())
                     && Placements.preferHomePrefix(location, Placements.getFragmentEnd(fragment))
                         .getRegion()
                         .equals(homeRegion));

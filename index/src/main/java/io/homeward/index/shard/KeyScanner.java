@@ -1,5 +1,8 @@
 package io.homeward.index.shard;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.Keys;
@@ -7,9 +10,11 @@ import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.ScanEntry;
 import io.homeward.protocol.index.ScanRequest;
 import io.homeward.protocol.index.ScanResult;
+import io.homeward.protocol.index.ScannedObject;
 import io.homeward.protocol.object.ListQuery;
-import io.homeward.protocol.object.ListedObject;
+import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.UploadInfo;
+import java.io.IOException;
 import java.util.Optional;
 
 /**
@@ -73,11 +78,45 @@ final class KeyScanner {
       return entry.setCommonPrefix(commonPrefix.get());
     }
     if (!listsUploads) {
-      var info = Rows.parseRow(ObjectRow.parser(), cursor.getValue()).getInfo().toBuilder();
-      entry.setObject(ListedObject.newBuilder().setKey(key).setInfo(info.clearMetadata()));
+      entry.setObject(
+          ScannedObject.newBuilder()
+              .setKey(ByteString.copyFromUtf8(key))
+              .setInfo(extractInfo(cursor.getValue())));
     }
     cursor.next();
     return entry;
+  }
+
+  /** Returns the info of an encoded {@link ObjectRow} without its metadata, still encoded. */
+  private static ByteString extractInfo(byte[] row) {
+    CodedInputStream input = CodedInputStream.newInstance(row);
+    try {
+      seekField(input, ObjectRow.INFO_FIELD_NUMBER);
+      int length = input.readUInt32();
+      int start = input.getTotalBytesRead();
+      input.pushLimit(length);
+      int metadataStart = seekField(input, ObjectInfo.METADATA_FIELD_NUMBER);
+      if (!input.isAtEnd()) {
+        input.skipField(input.getLastTag());
+      }
+      int metadataEnd = input.getTotalBytesRead();
+      return ByteString.copyFrom(row, start, metadataStart - start)
+          .concat(ByteString.copyFrom(row, metadataEnd, start + length - metadataEnd));
+    } catch (IOException e) {
+      throw Rows.createCorruption(row, e);
+    }
+  }
+
+  /** Reads through the tag of a field, and returns the tag's offset or else that of the end. */
+  private static int seekField(CodedInputStream input, int fieldNumber) throws IOException {
+    while (true) {
+      int offset = input.getTotalBytesRead();
+      int tag = input.readTag();
+      if (tag == 0 || WireFormat.getTagFieldNumber(tag) == fieldNumber) {
+        return offset;
+      }
+      input.skipField(tag);
+    }
   }
 
   private Optional<String> findCommonPrefix(String key) {

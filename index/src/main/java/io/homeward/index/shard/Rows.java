@@ -3,6 +3,7 @@ package io.homeward.index.shard;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.homeward.consensus.store.KeyValueReader;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the values of rows. */
@@ -13,8 +14,13 @@ final class Rows {
     try {
       return parser.parseFrom(value);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("An index row of length=" + value.length + " is corrupt", e);
+      throw createCorruption(value, e);
     }
+  }
+
+  static IllegalStateException createCorruption(byte[] value, IOException cause) {
+    return new IllegalStateException(
+        "An index row of length=" + value.length + " is corrupt", cause);
   }
 
   static <M> @Nullable M findRow(KeyValueReader store, Parser<M> parser, byte[] rowKey) {
