@@ -15,22 +15,27 @@ public final class ReceiveLowWatermark {
   /** Fewer bytes often arrive in one packet, which is not worth two system calls. */
   private static final int MIN_BYTES = 48 << 10;
 
+  /** With the packet that exceeds it, this still fits a pass of 256 KiB. */
+  private static final int MAX_BYTES = 224 << 10;
+
+  /** A TLS engine may have taken this much of an incomplete record from the socket. */
+  private static final int MAX_RECORD_BYTES = 17 << 10;
+
   private final Channel channel;
-  private final int maxBytes;
   private int watermarkBytes = 1;
 
-  public ReceiveLowWatermark(Channel channel, int maxBytes) {
+  public ReceiveLowWatermark(Channel channel) {
     this.channel = channel;
-    this.maxBytes = maxBytes;
   }
 
   /**
    * Call it after every read. The other end must send {@code byteCount} more bytes than have been
-   * read, without waiting for an answer. With 0, every byte is delivered at once, including those
-   * that have arrived already.
+   * delivered, without waiting for an answer. With 0, every byte is delivered at once, including
+   * those that have arrived already.
    */
   public void expectBytes(long byteCount) {
-    int newBytes = byteCount < MIN_BYTES ? 1 : (int) Math.min(byteCount, maxBytes);
+    long unreadBytes = byteCount - MAX_RECORD_BYTES;
+    int newBytes = unreadBytes < MIN_BYTES ? 1 : (int) Math.min(unreadBytes, MAX_BYTES);
     if (newBytes != watermarkBytes && channel instanceof EpollSocketChannel && channel.isOpen()) {
       watermarkBytes = newBytes;
       channel.config().setOption(SO_RCVLOWAT, newBytes);

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * once, into a buffer of its exact size.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
-  /** The TLS engine may have taken this much of an incomplete record from the socket. */
-  private static final int MAX_RECORD_BYTES = 17 << 10;
 
   private final ByteBuf partialHeader = Unpooled.wrappedBuffer(new byte[Frame.HEADER_SIZE]).clear();
   private @Nullable Frame partialFrame;
@@ -24,14 +22,13 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     SocketTuning.configureReads(context.channel());
-    watermark = new ReceiveLowWatermark(context.channel(), SocketTuning.MAX_READ_BYTES);
+    watermark = new ReceiveLowWatermark(context.channel());
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     Objects.requireNonNull(watermark)
-        .expectBytes(
-            partialFrame == null ? 0 : partialFrame.payload().writableBytes() - MAX_RECORD_BYTES);
+        .expectBytes(partialFrame == null ? 0 : partialFrame.payload().writableBytes());
     context.fireChannelReadComplete();
   }
 

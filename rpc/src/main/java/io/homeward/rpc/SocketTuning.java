@@ -22,7 +22,7 @@ final class SocketTuning {
   private static final int TCP_CONGESTION = 13;
   private static final int MAX_UNSENT_BYTES = 64 << 10;
   private static final int MIN_READ_BYTES = 2 << 10;
-  static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
   private static final int MAX_READS_PER_PASS = 4;
 
   private SocketTuning() {}

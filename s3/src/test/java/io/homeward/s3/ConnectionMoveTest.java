@@ -9,6 +9,7 @@ import io.homeward.objectapi.ObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,11 +47,30 @@ class ConnectionMoveTest {
   }
 
   @Test
-  void gathersSmallUploadsAndSpreadsLargeOnes() throws IOException {
+  void gathersSmallAndLargeUploadsOnSeparateLoops() throws IOException {
     // Before the first sample of the load, or on an idle machine, the first loop has every slot.
     TestServer.waitUntil(() -> assertThat(uploadOnNewConnections(1000)).containsOnly(0));
 
-    assertThat(Set.copyOf(uploadOnNewConnections(1 << 20))).hasSize(LOOP_COUNT);
+    assertThat(uploadOnNewConnections(2 << 20)).containsOnly(1);
+  }
+
+  @Test
+  void spreadsConcurrentLargeUploads() throws IOException {
+    byte[] body = new byte[2 << 20];
+    List<RawConnection> connections = new ArrayList<>();
+    while (connections.size() < 6) {
+      connections.add(new RawConnection(port));
+      connections.getLast().write(createPut().setBody(body).encodeHead());
+      TestServer.waitUntil(() -> assertThat(uploadLoopIndexes).hasSameSizeAs(connections));
+    }
+    for (RawConnection connection : connections) {
+      try (connection) {
+        connection.write(body);
+        connection.readResponse().assertStatus(200);
+      }
+    }
+
+    assertThat(uploadLoopIndexes).containsExactly(1, 2, 3, 1, 2, 3);
   }
 
   @Test

@@ -46,6 +46,7 @@ public final class ConnectionGroup {
   private final BufferBudget responseBudget;
 
   private final AtomicLong reservedUploadBytes = new AtomicLong();
+  private final AtomicInteger largeBodyCount = new AtomicInteger();
   private final RequestHandler handler;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -75,10 +76,15 @@ public final class ConnectionGroup {
       channel.close();
       return;
     }
-    var connection = new HttpConnection(channel, this, balancer, excessCount > 0);
+    var watermark = new BodyWatermarkHandler(channel);
+    var connection = new HttpConnection(channel, this, balancer, watermark, excessCount > 0);
     channel
         .pipeline()
-        .addLast(new HttpRequestDecoder(DECODER_CONFIG), new HttpResponseEncoder(), connection);
+        .addLast(
+            new HttpRequestDecoder(DECODER_CONFIG),
+            new HttpResponseEncoder(),
+            watermark,
+            connection);
     channel.closeFuture().addListener(_ -> connection.leaveGroup());
     addConnection(connection);
   }
@@ -127,6 +133,11 @@ public final class ConnectionGroup {
   /** Any thread may call it. */
   void releaseUploadBytes(long byteCount) {
     reservedUploadBytes.addAndGet(-byteCount);
+  }
+
+  /** Returns the count of large uploads whose bodies have not ended. Any thread may use it. */
+  AtomicInteger getLargeBodyCount() {
+    return largeBodyCount;
   }
 
   EventLoopScheduler getScheduler() {

@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  * Runs one {@link Exchange} at a time. The socket is not read while a decoded message waits in the
  * queue, so the queue holds at most two reads.
  *
- * <p>A small upload runs on the loop that the {@link LoopBalancer} selects. Any other request may
- * need a core for long, and runs on the loop that accepted the connection. The connection moves
- * between the two before an exchange starts.
+ * <p>An upload runs on the loop that the {@link LoopBalancer} selects. Any other request may need a
+ * core for long, and runs on the loop that accepted the connection. The connection moves between
+ * the two before an exchange starts.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -43,6 +43,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final ConnectionGroup acceptingGroup;
   private final LoopBalancer balancer;
+  private final BodyWatermarkHandler watermark;
   private final int slot;
   private final boolean isOverLimit;
   private final Queue<HttpObject> queue = new ArrayDeque<>(4);
@@ -53,15 +54,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable ConnectionGroup requestGroup;
 
   private long reservedUploadBytes;
+  private boolean isLargeBodyCounted;
   private boolean isMoving;
   private boolean isProcessingQueue;
   private int idleSeconds;
 
   HttpConnection(
-      Channel channel, ConnectionGroup group, LoopBalancer balancer, boolean isOverLimit) {
+      Channel channel,
+      ConnectionGroup group,
+      LoopBalancer balancer,
+      BodyWatermarkHandler watermark,
+      boolean isOverLimit) {
     this.channel = channel;
     this.group = group;
     this.balancer = balancer;
+    this.watermark = watermark;
     acceptingGroup = group;
     slot = balancer.allocateSlot();
     this.isOverLimit = isOverLimit;
@@ -108,6 +115,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Called once per second. */
   void countSecond() {
+    watermark.requestRead();
     if (exchange != null) {
       exchange.countSecond();
       return;
@@ -174,8 +182,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     long length = HttpUtil.getContentLength(request, Long.MAX_VALUE);
     if (request.method().equals(HttpMethod.PUT)
-        && length <= MAX_SMALL_UPLOAD_BYTES
         && !request.headers().contains(AmzHeaders.COPY_SOURCE)) {
+      if (length > MAX_SMALL_UPLOAD_BYTES) {
+        ConnectionGroup selected = balancer.selectLargeUploadGroup();
+        selected.getLargeBodyCount().incrementAndGet();
+        isLargeBodyCounted = true;
+        return selected;
+      }
       ConnectionGroup selected = balancer.selectGroup(slot);
       if (selected.tryReserveUploadBytes(length)) {
         reservedUploadBytes = length;
@@ -185,7 +198,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return acceptingGroup;
   }
 
+  private void endLargeBody() {
+    if (isLargeBodyCounted && requestGroup != null) {
+      isLargeBodyCounted = false;
+      requestGroup.getLargeBodyCount().decrementAndGet();
+    }
+  }
+
   private void clearRequestGroup() {
+    endLargeBody();
     if (requestGroup != null) {
       requestGroup.releaseUploadBytes(reservedUploadBytes);
     }
@@ -217,6 +238,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void deliver(HttpObject message) {
     group.getRequestBudget().remove(getSize(message));
+    if (message instanceof LastHttpContent) {
+      endLargeBody();
+    }
     try {
       if (!channel.isActive()) {
         return;

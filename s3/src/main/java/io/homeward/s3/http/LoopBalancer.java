@@ -6,14 +6,16 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Chooses the event loop of small uploads. A loop batches its appends and commits, and a wake-up
- * costs about as much as an upload, so a few busy loops are cheaper than many idle ones. Any thread
- * may call it. See journal/nearby-batching.md.
+ * Chooses the event loop of uploads. A loop batches its appends and commits, and a wake-up costs
+ * about as much as an upload, so a few busy loops are cheaper than many idle ones. Any thread may
+ * call it. See journal/nearby-batching.md.
  */
 public final class LoopBalancer {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
@@ -67,6 +69,17 @@ public final class LoopBalancer {
       }
     }
     return loops.get(assignment.getLoopIndex(slot)).group;
+  }
+
+  /**
+   * Returns the first loop with the fewest large bodies, except the loop on which small uploads
+   * gather. A fast client occupies a whole core with its digests.
+   */
+  ConnectionGroup selectLargeUploadGroup() {
+    return Collections.min(
+            loops.subList(loops.size() > 1 ? 1 : 0, loops.size()),
+            Comparator.comparingInt(loop -> loop.group.getLargeBodyCount().get()))
+        .group;
   }
 
   private boolean isSampleDue() {
