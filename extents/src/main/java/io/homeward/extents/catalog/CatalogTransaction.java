@@ -57,12 +57,15 @@ final class CatalogTransaction {
     return getNowMillis() + command.getEraseDelayMillis();
   }
 
-  /** Returns whether a sealed extent is in the home region, and should be coded but is not. */
+  /**
+   * Returns whether a sealed extent is in the home region, and lacks the code that it should have.
+   */
   boolean needsCoding(ExtentRow.Builder row) {
     return command.getMinCodedBytes() > 0
         && row.getLength() >= command.getMinCodedBytes()
         && isHome(row)
-        && !Placements.isCoded(ExtentRows.getPlacement(row).getLayout());
+        && ExtentRows.getPlacement(row).getLayout().getDataCount()
+            < Math.max(1, command.getHomeDataCount());
   }
 
   boolean isHome(ExtentRow.Builder row) {

@@ -38,7 +38,8 @@ final class CatalogLog {
     command
         .setGracePeriodMillis(settings.gracePeriod().toMillis())
         .setEraseDelayMillis(settings.eraseDeadline().toMillis() / 2)
-        .setMinCodedBytes(policy.getMinCodedBytes());
+        .setMinCodedBytes(policy.getMinCodedBytes())
+        .setHomeDataCount(policy.getHomeDataCount());
     return shard
         .propose(command.build())
         .thenApply(

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.storage.Layout;
@@ -55,6 +56,13 @@ final class PlacementPolicy {
   long getMinCodedBytes() {
     int requiredNodeCount = MIN_DATA_COUNT + TOLERATED_FAILURE_COUNT + SPARE_NODE_COUNT;
     return listHomeNodes().size() >= requiredNodeCount ? environment.settings().minCodedBytes() : 0;
+  }
+
+  /** Returns the data count of a large home extent's code, or 0 before feature version 2. */
+  int getHomeDataCount() {
+    return environment.view().getSnapshot().featureVersion() < FeatureVersion.V2
+        ? 0
+        : chooseLayout(getMinCodedBytes(), Integer.MAX_VALUE).getDataCount();
   }
 
   /** Returns the widest layout that suits the home region and fits on {@code availableCount}. */

@@ -20,7 +20,7 @@ import java.time.Duration;
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
  * @param nearbyCoding whether uploads above 1 MiB are written with a 4+2 Reed-Solomon code instead
- *     of three copies, in regions other than home that have at least eight live storage nodes
+ *     of three copies, in regions that have at least eight live storage nodes
  * @param firstBytesCacheBytes the memory for the first bytes of objects that were read from another
  *     region, per event loop
  */

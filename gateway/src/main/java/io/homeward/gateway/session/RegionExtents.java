@@ -1,5 +1,7 @@
 package io.homeward.gateway.session;
 
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.placement.NodeStatus;
@@ -57,11 +59,17 @@ public final class RegionExtents {
     return !replicatedStandbys.isEmpty();
   }
 
-  /** At home, relocation applies a wider code to full copies, so those are written there. */
   boolean isCodingEnabled() {
     return settings.nearbyCoding()
-        && !region.getName().equals(session.getHomeRegion())
-        && region.getStorageNodes().size() >= MIN_CODING_NODE_COUNT;
+        && region.getStorageNodes().size() >= MIN_CODING_NODE_COUNT
+        && (!region.getName().equals(session.getHomeRegion()) || isHomeCoded());
+  }
+
+  /** Before feature version 2, relocation would not widen the code of an extent written at home. */
+  private boolean isHomeCoded() {
+    ClusterSnapshot snapshot = context.clusterView().getSnapshot();
+    return snapshot.featureVersion() >= FeatureVersion.V2
+        && snapshot.findSharedSettings().map(shared -> shared.getMinCodedBytes() > 0).orElse(true);
   }
 
   /** Returns an extent that can take a chunk now, or null. */
