@@ -50,7 +50,13 @@ final class NodeRoles {
             .add(
                 "storage directories",
                 new StorageDirectories(
-                    services.directory(), config.storage(), services.replicaScheduler()))
+                    services.directory(),
+                    config.storage(),
+                    services.replicaScheduler(),
+                    /* hasOwnThread= */ !services
+                        .eventLoops()
+                        .getSchedulers()
+                        .contains(services.replicaScheduler())))
             .openDisk(() -> services.groupHost().getDiskSpace().getProtectedBytes());
     StorageNode storage =
         StorageNode.start(

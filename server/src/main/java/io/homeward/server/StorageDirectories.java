@@ -40,11 +40,18 @@ public final class StorageDirectories implements Closeable {
 
   private final DataDirectory dataDirectory;
   private final Scheduler scheduler;
+  private final boolean hasOwnThread;
   private final List<Path> replicaPaths;
   private final List<Path> journalPaths;
   private final List<DataDirectory> openDirectories = new ArrayList<>();
 
-  StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
+  /** With {@code hasOwnThread}, {@code scheduler} serves no other role. */
+  StorageDirectories(
+      DataDirectory dataDirectory,
+      StorageSettings settings,
+      Scheduler scheduler,
+      boolean hasOwnThread) {
+    this.hasOwnThread = hasOwnThread;
     this.dataDirectory = dataDirectory;
     this.scheduler = scheduler;
     replicaPaths =
@@ -119,6 +126,9 @@ public final class StorageDirectories implements Closeable {
     Path extents = directory.createSubdirectory(EXTENTS_NAME);
     try {
       var disk = new FileSystemDisk(extents, scheduler);
+      if (hasOwnThread) {
+        disk.allowInlineWrites();
+      }
       return new OpenDisk(
           new DiskSet.Member(
               path.toString(), disk, replicaPaths.contains(path), journalPaths.contains(path)),

@@ -28,7 +28,8 @@ class StorageDirectoriesTest {
     StorageSettings settings =
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
     try (var data = DataDirectory.open(root.resolve("data"), "cluster", 1);
-        var directories = new StorageDirectories(data, settings, scheduler)) {
+        var directories =
+            new StorageDirectories(data, settings, scheduler, /* hasOwnThread= */ true)) {
       Disk disk = directories.openDisk(() -> 0);
       return Futures.startOn(scheduler, disk::listFiles).join();
     }

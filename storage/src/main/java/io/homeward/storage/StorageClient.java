@@ -63,6 +63,7 @@ public final class StorageClient {
               .setExtentId(extent.getExtentId())
               .setReplicaId(replica.getReplicaId())
               .setOffset(Placements.getReplicaLength(layout, offset))
+              .setIsSmall(options.trafficClass() == TrafficClass.SMALL_WRITE)
               .build();
       ByteBuf payload = payloads.get(replica.getCodeIndex()).retainedDuplicate();
       outcomes.add(appendToReplica(replica.getNodeId(), request, payload, options));

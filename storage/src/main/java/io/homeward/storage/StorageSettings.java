@@ -12,8 +12,9 @@ import java.util.Optional;
  *
  * @param capacityBytes the disk space for replicas, the journal and the read cache, or 0 for all
  *     that the device has
- * @param syncInterval the least time between the starts of two journal syncs. A longer one saves
- *     CPU under load, and adds at most itself to an upload's wait.
+ * @param syncInterval the least time between the starts of two journal syncs. At 600 uploads/s per
+ *     node, 2 ms saves about 3% of its CPU. It is off because that adds 1 ms to the median upload;
+ *     turn it on where the device's operations are limited. See journal/nearby-latency.md.
  * @param scrubBytesPerSecond the most that the scrubber reads
  * @param scrubPause the least time between two passes of the scrubber
  * @param cacheRetention how long another region's bytes may stay in the read cache
@@ -32,7 +33,7 @@ public record StorageSettings(
   public static final StorageSettings DEFAULTS =
       new StorageSettings(
           0,
-          Duration.ofMillis(2),
+          Duration.ZERO,
           16 << 20,
           Duration.ofSeconds(30),
           Duration.ofMinutes(10),

@@ -17,6 +17,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -44,6 +46,11 @@ public final class FileSystemDisk implements Disk {
   private static final int WRITER_THREAD_COUNT = 6;
   private static final int READER_THREAD_COUNT = 8;
 
+  /** A longer or slower write outweighs the two wake-ups that another thread costs. */
+  private static final int MAX_INLINE_BYTES = 512 << 10;
+
+  private static final long MAX_INLINE_NANOS = Duration.ofMillis(2).toNanos();
+
   private static final OpenOption DIRECT = findDirectOption();
 
   private final Path directory;
@@ -51,6 +58,8 @@ public final class FileSystemDisk implements Disk {
   private final boolean usesDirectIo;
   private final @Nullable Object directoryKey;
   private volatile LongUnaryOperator spaceLimit = LongUnaryOperator.identity();
+  private volatile boolean allowsInlineWrites;
+  private final AtomicLong meanUrgentWriteNanos = new AtomicLong();
   private final Executor urgentExecutor = createExecutor("disk-journal", 1);
   private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
   private final Executor readExecutor = createExecutor("disk-read", READER_THREAD_COUNT);
@@ -134,6 +143,30 @@ public final class FileSystemDisk implements Disk {
   /** {@code limit} turns the device's free space into the part that this directory may use. */
   public void setSpaceLimit(LongUnaryOperator limit) {
     spaceLimit = limit;
+  }
+
+  /**
+   * Lets short urgent writes block the scheduler's thread for as long as the device is fast. That
+   * thread must serve nothing but this node's replicas.
+   */
+  public void allowInlineWrites() {
+    allowsInlineWrites = true;
+  }
+
+  private Executor selectUrgentExecutor(int length) {
+    if (!allowsInlineWrites || length > MAX_INLINE_BYTES) {
+      return urgentExecutor;
+    }
+    return meanUrgentWriteNanos.get() <= MAX_INLINE_NANOS
+        ? this::runTimedWrite
+        : write -> urgentExecutor.execute(() -> runTimedWrite(write));
+  }
+
+  private void runTimedWrite(Runnable write) {
+    long startNanos = scheduler.getNanoTime();
+    write.run();
+    meanUrgentWriteNanos.accumulateAndGet(
+        scheduler.getNanoTime() - startNanos, (mean, sample) -> mean + (sample - mean) / 32);
   }
 
   @Override
@@ -226,7 +259,7 @@ public final class FileSystemDisk implements Disk {
     @Override
     public CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder) {
       return submit(
-          mode == WriteMode.SYNCED_URGENT ? urgentExecutor : writeExecutor,
+          mode == WriteMode.SYNCED_URGENT ? selectUrgentExecutor(length) : writeExecutor,
           () -> {
             ByteBuffer source = AlignedBuffer.acquire(length);
             encoder.accept(source);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's replicas: admits appends, accounts for space, lists and deletes. */
 final class ReplicaStore {
-  /** Larger appends go straight to their file: writing them twice would cost more than a sync. */
+  /** A longer chunk of a large upload goes straight to its file, and so is written only once. */
   private static final int MAX_JOURNALED_BYTES = 128 << 10;
 
   private static final int MAX_OPEN_REPLICA_COUNT = 4096;
@@ -178,7 +178,7 @@ final class ReplicaStore {
     boolean isCopy =
         request.getFinalLength() > 0 || request.getPurpose() != WritePurpose.WRITE_PURPOSE_UPLOAD;
     CompletableFuture<AppendStatus> outcome =
-        isCopy || byteCount > MAX_JOURNALED_BYTES
+        isCopy || (byteCount > MAX_JOURNALED_BYTES && !request.getIsSmall())
             ? writer.appendToFile(data)
             : writer.appendToJournal(data, journal);
     if (request.getFinalLength() > 0 && endOffset >= request.getFinalLength()) {

@@ -3,17 +3,24 @@ package io.homeward.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.common.EventLoops;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +28,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FileSystemDiskTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
   @TempDir private Path directory;
+
+  @Test
+  void blocksSchedulerOnlyForShortWritesToFastDevice() {
+    Scheduler scheduler = loops.getScheduler(0);
+    var disk = new FileSystemDisk(directory, scheduler);
+    Disk.FileWriter writer = disk.openWriter("journal", Disk.WriteMode.SYNCED_URGENT);
+
+    assertThat(isWrittenInline(writer, 4096, Duration.ZERO)).isFalse();
+    disk.allowInlineWrites();
+    assertThat(isWrittenInline(writer, 1 << 20, Duration.ZERO)).isFalse();
+    assertThat(isWrittenInline(writer, 4096, Duration.ofMillis(100))).isTrue();
+    assertThat(isWrittenInline(writer, 4096, Duration.ZERO)).isFalse();
+  }
+
+  private boolean isWrittenInline(Disk.FileWriter writer, int length, Duration writeDuration) {
+    Scheduler scheduler = loops.getScheduler(0);
+    var isInline = new AtomicBoolean();
+    Consumer<ByteBuffer> encoder =
+        _ -> {
+          isInline.set(scheduler.isCurrentThread());
+          Uninterruptibles.sleepUninterruptibly(writeDuration);
+        };
+    Futures.startOn(scheduler, () -> writer.write(0, length, encoder)).join();
+    return isInline.get();
+  }
 
   @ParameterizedTest
   @CsvSource({"true,SYNCED", "true,SYNCED_URGENT", "true,UNSYNCED", "false,SYNCED"})

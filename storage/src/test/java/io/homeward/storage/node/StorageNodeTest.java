@@ -17,11 +17,14 @@ import io.homeward.protocol.storage.ListReplicasResponse;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.testing.InMemoryDisk;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,6 +79,22 @@ class StorageNodeTest {
     assertThat(cluster.scheduler.await(Futures.collectAll(appends)))
         .containsOnly(List.of(APPEND_STATUS_OK));
     assertThat(cluster.getDisk(NODE).getSyncCount()).isEqualTo(1);
+  }
+
+  @Test
+  void journalsLongAppendOfSmallUpload() {
+    byte[] data = cluster.createBytes(300_000);
+    var options = new CallOptions(TrafficClass.SMALL_WRITE, Duration.ofSeconds(1));
+    var other =
+        cluster.client.append(createExtent(), 0, Unpooled.wrappedBuffer(data, 0, 10), options);
+
+    cluster.scheduler.await(
+        cluster.client.append(extent, 0, Unpooled.wrappedBuffer(data), options).getFirst());
+    cluster.scheduler.await(other.getFirst());
+
+    assertThat(cluster.getDisk(NODE).getSyncCount()).isEqualTo(1);
+    cluster.restartAfterPowerLoss(NODE);
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, data.length)).isEqualTo(data);
   }
 
   @Test
