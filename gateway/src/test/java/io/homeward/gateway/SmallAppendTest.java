@@ -22,7 +22,7 @@ class SmallAppendTest {
 
   @Test
   void sharesOneAppendAmongConcurrentUploads() {
-    List<Duration> latencies = runUploads(400);
+    List<Duration> latencies = runUploads(400, Duration.ofNanos(200_000));
 
     double appendCount = fixture.meters.counter("homeward.storage.journal.appends").count();
     assertThat(appendCount / 3).isBetween(1.0, 100.0);
@@ -116,15 +116,19 @@ class SmallAppendTest {
     return fixture.startPut(key, contents.get(key));
   }
 
-  /** Returns each upload's latency. */
   private List<Duration> runUploads(int count) {
+    return runUploads(count, UPLOAD_INTERVAL);
+  }
+
+  /** Returns each upload's latency. */
+  private List<Duration> runUploads(int count, Duration interval) {
     List<CompletableFuture<Duration>> latencies = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       long startNanos = fixture.scheduler.getNanoTime();
       latencies.add(
           startPut()
               .thenApply(_ -> Duration.ofNanos(fixture.scheduler.getNanoTime() - startNanos)));
-      fixture.scheduler.runFor(UPLOAD_INTERVAL);
+      fixture.scheduler.runFor(interval);
     }
     return latencies.stream().map(fixture.scheduler::await).toList();
   }

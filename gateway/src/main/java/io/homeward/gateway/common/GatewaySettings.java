@@ -12,10 +12,8 @@ import java.time.Duration;
  * @param extentIdleTimeout how long after its last write an extent is sealed
  * @param minHedgeDelay the least wait before a late chunk is also sent to other nodes; it grows
  *     with the chunk, to twice as long at 1 MiB
- * @param appendInterval the least time between two batches of small appends from one event loop. At
- *     600 uploads/s per gateway, 8 ms saves a tenth of the nearby CPU. It is off because an upload
- *     may wait this much longer; turn it on where CPU matters more than latency. See
- *     journal/nearby-batching.md.
+ * @param appendInterval the least time between two batches of small appends from one event loop.
+ *     See journal/nearby-latency.md.
  * @param maxBufferedBytes the memory for upload bodies, per event loop
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
@@ -44,7 +42,7 @@ public record GatewaySettings(
           Duration.ofSeconds(30),
           Duration.ofSeconds(2),
           Duration.ofMillis(10),
-          Duration.ZERO,
+          Duration.ofMillis(1),
           128L << 20,
           0.7,
           Duration.ofSeconds(3),
@@ -60,8 +58,8 @@ public record GatewaySettings(
         maxBufferedBytes);
     checkArgument(minHedgeDelay.isPositive(), "minHedgeDelay=%s must be positive", minHedgeDelay);
     checkArgument(
-        !appendInterval.isNegative() && appendInterval.compareTo(minHedgeDelay) < 0,
-        "appendInterval=%s must be at least 0 and below minHedgeDelay=%s",
+        !appendInterval.isNegative() && appendInterval.compareTo(minHedgeDelay) <= 0,
+        "appendInterval=%s must be from 0 to minHedgeDelay=%s",
         appendInterval,
         minHedgeDelay);
     checkArgument(

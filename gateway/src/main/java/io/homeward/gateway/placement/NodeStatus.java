@@ -6,6 +6,7 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
 import java.time.Duration;
+import java.util.List;
 
 /** What one gateway knows about a node to which it may write. Times are the scheduler's. */
 public final class NodeStatus {
@@ -14,12 +15,8 @@ public final class NodeStatus {
   /** For this long, the fill ratio of an append's response is newer than the health report's. */
   private static final long RESPONSE_VALIDITY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A node is slow once the appends to it wait this long for it alone, on average. */
-  private static final long SLOW_LAG_NANOS = Duration.ofMillis(4).toNanos();
-
-  private static final long SLOW_BACKOFF_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final int id;
+  private final NodeLatency latency;
   private String failureDomain = "";
   private boolean isLive;
   private boolean isRestartImminent;
@@ -27,15 +24,13 @@ public final class NodeStatus {
   private double fillRatio;
   private long responseValidUntilNanos;
   private long backoffUntilNanos;
-  private long slowUntilNanos;
-  private long meanLagNanos;
   private int lateAppendCount;
 
   NodeStatus(int id, long nowNanos) {
     this.id = id;
     responseValidUntilNanos = nowNanos;
     backoffUntilNanos = nowNanos;
-    slowUntilNanos = nowNanos;
+    latency = new NodeLatency(nowNanos);
   }
 
   public int getId() {
@@ -63,9 +58,17 @@ public final class NodeStatus {
     return lateAppendCount > 0 || isRestartImminent;
   }
 
-  /** Returns whether the node has lately kept answering after the other replicas. */
-  public boolean isSlow(long nowNanos) {
-    return nowNanos - slowUntilNanos < 0;
+  public NodeLatency getLatency() {
+    return latency;
+  }
+
+  /** Returns how long a small append that is sent now should wait for all of {@code nodes}. */
+  public static long getExpectedLatencyNanos(List<NodeStatus> nodes, long nowNanos) {
+    long latencyNanos = 0;
+    for (NodeStatus node : nodes) {
+      latencyNanos = Math.max(latencyNanos, node.latency.getExpectedNanos(nowNanos));
+    }
+    return latencyNanos;
   }
 
   /** Returns whether the node is live, has not just failed, and is below {@code maxFillRatio}. */
@@ -89,14 +92,6 @@ public final class NodeStatus {
 
   public void addLateAppends(int count) {
     lateAppendCount += count;
-  }
-
-  /** Samples are capped, so that it takes five appends in a row to make a node slow. */
-  public void recordLag(long lagNanos, long nowNanos) {
-    meanLagNanos += (Math.min(lagNanos, 4 * SLOW_LAG_NANOS) - meanLagNanos) / 16;
-    if (meanLagNanos >= SLOW_LAG_NANOS && lagNanos >= SLOW_LAG_NANOS) {
-      slowUntilNanos = nowNanos + SLOW_BACKOFF_NANOS;
-    }
   }
 
   public void recordResponse(AppendResponse response, long nowNanos) {

@@ -35,7 +35,6 @@ final class AppendBatch {
 
   private final List<NodeStatus> awaitedNodes = new ArrayList<>();
   private int length;
-  private long lastResponseNanos;
   private boolean isLate;
   private boolean isDecided;
 
@@ -86,20 +85,24 @@ final class AppendBatch {
     }
   }
 
-  private void sendToReplicas(ByteBuf payload, CallOptions options, boolean measuresLag) {
+  private void sendToReplicas(ByteBuf payload, CallOptions options, boolean measuresLatency) {
+    long sentNanos = context.getNanoTime();
     awaitedNodes.addAll(extent.getNodes());
     List<CompletableFuture<AppendResponse>> responses =
         new StorageClient(context.rpc())
             .append(extent.getLocation(), getOffset(), payload, options);
     for (int i = 0; i < responses.size(); i++) {
       NodeStatus node = extent.getNodes().get(i);
+      if (measuresLatency) {
+        node.getLatency().recordSend(sentNanos);
+      }
       responses
           .get(i)
           .whenComplete(
               (response, _) -> {
                 stopAwaiting(node);
-                if (measuresLag) {
-                  recordLag(node);
+                if (measuresLatency) {
+                  node.getLatency().recordCompletion(sentNanos, context.getNanoTime());
                 }
                 concludeIfDecided(recordOutcome(node, response));
               });
@@ -152,13 +155,6 @@ final class AppendBatch {
     if (isLate) {
       node.addLateAppends(-1);
     }
-  }
-
-  /** Only the last replica to answer has a lag: the time for which it alone was awaited. */
-  private void recordLag(NodeStatus node) {
-    long nowNanos = context.getNanoTime();
-    node.recordLag(awaitedNodes.isEmpty() ? nowNanos - lastResponseNanos : 0, nowNanos);
-    lastResponseNanos = nowNanos;
   }
 
   /** Returns whether the node has synced the bytes. */

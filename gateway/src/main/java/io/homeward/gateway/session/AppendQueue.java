@@ -4,28 +4,22 @@ import io.homeward.gateway.common.GatewayContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the appends of one extent in order. A small append to nearby nodes waits while another is
- * in flight, and those that waited share one message, journal entry and response per replica. So
- * batches grow with the load, and without an interval they need no timer and never delay a lone
- * upload.
+ * Sends the appends of one extent in order. Small appends to nearby nodes leave at most once per
+ * interval, and those that waited share one message, journal entry and response per replica. So
+ * batches grow with the load, and a lone upload never waits.
  */
 final class AppendQueue {
-  /** A storage node journals appends up to this length, and syncs longer ones separately. */
-  private static final int MAX_BATCH_BYTES = 128 << 10;
-
-  private static final int MAX_WAITING_BYTES = 4 * MAX_BATCH_BYTES;
-
-  /** After this time a new append ends the wait, so that distant or slow nodes get a pipeline. */
-  private static final long MAX_SEND_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+  /** A message of this length costs far more for its bytes than for itself. */
+  private static final int FULL_BATCH_BYTES = 512 << 10;
 
   private final GatewayContext context;
   private final OpenExtent extent;
   private final long intervalNanos;
-  private final Deque<AppendBatch> waitingBatches = new ArrayDeque<>();
   private final Deque<AppendBatch> batchesInFlight = new ArrayDeque<>();
-  private int waitingBytes;
+  private @Nullable AppendBatch waitingBatch;
   private long lastSendNanos;
   private boolean isSendScheduled;
 
@@ -38,50 +32,33 @@ final class AppendQueue {
 
   /** {@code append} has the range that follows the previous one's. */
   void addAppend(Append append, long nowNanos) {
-    Chunk chunk = append.getChunk();
-    AppendBatch batch = waitingBatches.peekLast();
-    if (batch == null || batch.getLength() + chunk.length > MAX_BATCH_BYTES) {
-      batch = new AppendBatch(context, extent, this::removeBatch);
-      waitingBatches.add(batch);
+    if (waitingBatch == null) {
+      waitingBatch = new AppendBatch(context, extent, batchesInFlight::remove);
     }
-    batch.addAppend(append);
-    waitingBytes += chunk.length;
-    if (chunk.kind != ChunkKind.SMALL
+    waitingBatch.addAppend(append);
+    if (append.getChunk().kind != ChunkKind.SMALL
         || extent.getRelay() != null
-        || waitingBytes >= MAX_WAITING_BYTES) {
-      sendWaitingBatches(nowNanos);
-    } else if (batchesInFlight.isEmpty() || nowNanos - lastSendNanos >= MAX_SEND_INTERVAL_NANOS) {
+        || waitingBatch.getLength() >= FULL_BATCH_BYTES) {
+      sendWaitingBatch(nowNanos);
+    } else {
       sendAfterInterval(nowNanos);
     }
   }
 
-  /** Marks the batch that holds {@code offset} or, if that is unsent, the oldest in flight. */
+  /** Marks the batch that holds {@code offset}, if it has been sent. */
   void markLate(long offset) {
-    AppendBatch lateBatch = batchesInFlight.peekFirst();
-    if (waitingBatches.isEmpty() || offset < waitingBatches.getFirst().getOffset()) {
-      for (AppendBatch batch : batchesInFlight) {
-        if (batch.getOffset() > offset) {
-          break;
-        }
-        lateBatch = batch;
+    for (AppendBatch batch : batchesInFlight) {
+      if (offset < batch.getOffset() + batch.getLength()) {
+        batch.markLate();
+        return;
       }
-    }
-    if (lateBatch != null) {
-      lateBatch.markLate();
-    }
-  }
-
-  private void removeBatch(AppendBatch batch) {
-    batchesInFlight.remove(batch);
-    if (batchesInFlight.isEmpty() && !waitingBatches.isEmpty()) {
-      sendAfterInterval(context.getNanoTime());
     }
   }
 
   private void sendAfterInterval(long nowNanos) {
     long delayNanos = lastSendNanos + intervalNanos - nowNanos;
     if (delayNanos <= 0) {
-      sendWaitingBatches(nowNanos);
+      sendWaitingBatch(nowNanos);
     } else if (!isSendScheduled) {
       isSendScheduled = true;
       context
@@ -90,16 +67,16 @@ final class AppendQueue {
               Duration.ofNanos(delayNanos),
               () -> {
                 isSendScheduled = false;
-                sendWaitingBatches(context.getNanoTime());
+                sendWaitingBatch(context.getNanoTime());
               });
     }
   }
 
-  private void sendWaitingBatches(long nowNanos) {
-    waitingBytes = 0;
-    lastSendNanos = nowNanos;
-    while (!waitingBatches.isEmpty()) {
-      AppendBatch batch = waitingBatches.remove();
+  private void sendWaitingBatch(long nowNanos) {
+    AppendBatch batch = waitingBatch;
+    if (batch != null) {
+      waitingBatch = null;
+      lastSendNanos = nowNanos;
       batchesInFlight.add(batch);
       batch.send(nowNanos);
     }

@@ -98,6 +98,14 @@ public final class OpenExtent {
     return relay == null || condition.test(relay);
   }
 
+  long getExpectedLatencyNanos(long nowNanos) {
+    return NodeStatus.getExpectedLatencyNanos(nodes, nowNanos);
+  }
+
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - firstWriteNanos;
+  }
+
   boolean isExpired(GatewaySettings settings, long nowNanos) {
     return nowNanos - firstWriteNanos >= settings.maxExtentAge().toNanos()
         || nowNanos - lastWriteNanos >= settings.extentIdleTimeout().toNanos();

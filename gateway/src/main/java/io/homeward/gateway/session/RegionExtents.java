@@ -4,22 +4,29 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.placement.NodeLatency;
 import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.Placements;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The extents of one session in one region. Each kind of chunk normally goes to one extent. While a
- * node of that extent is late or slow the kind uses another.
+ * node of that extent is late the kind uses another. Small chunks also move to any extent whose
+ * nodes are significantly faster.
  */
 public final class RegionExtents {
   private static final Layout CODED_LAYOUT = Placements.createWriterLayout(4, 2);
@@ -28,6 +35,9 @@ public final class RegionExtents {
   private static final int MIN_CODING_NODE_COUNT = 8;
 
   private static final int MAX_EXTENTS_PER_KIND = 4;
+
+  /** Each extent costs a registration and a relocation, so speed alone closes no younger one. */
+  private static final long MIN_REPLACED_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Open extents cannot drain, so each may take only this fraction of a disk. */
   private static final int MIN_EXTENTS_PER_DISK = 32;
@@ -78,20 +88,20 @@ public final class RegionExtents {
         node ->
             node.isWritable(kind.getMaxFillRatio(), nowNanos)
                 && (allowsLateNodes || !node.isLate());
-    OpenExtent extent = null;
-    if (kind == ChunkKind.SMALL && !allowsLateNodes) {
-      extent =
-          findExtent(
-              kind,
-              isAcceptable.and(node -> !node.isSlow(nowNanos)),
-              /* mayClose= */ false,
-              nowNanos);
-    }
+    List<OpenExtent> extents = listWritableExtents(kind);
+    OpenExtent extent = findOpenExtent(extents, kind, isAcceptable, nowNanos);
     if (extent == null) {
-      extent = findExtent(kind, isAcceptable, /* mayClose= */ allowsLateNodes, nowNanos);
+      // Three copies stand in for a code, so no coded extent needs to make room.
+      if (kind != ChunkKind.CODED || extents.size() < MAX_EXTENTS_PER_KIND) {
+        extent = openStandby(extents, kind, isAcceptable, _ -> true, nowNanos);
+      }
+    } else if (kind == ChunkKind.SMALL) {
+      extent = replaceIfSlow(extent, extents, isAcceptable, nowNanos);
     }
     if (extent == null) {
       getStandbys(kind).refill();
+    } else if (kind == ChunkKind.SMALL) {
+      Collections.swap(extents, 0, extents.indexOf(extent));
     }
     return extent;
   }
@@ -100,29 +110,73 @@ public final class RegionExtents {
     return kind == ChunkKind.CODED ? codedStandbys : replicatedStandbys;
   }
 
-  /** With {@code mayClose}, the oldest extent makes room if the kind has too many. */
-  private @Nullable OpenExtent findExtent(
-      ChunkKind kind, Predicate<NodeStatus> isAcceptable, boolean mayClose, long nowNanos) {
+  /** Returns the mutable list of the extents that have room, with the preferred one first. */
+  private List<OpenExtent> listWritableExtents(ChunkKind kind) {
     List<OpenExtent> extents = extentsByKind.computeIfAbsent(kind, _ -> new ArrayList<>());
     long maxLength = getMaxExtentLength();
     for (OpenExtent extent : extents) {
       if (extent.getLength() >= maxLength) {
         extent.close();
       }
-      if (!extent.isClosed() && extent.hasOnlyNodes(isAcceptable)) {
-        return extent;
-      }
     }
     extents.removeIf(OpenExtent::isClosed);
-    if (extents.size() >= MAX_EXTENTS_PER_KIND && !mayClose) {
-      return null;
+    return extents;
+  }
+
+  private static @Nullable OpenExtent findOpenExtent(
+      List<OpenExtent> extents, ChunkKind kind, Predicate<NodeStatus> isAcceptable, long nowNanos) {
+    OpenExtent best = null;
+    long bestNanos = 0;
+    for (OpenExtent extent : extents) {
+      if (extent.hasOnlyNodes(isAcceptable)) {
+        long latencyNanos = kind == ChunkKind.SMALL ? extent.getExpectedLatencyNanos(nowNanos) : 0;
+        if (best == null || NodeLatency.isSignificantlySlower(bestNanos, latencyNanos)) {
+          best = extent;
+          bestNanos = latencyNanos;
+        }
+      }
     }
-    ExtentLocation location = getStandbys(kind).takeExtent(isAcceptable);
+    return best;
+  }
+
+  /** Returns a new extent on significantly faster nodes, or else {@code extent}. */
+  private OpenExtent replaceIfSlow(
+      OpenExtent extent,
+      List<OpenExtent> extents,
+      Predicate<NodeStatus> isAcceptable,
+      long nowNanos) {
+    long latencyNanos = extent.getExpectedLatencyNanos(nowNanos);
+    LongPredicate isFaster = nanos -> NodeLatency.isSignificantlySlower(latencyNanos, nanos);
+    if (!isFaster.test(NodeLatency.MIN_NANOS)
+        || (extents.size() >= MAX_EXTENTS_PER_KIND
+            && findSlowest(extents, nowNanos).getAgeNanos(nowNanos) < MIN_REPLACED_AGE_NANOS)) {
+      return extent;
+    }
+    return Objects.requireNonNullElse(
+        openStandby(extents, ChunkKind.SMALL, isAcceptable, isFaster, nowNanos), extent);
+  }
+
+  private static OpenExtent findSlowest(List<OpenExtent> extents, long nowNanos) {
+    return Collections.max(
+        extents, Comparator.comparingLong(extent -> extent.getExpectedLatencyNanos(nowNanos)));
+  }
+
+  /** Adds a standby extent to {@code extents}, in place of the slowest if there are too many. */
+  private @Nullable OpenExtent openStandby(
+      List<OpenExtent> extents,
+      ChunkKind kind,
+      Predicate<NodeStatus> isAcceptable,
+      LongPredicate isLatencyAcceptable,
+      long nowNanos) {
+    ExtentLocation location =
+        getStandbys(kind).takeExtent(isAcceptable, isLatencyAcceptable, nowNanos);
     if (location == null) {
       return null;
     }
     if (extents.size() >= MAX_EXTENTS_PER_KIND) {
-      extents.removeFirst().close();
+      OpenExtent slowest = findSlowest(extents, nowNanos);
+      extents.remove(slowest);
+      slowest.close();
     }
     List<NodeStatus> nodes =
         location.getPlacement().getReplicasList().stream()

@@ -1,6 +1,7 @@
 package io.homeward.gateway.session;
 
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.placement.NodeLatency;
 import io.homeward.gateway.placement.NodeSelection;
 import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.gateway.placement.PeerSelection;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,16 +68,23 @@ final class StandbyExtents {
     return standbys.isEmpty();
   }
 
-  /** Removes an extent whose nodes are all acceptable, by preference one on this node. */
-  @Nullable ExtentLocation takeExtent(Predicate<NodeStatus> isAcceptable) {
+  /**
+   * Removes an extent whose nodes and expected latency are acceptable: one on this node, unless
+   * another is significantly faster.
+   */
+  @Nullable ExtentLocation takeExtent(
+      Predicate<NodeStatus> isAcceptable, LongPredicate isLatencyAcceptable, long nowNanos) {
     Standby best = null;
+    long bestCost = Long.MAX_VALUE;
     for (Standby standby : standbys) {
-      if (standby.nodes().stream().allMatch(isAcceptable)) {
-        if (standby.listNodeIds().contains(context.nodeId())) {
+      long latencyNanos = NodeStatus.getExpectedLatencyNanos(standby.nodes(), nowNanos);
+      if (isLatencyAcceptable.test(latencyNanos)
+          && standby.nodes().stream().allMatch(isAcceptable)) {
+        long cost = latencyNanos * (standby.listNodeIds().contains(context.nodeId()) ? 2 : 3);
+        if (cost < bestCost) {
           best = standby;
-          break;
+          bestCost = cost;
         }
-        best = best == null ? standby : best;
       }
     }
     if (best == null) {
@@ -102,8 +111,12 @@ final class StandbyExtents {
     if (standbys.size() > MAX_COUNT) {
       dropMatching(isUsable.negate());
     }
+    if (standbys.size() > MAX_COUNT) {
+      // The oldest have been passed over most often.
+      dropMatching(List.copyOf(standbys.subList(0, TARGET_COUNT))::contains);
+    }
     List<ExtentSpec> specs =
-        planExtents(selectPeers(candidates), standbys.stream().filter(isUsable).toList());
+        planExtents(selectPeers(candidates), standbys.stream().filter(isUsable).toList(), nowNanos);
     if (!specs.isEmpty()) {
       registerExtents(specs);
     }
@@ -144,34 +157,61 @@ final class StandbyExtents {
         .toList();
   }
 
-  private List<ExtentSpec> planExtents(List<NodeStatus> candidates, List<Standby> usable) {
+  private List<ExtentSpec> planExtents(
+      List<NodeStatus> candidates, List<Standby> usable, long nowNanos) {
     Set<Integer> commonIds = new HashSet<>();
     candidates.forEach(node -> commonIds.add(node.getId()));
     usable.forEach(standby -> commonIds.retainAll(standby.listNodeIds()));
     List<ExtentSpec> specs = new ArrayList<>();
-    while (true) {
+    while (usable.size() + specs.size() < TARGET_COUNT || !commonIds.isEmpty()) {
       int count = usable.size() + specs.size();
-      if (count >= TARGET_COUNT && commonIds.isEmpty()) {
-        return specs;
-      }
       List<Integer> nodeIds =
-          NodeSelection.selectNodeIds(
-              candidates,
-              nodeCount,
-              count == 0 ? Set.of() : commonIds,
-              context.nodeId(),
-              context.random());
+          selectNodeIds(candidates, count == 0 ? Set.of() : commonIds, nowNanos);
       boolean excludesAnotherNode = commonIds.retainAll(nodeIds);
       if (count >= TARGET_COUNT && !excludesAnotherNode) {
-        return specs;
+        break;
       }
-      specs.add(
-          ExtentSpec.newBuilder()
-              .setRegion(region.getName())
-              .setLayout(layout)
-              .addAllNodeIds(nodeIds)
-              .build());
+      specs.add(createSpec(nodeIds));
     }
+    return specs.isEmpty() ? planFasterExtent(candidates, usable, nowNanos) : specs;
+  }
+
+  /** Extents on slow nodes are never taken, so in time they would be the only ones. */
+  private List<ExtentSpec> planFasterExtent(
+      List<NodeStatus> candidates, List<Standby> usable, long nowNanos) {
+    long bestNanos =
+        usable.stream()
+            .mapToLong(standby -> getMeanLatencyNanos(standby.listNodeIds(), nowNanos))
+            .min()
+            .orElseThrow();
+    if (!NodeLatency.isSignificantlySlower(bestNanos, NodeLatency.MIN_NANOS)) {
+      return List.of();
+    }
+    List<Integer> nodeIds = selectNodeIds(candidates, Set.of(), nowNanos);
+    return NodeLatency.isSignificantlySlower(bestNanos, getMeanLatencyNanos(nodeIds, nowNanos))
+        ? List.of(createSpec(nodeIds))
+        : List.of();
+  }
+
+  private long getMeanLatencyNanos(List<Integer> nodeIds, long nowNanos) {
+    return nodeIds.stream()
+        .mapToLong(id -> region.getNode(id).getLatency().getMeanNanos(nowNanos))
+        .max()
+        .orElseThrow();
+  }
+
+  private List<Integer> selectNodeIds(
+      List<NodeStatus> candidates, Set<Integer> avoidedIds, long nowNanos) {
+    return NodeSelection.selectNodeIds(
+        candidates, nodeCount, avoidedIds, context.nodeId(), context.random(), nowNanos);
+  }
+
+  private ExtentSpec createSpec(List<Integer> nodeIds) {
+    return ExtentSpec.newBuilder()
+        .setRegion(region.getName())
+        .setLayout(layout)
+        .addAllNodeIds(nodeIds)
+        .build();
   }
 
   private void registerExtents(List<ExtentSpec> specs) {

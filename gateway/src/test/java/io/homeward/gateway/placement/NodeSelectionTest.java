@@ -24,9 +24,9 @@ class NodeSelectionTest {
             createNode(4, "b", 50),
             createNode(5, "c", 50));
 
-    assertThat(NodeSelection.selectNodeIds(nodes, 3, Set.of(), LOCAL_NODE_ID, random))
+    assertThat(NodeSelection.selectNodeIds(nodes, 3, Set.of(), LOCAL_NODE_ID, random, 0))
         .containsExactlyInAnyOrder(1, 4, 5);
-    assertThat(NodeSelection.selectNodeIds(nodes, 3, Set.of(1, 2), LOCAL_NODE_ID, random))
+    assertThat(NodeSelection.selectNodeIds(nodes, 3, Set.of(1, 2), LOCAL_NODE_ID, random, 0))
         .containsExactlyInAnyOrder(3, 4, 5);
   }
 
@@ -39,7 +39,7 @@ class NodeSelectionTest {
             createNode(3, "c", 1 << 30),
             createNode(4, "d", 1 << 30));
 
-    assertThat(NodeSelection.selectNodeIds(nodes, 3, Set.of(), LOCAL_NODE_ID, random))
+    assertThat(NodeSelection.selectNodeIds(nodes, 3, Set.of(), LOCAL_NODE_ID, random, 0))
         .containsExactlyInAnyOrder(2, 3, 4);
   }
 

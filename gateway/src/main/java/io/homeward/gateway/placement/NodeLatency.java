@@ -1,0 +1,64 @@
+package io.homeward.gateway.placement;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Predicts how long a small append to one node takes. Nodes are only compared with each other,
+ * since on busy machines all of them exceed any fixed limit. See journal/nearby-latency.md.
+ */
+public final class NodeLatency {
+  /** Nodes below this latency count as equal, so that free space alone places their extents. */
+  public static final long MIN_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** The mean of an avoided node decays, so that the node is tried again. */
+  private static final long DECAY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final double DECAY_FACTOR = 0.93;
+  private static final int SMOOTHING_SAMPLE_COUNT = 32;
+
+  /** Bounds the time for which one pause keeps a node unused. */
+  private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Deque<Long> pendingSendNanos = new ArrayDeque<>();
+  private long meanNanos;
+  private long updatedNanos;
+
+  NodeLatency(long nowNanos) {
+    updatedNanos = nowNanos;
+  }
+
+  /** Returns whether the difference is worth a change of nodes. */
+  public static boolean isSignificantlySlower(long latencyNanos, long otherLatencyNanos) {
+    return 2 * latencyNanos > 3 * otherLatencyNanos;
+  }
+
+  public void recordSend(long nowNanos) {
+    pendingSendNanos.add(nowNanos);
+  }
+
+  /** Records the response to, or the failure of, the append that was sent at {@code sentNanos}. */
+  public void recordCompletion(long sentNanos, long nowNanos) {
+    pendingSendNanos.remove(sentNanos);
+    long previousNanos = getMeanNanos(nowNanos);
+    long sampleNanos = Math.min(nowNanos - sentNanos, MAX_SAMPLE_NANOS);
+    meanNanos = previousNanos + (sampleNanos - previousNanos) / SMOOTHING_SAMPLE_COUNT;
+    updatedNanos = nowNanos;
+  }
+
+  public long getMeanNanos(long nowNanos) {
+    long intervalCount = (nowNanos - updatedNanos) / DECAY_INTERVAL_NANOS;
+    if (intervalCount > 0) {
+      meanNanos = (long) (meanNanos * Math.pow(DECAY_FACTOR, (double) intervalCount));
+      updatedNanos += intervalCount * DECAY_INTERVAL_NANOS;
+    }
+    return Math.max(MIN_NANOS, meanNanos);
+  }
+
+  /** Returns the mean, or the age of the oldest unanswered append if that is more. */
+  public long getExpectedNanos(long nowNanos) {
+    long ageNanos = pendingSendNanos.isEmpty() ? 0 : nowNanos - pendingSendNanos.getFirst();
+    return Math.max(getMeanNanos(nowNanos), ageNanos);
+  }
+}
