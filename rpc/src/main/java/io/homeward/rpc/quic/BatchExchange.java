@@ -141,7 +141,7 @@ final class BatchExchange {
 
   /** Sends the new batches, and whatever else is due. */
   void flush(long nowNanos) {
-    while (isDue(unacknowledgedBatches, getResendDelayNanos(), nowNanos)) {
+    while (getNanosUntilResend(nowNanos) <= 0) {
       abandonOldestBatch();
     }
     if (highestAcknowledgedSequence < lastSequence) {
@@ -168,7 +168,7 @@ final class BatchExchange {
         unreportedBatchCount == 0 ? Long.MAX_VALUE : ackDueNanos - nowNanos,
         Math.min(
             getRemainingNanos(uncopiedBatches, maxCopyDelayNanos, nowNanos),
-            getRemainingNanos(unacknowledgedBatches, getResendDelayNanos(), nowNanos)));
+            getNanosUntilResend(nowNanos)));
   }
 
   /** Throws an {@link IndexOutOfBoundsException} if {@code datagram} is malformed. */
@@ -281,6 +281,15 @@ final class BatchExchange {
   private void divertToTcp(Message message) {
     metrics.divertedMessages().increment();
     message.sendOverTcp().run();
+  }
+
+  /** While earlier batches are still being acknowledged, a node is slow and resends only load it. */
+  private long getNanosUntilResend(long nowNanos) {
+    long remainingNanos = getRemainingNanos(unacknowledgedBatches, getResendDelayNanos(), nowNanos);
+    Batch oldest = unacknowledgedBatches.peek();
+    return oldest == null || oldest.sequence <= highestAcknowledgedSequence
+        ? remainingNanos
+        : Math.max(remainingNanos, silenceStartNanos + 2 * RESEND_MARGIN_NANOS - nowNanos);
   }
 
   private long getResendDelayNanos() {

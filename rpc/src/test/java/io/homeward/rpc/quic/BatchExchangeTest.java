@@ -105,6 +105,19 @@ class BatchExchangeTest {
   }
 
   @Test
+  void divertsNothingToAReceiverWithAGrowingQueue() {
+    for (int step = 0; step < 1000; step++) {
+      sender.queueMillis = step / 4;
+      sendMessages(1);
+      advance(1);
+    }
+    advance(1000);
+
+    assertThat(receiver.arrivalMillisById).hasSize(1000);
+    assertThat(divertedIds).isEmpty();
+  }
+
+  @Test
   void oneLostAcknowledgementDoesNotBreakAnIdleExchange() {
     receiver.isLost = () -> nowMillis < 200;
 
@@ -194,6 +207,7 @@ class BatchExchangeTest {
     BooleanSupplier isLost = () -> false;
     boolean isConnectionKnown = true;
     boolean hasBroken;
+    int queueMillis;
     int duplicateCount;
     int datagramCount;
     int byteCount;
@@ -222,7 +236,7 @@ class BatchExchangeTest {
       byteCount += datagram.readableBytes();
       if (!isLost.getAsBoolean()) {
         ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(datagram));
-        inFlight.add(new Datagram(nowMillis + DELAY_MILLIS, copy));
+        inFlight.add(new Datagram(nowMillis + DELAY_MILLIS + queueMillis, copy));
       }
       datagram.release();
     }
