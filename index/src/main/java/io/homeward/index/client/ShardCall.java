@@ -32,7 +32,7 @@ final class ShardCall {
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
 
-  /** The node that has the first attempt, while that is unanswered and not waiting for a pacer. */
+  /** The node that has the last attempt, while that is unanswered and not waiting for a pacer. */
   private int holderNodeId = NO_NODE;
 
   private int lastNodeId;
@@ -88,9 +88,8 @@ final class ShardCall {
     int attempt = ++attemptCount;
     int nodeId = lastNodeId;
     // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
-    if (attempt == 1 && (requestClass == RequestClass.SMALL || !request.getQuery().hasLookup())) {
-      holderNodeId = nodeId;
-    }
+    boolean isPacedLookup = requestClass != RequestClass.SMALL && request.getQuery().hasLookup();
+    holderNodeId = isPacedLookup ? NO_NODE : nodeId;
     rpcClient
         .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
         .whenComplete(
@@ -108,9 +107,8 @@ final class ShardCall {
       route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
         RequestClass requestClass = RequestClass.classify(request);
-        if (attempt == 1) {
-          route.observeAnswer(nodeId, nowNanos);
-          if (response.message().getLeader().getNodeId() == nodeId) {
+        route.observeAnswer(nodeId, nowNanos);
+          if (attempt == 1 && response.message().getLeader().getNodeId() == nodeId) {
             long lateNanos =
                 nowNanos
                     - sentNanos
@@ -119,7 +117,6 @@ final class ShardCall {
             route
                 .getQueueDelays()
                 .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
-          }
         }
         if (requestClass == RequestClass.SMALL && attempt == 1) {
           route.observeLatency(sentNanos, nowNanos);
@@ -133,7 +130,7 @@ final class ShardCall {
         return;
       }
     }
-    if (attempt == 1) {
+    if (attempt == attemptCount) {
       holderNodeId = NO_NODE;
     }
     if (result.isDone() || attempt != attemptCount) {

@@ -1,5 +1,7 @@
 package io.homeward.index.client;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.load.HedgeBudget;
@@ -27,12 +29,11 @@ final class ShardRoute {
       new HedgeBudget(/* callsPerHedge= */ 10, /* reserveCount= */ 20);
   private final LatencyEstimator latency =
       new LatencyEstimator(INITIAL_LATENCY, Duration.ZERO, MIN_HEDGE_MARGIN);
+  private final Map<Integer, Long> answerNanosByNodeId = new HashMap<>();
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
   private @Nullable LogPosition lastCommit;
-  private int answeringNodeId;
-  private long answeredNanos;
 
   ShardRoute(Shard shard, ClusterHealth health, QueueDelays queueDelays) {
     this.queueDelays = queueDelays;
@@ -108,8 +109,7 @@ final class ShardRoute {
   }
 
   void observeAnswer(int nodeId, long nowNanos) {
-    answeringNodeId = nodeId;
-    answeredNanos = nowNanos;
+    answerNanosByNodeId.put(nodeId, nowNanos);
   }
 
   /**
@@ -117,7 +117,8 @@ final class ShardRoute {
    * add to a slow node's load, so they have a budget. Requests to a silent node are always hedged.
    */
   boolean tryHedge(int nodeId, long nowNanos) {
-    if (nodeId != answeringNodeId || nowNanos - answeredNanos > SILENCE_NANOS) {
+    Long answerNanos = answerNanosByNodeId.get(nodeId);
+    if (answerNanos == null || nowNanos - answerNanos > SILENCE_NANOS) {
       return true;
     }
     if (!hedgeBudget.allowsHedge()) {
