@@ -25,9 +25,6 @@ final class BatchingExecutor implements Executor {
   /** Between two runs the scheduler finishes the writes that it has begun. */
   static final int MAX_TASKS_PER_RUN = 256;
 
-  /** About a second of a leader's work, so that accepted writes meet their deadlines. */
-  static final int MAX_TASK_COUNT = 32_768;
-
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger taskCount = new AtomicInteger();
@@ -40,10 +37,6 @@ final class BatchingExecutor implements Executor {
   BatchingExecutor(Scheduler scheduler) {
     this.scheduler = scheduler;
     intervalEndNanos = scheduler.getNanoTime();
-  }
-
-  boolean isFull() {
-    return taskCount.get() >= MAX_TASK_COUNT;
   }
 
   /** {@code task} must not throw. */

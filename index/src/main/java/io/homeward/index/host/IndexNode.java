@@ -34,23 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class IndexNode {
   private static final Logger LOG = LoggerFactory.getLogger(IndexNode.class);
 
-  /** A replica, which is opened on its scheduler once any predecessor has stopped. */
-  private record HostedShard(
-      Scheduler scheduler,
-      BatchingExecutor writeExecutor,
-      CompletableFuture<ShardReplica> replica) {
-    <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
-      return call(operation, scheduler);
-    }
-
-    <T> CompletableFuture<T> call(
-        Function<ShardReplica, CompletableFuture<T>> operation, Executor executor) {
-      return scheduler.isCurrentThread() && replica.isDone()
-          ? replica.thenCompose(operation)
-          : replica.thenComposeAsync(operation, executor);
-    }
-  }
-
   private final int nodeId;
   private final GroupHost groupHost;
   private final GroupRegistry registry;
@@ -129,7 +112,7 @@ public final class IndexNode {
   private CompletableFuture<Envelope<ShardResponse>> callShard(
       ShardRequest request, LoopDelays delays) {
     HostedShard shard = shardsById.get(request.getShardId());
-    if (shard == null || (request.getCommand().hasWrite() && shard.writeExecutor().isFull())) {
+    if (shard == null) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
     }
     long arrivalNanos = scheduler.getNanoTime();
@@ -148,10 +131,10 @@ public final class IndexNode {
               (response, replica) ->
                   Envelope.of(response.setLeader(replica.getLeaderHint()).build()));
     }
-    CompletableFuture<Envelope<ShardResponse>> response =
-        shard.call(
-            replica -> replica.handleRequest(request),
-            request.getCommand().hasWrite() ? shard.writeExecutor() : shard.scheduler());
+    if (request.getCommand().hasWrite()) {
+      return shard.serveWrite(request);
+    }
+    CompletableFuture<Envelope<ShardResponse>> response = shard.call(replica -> replica.handleRequest(request));
     return request.getQuery().hasLookup()
         ? response.thenCompose(answer -> lookups.enrichResponse(request, answer))
         : response;
@@ -219,7 +202,7 @@ public final class IndexNode {
             _ -> new ShardReplica(nodeId, shard, loop, groupHost, registry, settings),
             shardScheduler);
     logFailure(replica, "open", shard.getId());
-    return new HostedShard(shardScheduler, new BatchingExecutor(shardScheduler), replica);
+    return new HostedShard(shardScheduler, replica);
   }
 
   private void removeShard(int shardId) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * so the identities of those writes are also held in memory.
  */
 final class WriteResults {
-  /** Higher request slots are used only in an overload, and then cost a read. */
-  private static final int MAX_CACHED_SLOT_COUNT = 4096;
+  /** No client uses more. */
+  private static final int MAX_CACHED_SLOT_COUNT = 16_384;
 
   /** The latest sequence in each request slot of one session, or 0 if it is not known. */
   private static final class SessionSlots {

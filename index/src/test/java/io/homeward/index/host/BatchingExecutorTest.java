@@ -30,17 +30,16 @@ class BatchingExecutorTest {
   }
 
   @Test
-  void backlogIsBoundedAndStarvesNoOtherTask() {
+  void backlogStarvesNoOtherTask() {
     var runCount = new AtomicInteger();
-    while (!executor.isFull()) {
+    for (int index = 0; index < 10_000; index++) {
       executor.execute(runCount::incrementAndGet);
     }
 
     assertThat(scheduler.await(CompletableFuture.supplyAsync(runCount::get, scheduler)))
         .isEqualTo(BatchingExecutor.MAX_TASKS_PER_RUN);
     scheduler.runFor(Duration.ofNanos(1));
-    assertThat(runCount).hasValue(BatchingExecutor.MAX_TASK_COUNT);
-    assertThat(executor.isFull()).isFalse();
+    assertThat(runCount).hasValue(10_000);
   }
 
   private List<Execution> submitTasks(int count, Duration gap) {
