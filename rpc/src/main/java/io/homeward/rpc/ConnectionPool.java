@@ -53,7 +53,9 @@ final class ConnectionPool {
     } else if (connections.size() < maxConnectionCount
         && (trafficClass.isPaced()
             ? best.getCallCount() > connections.size()
-            : !isConnecting && best.getCallCount() >= CONTROL_CALLS_PER_CONNECTION)) {
+            : !isConnecting
+                && !bypassesTcp(call)
+                && best.getCallCount() >= CONTROL_CALLS_PER_CONNECTION)) {
       openConnection();
     }
     if (best == null) {
@@ -61,6 +63,10 @@ final class ConnectionPool {
     } else {
       best.startCall(call);
     }
+  }
+
+  private boolean bypassesTcp(PendingCall<?> call) {
+    return call.isRedundant && node.getQuic().findSession(nodeId) != null;
   }
 
   private static boolean isBetter(OutboundConnection first, OutboundConnection second) {

@@ -283,7 +283,9 @@ final class BatchExchange {
     message.sendOverTcp().run();
   }
 
-  /** While earlier batches are still being acknowledged, a node is slow and resends only load it. */
+  /**
+   * While earlier batches are still being acknowledged, a node is slow and resends only load it.
+   */
   private long getNanosUntilResend(long nowNanos) {
     long remainingNanos = getRemainingNanos(unacknowledgedBatches, getResendDelayNanos(), nowNanos);
     Batch oldest = unacknowledgedBatches.peek();

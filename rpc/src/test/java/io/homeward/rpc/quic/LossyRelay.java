@@ -39,6 +39,10 @@ final class LossyRelay implements AutoCloseable {
     startThread(this::forwardDatagrams);
   }
 
+  int getTcpConnectionCount() {
+    return sockets.size() / 2;
+  }
+
   int getPort() {
     return listener.getLocalPort();
   }

@@ -119,6 +119,15 @@ class RedundantCallTest {
   }
 
   @Test
+  void opensNoFurtherTcpConnectionForCallsInDatagrams() {
+    for (int round = 0; round < 30; round++) {
+      echoValues(90);
+    }
+
+    assertThat(relay.getTcpConnectionCount()).isEqualTo(eventLoops.getSchedulers().size());
+  }
+
+  @Test
   void sendsALargeResponseOnceOverTcp() {
     long udpByteCount = relay.udpByteCount.get();
     long tcpByteCount = relay.tcpByteCount.get();
