@@ -54,7 +54,17 @@ class WriteBacklogTest {
 
     scheduler.runFor(SimulatedIndex.ROUND_TRIP.plusMillis(40));
     assertThat(answers).filteredOn(CompletableFuture::isDone).hasSize(32_768);
-    assertThat(scheduler.await(Futures.collectAll(answers)).stream().map(ObjectInfo::getVersion).distinct().count())
+    assertThat(
+            scheduler.await(Futures.collectAll(answers)).stream()
+                .map(ObjectInfo::getVersion)
+                .distinct()
+                .count())
         .isEqualTo(36_000);
+  }
+
+  private void startPuts(SimulatedIndex.Client sender, int count) {
+    for (int index = 0; index < count; index++) {
+      answers.add(sender.startPut(sender.createPut("key", "x")).answer());
+    }
   }
 }

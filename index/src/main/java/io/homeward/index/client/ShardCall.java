@@ -108,15 +108,12 @@ final class ShardCall {
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
         RequestClass requestClass = RequestClass.classify(request);
         route.observeAnswer(nodeId, nowNanos);
-          if (attempt == 1 && response.message().getLeader().getNodeId() == nodeId) {
-            long lateNanos =
-                nowNanos
-                    - sentNanos
-                    - route.getHedgeDelayNanos()
-                    - requestClass.getExtraDelayNanos();
-            route
-                .getQueueDelays()
-                .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
+        if (attempt == 1 && response.message().getLeader().getNodeId() == nodeId) {
+          long lateNanos =
+              nowNanos - sentNanos - route.getHedgeDelayNanos() - requestClass.getExtraDelayNanos();
+          route
+              .getQueueDelays()
+              .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
         }
         if (requestClass == RequestClass.SMALL && attempt == 1) {
           route.observeLatency(sentNanos, nowNanos);

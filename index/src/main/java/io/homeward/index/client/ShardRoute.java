@@ -1,7 +1,5 @@
 package io.homeward.index.client;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.load.HedgeBudget;
@@ -10,7 +8,9 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.ShardLeader;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -13,12 +13,20 @@ import java.util.function.Function;
  * A replica, which is opened on its scheduler once any predecessor has stopped. Any thread may call
  * it.
  */
-record HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica, Executor writeExecutor, Semaphore writePermits) {
+record HostedShard(
+    Scheduler scheduler,
+    CompletableFuture<ShardReplica> replica,
+    Executor writeExecutor,
+    Semaphore writePermits) {
   /** About a second of a leader's work, so that the accepted writes meet their deadlines. */
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
 
   HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
-    this(scheduler, replica, new BatchingExecutor(scheduler), new Semaphore(MAX_PENDING_WRITE_COUNT));
+    this(
+        scheduler,
+        replica,
+        new BatchingExecutor(scheduler),
+        new Semaphore(MAX_PENDING_WRITE_COUNT));
   }
 
   <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
@@ -34,7 +42,8 @@ record HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica,
         .whenComplete((_, _) -> writePermits.release());
   }
 
-  private <T> CompletableFuture<T> callOn(Executor executor, Function<ShardReplica, CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> callOn(
+      Executor executor, Function<ShardReplica, CompletableFuture<T>> operation) {
     return scheduler.isCurrentThread() && replica.isDone()
         ? replica.thenCompose(operation)
         : replica.thenComposeAsync(operation, executor);

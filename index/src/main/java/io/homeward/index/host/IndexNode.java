@@ -21,8 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,7 +132,8 @@ public final class IndexNode {
     if (request.getCommand().hasWrite()) {
       return shard.serveWrite(request);
     }
-    CompletableFuture<Envelope<ShardResponse>> response = shard.call(replica -> replica.handleRequest(request));
+    CompletableFuture<Envelope<ShardResponse>> response =
+        shard.call(replica -> replica.handleRequest(request));
     return request.getQuery().hasLookup()
         ? response.thenCompose(answer -> lookups.enrichResponse(request, answer))
         : response;
