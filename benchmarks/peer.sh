@@ -89,4 +89,6 @@ shift
 for endpoint in "${endpoints[@]}"; do
   wait_until_writable "$endpoint"
 done
+# SeaweedFS answers 500 while it creates its first volumes.
+"$homeward" bench "${endpoints[@]/#/--endpoint=}" --size 20KB --warm-up 0 --duration 6s >/dev/null || true
 measure_uploads "$directory" true "${endpoints[@]/#/--endpoint=}" "$@"
