@@ -27,14 +27,20 @@ import org.jspecify.annotations.Nullable;
  * until the caller either commits or releases them.
  */
 final class UploadBody implements Chunk.Listener {
-  /** A multiple of the nearby code's stripe size. */
+  /** The limit of a small upload, and of a chunk that a relay reads. */
   static final int CHUNK_BYTES = 1 << 20;
+
+  /** The nearby code's stripe size. */
+  private static final int STRIPE_BYTES = 64 << 10;
+
+  /** An append costs ten wake-ups at any length. This much still takes one write to a disk. */
+  private static final int MAX_CHUNK_BYTES = 31 * STRIPE_BYTES;
 
   /** A shorter chunk would waste too much of its last stripe. */
   private static final int MIN_CODED_CHUNK_BYTES = 256 << 10;
 
   private static final int MIN_CHUNK_BYTES = 4 << 10;
-  private static final int LOCAL_WINDOW_BYTES = 4 << 20;
+  private static final int LOCAL_WINDOW_BYTES = 5 << 20;
 
   /** Covers the bandwidth-delay product of a long link. */
   private static final int REMOTE_WINDOW_BYTES = 24 << 20;
@@ -79,7 +85,7 @@ final class UploadBody implements Chunk.Listener {
   /** Takes ownership of {@code bytes}. The future completes when more bytes are welcome. */
   CompletableFuture<Void> writeBytes(ByteBuf bytes) {
     while (bytes.isReadable() && !stored.isDone()) {
-      int chunkLength = Math.clamp(maxSize - sentBytes, 1, CHUNK_BYTES);
+      int chunkLength = getChunkLength();
       if (partialChunk == null && bytes.readableBytes() >= chunkLength) {
         buffers.addBytes(chunkLength);
         sendBytes(bytes.readRetainedSlice(chunkLength));
@@ -89,6 +95,13 @@ final class UploadBody implements Chunk.Listener {
     }
     bytes.release();
     return awaitWindow();
+  }
+
+  /** Divides the remaining bytes evenly, so that the last chunk is long enough to be coded. */
+  private int getChunkLength() {
+    long remainingBytes = Math.max(1, maxSize - sentBytes);
+    long evenLength = Math.ceilDiv(remainingBytes, Math.ceilDiv(remainingBytes, MAX_CHUNK_BYTES));
+    return (int) Math.min(remainingBytes, Math.ceilDiv(evenLength, STRIPE_BYTES) * STRIPE_BYTES);
   }
 
   /** Adds stored bytes of the destination's region, at most {@link #CHUNK_BYTES} of them. */
