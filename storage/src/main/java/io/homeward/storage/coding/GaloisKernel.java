@@ -26,30 +26,43 @@ final class GaloisKernel {
 
   private GaloisKernel() {}
 
-  /** Sets {@code output} to the sum of {@code coefficients[i] * inputs[i]}. */
-  static void combine(int[] coefficients, List<ByteBuffer> inputs, ByteBuffer output) {
-    combine(coefficients, inputs, output, isVectorKernelWarm);
+  /** Sets each {@code outputs[row]} to the sum of {@code coefficients[row][i] * inputs[i]}. */
+  static void combine(int[][] coefficients, List<ByteBuffer> inputs, List<ByteBuffer> outputs) {
+    combine(coefficients, inputs, outputs, isVectorKernelWarm);
   }
 
   static void combine(
-      int[] coefficients, List<ByteBuffer> inputs, ByteBuffer output, boolean isVectorized) {
-    int totalLength = output.remaining();
+      int[][] coefficients,
+      List<ByteBuffer> inputs,
+      List<ByteBuffer> outputs,
+      boolean isVectorized) {
+    int totalLength = inputs.getFirst().remaining();
     byte[] source = new byte[Math.min(TILE_SIZE, totalLength)];
-    byte[] sum = new byte[source.length];
+    byte[][] sums = new byte[outputs.size()][source.length];
     for (int offset = 0; offset < totalLength; offset += TILE_SIZE) {
       int length = Math.min(TILE_SIZE, totalLength - offset);
-      Arrays.fill(sum, (byte) 0);
-      for (int i = 0; i < coefficients.length; i++) {
+      // Fetching an input from memory costs more than its products, so it is fetched once.
+      for (int i = 0; i < inputs.size(); i++) {
         ByteBuffer input = inputs.get(i);
         input.get(input.position() + offset, source, 0, length);
-        byte[] products = PRODUCTS[coefficients[i]];
-        int done =
-            isVectorized ? VectorKernel.addProducts(coefficients[i], source, sum, length) : 0;
-        for (int j = done; j < length; j++) {
-          sum[j] ^= products[source[j] & 0xff];
+        for (int row = 0; row < sums.length; row++) {
+          addProducts(coefficients[row][i], source, sums[row], length, isVectorized);
         }
       }
-      output.put(output.position() + offset, sum, 0, length);
+      for (int row = 0; row < sums.length; row++) {
+        ByteBuffer output = outputs.get(row);
+        output.put(output.position() + offset, sums[row], 0, length);
+        Arrays.fill(sums[row], (byte) 0);
+      }
+    }
+  }
+
+  private static void addProducts(
+      int coefficient, byte[] source, byte[] sum, int length, boolean isVectorized) {
+    byte[] products = PRODUCTS[coefficient];
+    int doneLength = isVectorized ? VectorKernel.addProducts(coefficient, source, sum, length) : 0;
+    for (int i = doneLength; i < length; i++) {
+      sum[i] ^= products[source[i] & 0xff];
     }
   }
 

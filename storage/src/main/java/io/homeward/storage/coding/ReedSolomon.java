@@ -2,6 +2,7 @@ package io.homeward.storage.coding;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A systematic Reed-Solomon code over GF(2^8): any {@code dataCount} of its buffers determine all
@@ -18,14 +19,18 @@ public record ReedSolomon(int dataCount, int parityCount) {
   }
 
   /**
-   * Fills {@code output} with the buffer of code index {@code outputIndex}.
+   * Fills {@code outputs} with the buffers of the code indexes {@code outputIndexes}.
    *
    * @param inputIndexes the {@code dataCount} distinct code indexes of {@code inputs}
-   * @param inputs buffers with as many bytes remaining as {@code output}. No position changes.
+   * @param inputs buffers with as many bytes remaining as each output. No position changes.
    */
-  public void computeBuffer(
-      int[] inputIndexes, List<ByteBuffer> inputs, int outputIndex, ByteBuffer output) {
-    GaloisKernel.combine(solveCoefficients(inputIndexes, outputIndex), inputs, output);
+  public void computeBuffers(
+      int[] inputIndexes, List<ByteBuffer> inputs, int[] outputIndexes, List<ByteBuffer> outputs) {
+    int[][] coefficients =
+        IntStream.of(outputIndexes)
+            .mapToObj(outputIndex -> solveCoefficients(inputIndexes, outputIndex))
+            .toArray(int[][]::new);
+    GaloisKernel.combine(coefficients, inputs, outputs);
   }
 
   /** Expresses the generator row of {@code outputIndex} in the rows of {@code inputIndexes}. */

@@ -29,10 +29,8 @@ public final class StripeEncoder {
     }
     data.release();
     int[] dataIndexes = IntStream.range(0, dataCount).toArray();
-    List<ByteBuf> dataBuffers = List.copyOf(buffers);
-    for (int i = 0; i < layout.getParityCount(); i++) {
-      buffers.add(computeBuffer(layout, dataIndexes, dataBuffers, dataCount + i));
-    }
+    int[] parityIndexes = IntStream.range(dataCount, dataCount + layout.getParityCount()).toArray();
+    buffers.addAll(computeBuffers(layout, dataIndexes, buffers, parityIndexes));
     return buffers;
   }
 
@@ -59,11 +57,22 @@ public final class StripeEncoder {
    */
   public static ByteBuf computeBuffer(
       Layout layout, int[] inputIndexes, List<ByteBuf> inputs, int outputIndex) {
+    return computeBuffers(layout, inputIndexes, inputs, new int[] {outputIndex}).getFirst();
+  }
+
+  private static List<ByteBuf> computeBuffers(
+      Layout layout, int[] inputIndexes, List<ByteBuf> inputs, int[] outputIndexes) {
     int length = inputs.getFirst().readableBytes();
-    ByteBuf output = Buffers.allocate(length).writerIndex(length);
-    List<ByteBuffer> views = inputs.stream().map(ByteBuf::nioBuffer).toList();
+    List<ByteBuf> outputs =
+        IntStream.of(outputIndexes)
+            .mapToObj(_ -> Buffers.allocate(length).writerIndex(length))
+            .toList();
     new ReedSolomon(layout.getDataCount(), layout.getParityCount())
-        .computeBuffer(inputIndexes, views, outputIndex, output.nioBuffer());
-    return output;
+        .computeBuffers(inputIndexes, listViews(inputs), outputIndexes, listViews(outputs));
+    return outputs;
+  }
+
+  private static List<ByteBuffer> listViews(List<ByteBuf> buffers) {
+    return buffers.stream().map(ByteBuf::nioBuffer).toList();
   }
 }

@@ -58,7 +58,10 @@ class ReedSolomonTest {
       ByteBuffer output = ByteBuffer.wrap(createBytes(length));
 
       GaloisKernel.combine(
-          coefficients, inputs.stream().map(ByteBuffer::wrap).toList(), output, isVectorized);
+          new int[][] {coefficients},
+          inputs.stream().map(ByteBuffer::wrap).toList(),
+          List.of(output),
+          isVectorized);
 
       assertThat(output.array()).isEqualTo(combineBitwise(coefficients, inputs));
     }
@@ -83,11 +86,11 @@ class ReedSolomonTest {
       for (int lostIndex : indexes.subList(dataCount, indexes.size())) {
         ByteBuffer output = ByteBuffer.allocate(333);
         new ReedSolomon(dataCount, parityCount)
-            .computeBuffer(
+            .computeBuffers(
                 survivors.stream().mapToInt(Integer::intValue).toArray(),
                 survivors.stream().map(i -> ByteBuffer.wrap(buffers.get(i))).toList(),
-                lostIndex,
-                output);
+                new int[] {lostIndex},
+                List.of(output));
         assertThat(output.array()).isEqualTo(buffers.get(lostIndex));
       }
     }
@@ -112,14 +115,12 @@ class ReedSolomonTest {
     }
     ByteBuffer parity = ByteBuffer.allocate(2 * length);
 
-    for (int i = 0; i < 2; i++) {
-      new ReedSolomon(dataCount, 2)
-          .computeBuffer(
-              IntStream.range(0, dataCount).toArray(),
-              data,
-              dataCount + i,
-              parity.slice(i * length, length));
-    }
+    new ReedSolomon(dataCount, 2)
+        .computeBuffers(
+            IntStream.range(0, dataCount).toArray(),
+            data,
+            new int[] {dataCount, dataCount + 1},
+            List.of(parity.slice(0, length), parity.slice(length, length)));
 
     assertThat(Hashing.sha256().hashBytes(parity)).hasToString(expectedDigest);
   }
