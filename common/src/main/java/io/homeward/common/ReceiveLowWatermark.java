@@ -15,16 +15,15 @@ public final class ReceiveLowWatermark {
   /** Fewer bytes often arrive in one packet, which is not worth two system calls. */
   private static final int MIN_BYTES = 48 << 10;
 
-  /** With the packet that exceeds it, this still fits a pass of 256 KiB. */
-  private static final int MAX_BYTES = 224 << 10;
-
   /** A TLS engine may have taken this much of an incomplete record from the socket. */
   private static final int MAX_RECORD_BYTES = 17 << 10;
 
   private final Channel channel;
+  private final int maxBytes;
   private int watermarkBytes = 1;
 
-  public ReceiveLowWatermark(Channel channel) {
+  public ReceiveLowWatermark(Channel channel, int maxBytes) {
+    this.maxBytes = maxBytes;
     this.channel = channel;
   }
 
@@ -35,7 +34,7 @@ public final class ReceiveLowWatermark {
    */
   public void expectBytes(long byteCount) {
     long unreadBytes = byteCount - MAX_RECORD_BYTES;
-    int newBytes = unreadBytes < MIN_BYTES ? 1 : (int) Math.min(unreadBytes, MAX_BYTES);
+    int newBytes = unreadBytes < MIN_BYTES ? 1 : (int) Math.min(unreadBytes, maxBytes);
     if (newBytes != watermarkBytes && channel instanceof EpollSocketChannel && channel.isOpen()) {
       watermarkBytes = newBytes;
       channel.config().setOption(SO_RCVLOWAT, newBytes);

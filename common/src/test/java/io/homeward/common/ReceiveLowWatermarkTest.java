@@ -27,7 +27,7 @@ class ReceiveLowWatermarkTest {
     try (var loops = new EventLoops("test", 1);
         var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Channel channel = connectChannel(loops, server);
-      var watermark = new ReceiveLowWatermark(channel);
+      var watermark = new ReceiveLowWatermark(channel, 256 << 10);
       try (Socket sender = server.accept()) {
         OutputStream output = sender.getOutputStream();
         channel.eventLoop().submit(() -> watermark.expectBytes(200_000)).sync();

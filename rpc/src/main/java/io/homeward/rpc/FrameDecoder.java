@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
+  /** Bytes that wait in the socket narrow its window, which a long link needs. */
+  private static final int MAX_WATERMARK_BYTES = 512 << 10;
+
   private final ByteBuf partialHeader = Unpooled.wrappedBuffer(new byte[Frame.HEADER_SIZE]).clear();
   private @Nullable Frame partialFrame;
   private @Nullable ReceiveLowWatermark watermark;
@@ -22,7 +25,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     SocketTuning.configureReads(context.channel());
-    watermark = new ReceiveLowWatermark(context.channel());
+    watermark = new ReceiveLowWatermark(context.channel(), MAX_WATERMARK_BYTES);
   }
 
   @Override

@@ -11,11 +11,14 @@ import io.netty.handler.codec.http.LastHttpContent;
 
 /** Reads a body of known length in large parts, however small the client's packets are. */
 final class BodyWatermarkHandler extends ChannelInboundHandlerAdapter {
+  /** With the packet that exceeds it, this still fits one pass of the event loop. */
+  private static final int MAX_WATERMARK_BYTES = 192 << 10;
+
   private final ReceiveLowWatermark watermark;
   private long remainingBytes;
 
   BodyWatermarkHandler(Channel channel) {
-    watermark = new ReceiveLowWatermark(channel);
+    watermark = new ReceiveLowWatermark(channel, MAX_WATERMARK_BYTES);
   }
 
   @Override

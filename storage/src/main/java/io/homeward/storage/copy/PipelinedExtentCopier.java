@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class PipelinedExtentCopier implements ExtentCopier {
   private static final int READ_BYTES = 512 << 10;
 
+  /** A read costs its source about six wake-ups at any length. */
+  private static final int REWRITE_READ_BYTES = 1 << 20;
+
   /** More ranges would bloat every index lookup, so they go into the replicas instead. */
   private static final int MAX_INLINE_RANGE_COUNT = 16;
 
@@ -68,7 +71,7 @@ public final class PipelinedExtentCopier implements ExtentCopier {
     checkArgument(!liveRanges.isEmpty(), "extentId=%s has no live ranges", source.getExtentId());
     var ranges = new PackedRanges(liveRanges);
     long packedLength = ranges.getPackedLength();
-    List<Unit> units = createRewriteUnits(source, ranges, layout, targets, READ_BYTES);
+    List<Unit> units = createRewriteUnits(source, ranges, layout, targets, REWRITE_READ_BYTES);
 
     Packing.Builder packing = Packing.newBuilder().setPackedLength(packedLength);
     if (ranges.getRangeCount() <= MAX_INLINE_RANGE_COUNT) {
@@ -170,8 +173,11 @@ public final class PipelinedExtentCopier implements ExtentCopier {
 
   private CompletableFuture<ByteBuf> readPackedBytes(
       ExtentLocation source, PackedRanges ranges, long startOffset, long endOffset) {
+    // A coded source divides each read among its nodes.
+    int maxReadBytes =
+        REWRITE_READ_BYTES * (Placements.isCoded(source.getPlacement().getLayout()) ? 2 : 1);
     long readBytes =
-        Math.ceilDiv(endOffset - startOffset, Math.ceilDiv(endOffset - startOffset, READ_BYTES));
+        Math.ceilDiv(endOffset - startOffset, Math.ceilDiv(endOffset - startOffset, maxReadBytes));
     List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
     for (long offset = startOffset; offset < endOffset; offset += readBytes) {
       List<ByteRange> logical = ranges.toLogical(offset, Math.min(endOffset, offset + readBytes));
