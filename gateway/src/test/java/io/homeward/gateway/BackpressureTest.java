@@ -145,7 +145,7 @@ class BackpressureTest {
     UploadSink<ObjectInfo> sink = fixture.scheduler.await(fixture.beginUpload("key", 1 << 30));
     fixture.setFillRatio(0.98);
 
-    assertThat(fixture.awaitFailure(GatewayFixture.writeContent(sink, new byte[LARGE_SIZE])))
+    assertThat(fixture.awaitFailure(GatewayFixture.writeContent(sink, new byte[2 * LARGE_SIZE])))
         .isEqualTo(Reason.SLOW_DOWN);
   }
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadAndCopyTest {
   private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
-  private final byte[] content = fixture.createContent(9_000_000);
+  private final byte[] content = fixture.createContent(18_000_000);
 
   @Test
   void readsRangeAcrossPagesOfFragments() {

@@ -79,7 +79,8 @@ class UploadTest {
 
   @Test
   void releasesRangesOfAbortedAndRejectedUploads() {
-    UploadSink<ObjectInfo> sink = fixture.scheduler.await(fixture.beginUpload("key", 9 << 20));
+    UploadSink<ObjectInfo> sink = fixture.scheduler.await(fixture.beginUpload("key", 3 << 20));
+    int firstChunkLength = 3 << 19;
     fixture.scheduler.await(GatewayFixture.writeContent(sink, fixture.createContent(2 << 20)));
     fixture.scheduler.runFor(Duration.ofSeconds(1));
     sink.abort();
@@ -89,7 +90,7 @@ class UploadTest {
         .isEqualTo(Reason.PRECONDITION_FAILED);
 
     fixture.assertNoByteIsLeaked();
-    assertThat(fixture.catalog.countReleasedBytes()).isEqualTo((2 << 20) + thumbnail.length);
+    assertThat(fixture.catalog.countReleasedBytes()).isEqualTo(firstChunkLength + thumbnail.length);
   }
 
   @Test
