@@ -34,6 +34,9 @@ public final class ConnectionGroup {
   /** Buffers are limited per loop, so the balancer gathers only this much of small uploads. */
   private static final long MAX_RESERVED_UPLOAD_BYTES = 32 << 20;
 
+  /** This many unanswered large uploads weigh as much as one body that is arriving. */
+  private static final int LARGE_UPLOADS_PER_BODY = 8;
+
   /** See {@code S3Settings}. The connection count applies to all groups together. */
   public record Limits(int maxConnectionCount, Duration idleTimeout, Duration stallTimeout) {}
 
@@ -47,6 +50,7 @@ public final class ConnectionGroup {
 
   private final AtomicLong reservedUploadBytes = new AtomicLong();
   private final AtomicInteger largeBodyCount = new AtomicInteger();
+  private final AtomicInteger largeUploadCount = new AtomicInteger();
   private final RequestHandler handler;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -135,9 +139,19 @@ public final class ConnectionGroup {
     reservedUploadBytes.addAndGet(-byteCount);
   }
 
-  /** Returns the count of large uploads whose bodies have not ended. Any thread may use it. */
-  AtomicInteger getLargeBodyCount() {
-    return largeBodyCount;
+  /** Counts large uploads that are unanswered. Any thread may call it. */
+  void addLargeUploads(int count) {
+    largeUploadCount.addAndGet(count);
+  }
+
+  /** Counts large uploads whose bodies have not ended. Any thread may call it. */
+  void addLargeBodies(int count) {
+    largeBodyCount.addAndGet(count);
+  }
+
+  /** A body needs the loop's core while it arrives, and afterwards may still hold its buffers. */
+  int getLargeUploadLoad() {
+    return largeBodyCount.get() + largeUploadCount.get() / LARGE_UPLOADS_PER_BODY;
   }
 
   EventLoopScheduler getScheduler() {

@@ -54,6 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable ConnectionGroup requestGroup;
 
   private long reservedUploadBytes;
+  private boolean isLargeUploadCounted;
   private boolean isLargeBodyCounted;
   private boolean isMoving;
   private boolean isProcessingQueue;
@@ -185,7 +186,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         && !request.headers().contains(AmzHeaders.COPY_SOURCE)) {
       if (length > MAX_SMALL_UPLOAD_BYTES) {
         ConnectionGroup selected = balancer.selectLargeUploadGroup();
-        selected.getLargeBodyCount().incrementAndGet();
+        selected.addLargeUploads(1);
+        selected.addLargeBodies(1);
+        isLargeUploadCounted = true;
         isLargeBodyCounted = true;
         return selected;
       }
@@ -201,7 +204,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void endLargeBody() {
     if (isLargeBodyCounted && requestGroup != null) {
       isLargeBodyCounted = false;
-      requestGroup.getLargeBodyCount().decrementAndGet();
+      requestGroup.addLargeBodies(-1);
     }
   }
 
@@ -209,7 +212,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     endLargeBody();
     if (requestGroup != null) {
       requestGroup.releaseUploadBytes(reservedUploadBytes);
+      requestGroup.addLargeUploads(isLargeUploadCounted ? -1 : 0);
     }
+    isLargeUploadCounted = false;
     requestGroup = null;
     reservedUploadBytes = 0;
   }

@@ -72,13 +72,13 @@ public final class LoopBalancer {
   }
 
   /**
-   * Returns the first loop with the fewest large bodies, except the loop on which small uploads
+   * Returns the first loop with the fewest large uploads, except the loop on which small uploads
    * gather. A fast client occupies a whole core with its digests.
    */
   ConnectionGroup selectLargeUploadGroup() {
     return Collections.min(
             loops.subList(loops.size() > 1 ? 1 : 0, loops.size()),
-            Comparator.comparingInt(loop -> loop.group.getLargeBodyCount().get()))
+            Comparator.comparingInt(loop -> loop.group.getLargeUploadLoad()))
         .group;
   }
 
