@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class PayloadAllocator extends AbstractByteBufAllocator {
   /** All sizes together keep at most about a tenth as much as the direct memory limit. */
   public static final PayloadAllocator INSTANCE =
-      new PayloadAllocator(PlatformDependent.maxDirectMemory() / 128);
+      new PayloadAllocator(PlatformDependent.maxDirectMemory() / 256);
 
   private static final int MIN_POOLED_BYTES = (16 << 10) + 1;
 
@@ -29,13 +29,15 @@ public final class PayloadAllocator extends AbstractByteBufAllocator {
 
   private final BlockPool[] pools;
 
-  PayloadAllocator(long maxBytesPerSize) {
+  /** Sizes above 256 KiB get proportionally more than {@code bytesPerSize}. */
+  PayloadAllocator(long bytesPerSize) {
     super(/* preferDirect= */ true);
-    long pageCount = Math.ceilDiv(maxBytesPerSize, HugePages.PAGE_BYTES);
     // Most sizes hold a power of two plus the overhead of TLS records or disk blocks.
     pools =
         IntStream.of(24, 36, 52, 68, 96, 136, 204, 292, 408, 512, 680, 1024, 2048)
-            .mapToObj(kibibytes -> new BlockPool(kibibytes << 10, pageCount))
+            .mapToObj(
+                kibibytes ->
+                    new BlockPool(kibibytes << 10, bytesPerSize * Math.max(256, kibibytes) / 256))
             .toArray(BlockPool[]::new);
   }
 
@@ -80,9 +82,9 @@ public final class PayloadAllocator extends AbstractByteBufAllocator {
     private final Deque<ByteBuffer> freeBlocks = new ArrayDeque<>();
     private long remainingPageCount;
 
-    BlockPool(int blockBytes, long maxPageCount) {
+    BlockPool(int blockBytes, long maxBytes) {
       this.blockBytes = blockBytes;
-      remainingPageCount = maxPageCount;
+      remainingPageCount = Math.ceilDiv(maxBytes, HugePages.PAGE_BYTES);
     }
 
     synchronized @Nullable ByteBuffer takeBlock() {
