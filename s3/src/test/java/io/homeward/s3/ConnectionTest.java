@@ -140,6 +140,24 @@ class ConnectionTest {
   }
 
   @Test
+  void acceptsLargeUploadThatArrivesInSingleBytes() throws Exception {
+    try (var strict =
+            new TestServer(new S3Settings(List.of(), 10, 0, LONG_TIMEOUT, Duration.ofSeconds(2)));
+        RawConnection upload = strict.connect()) {
+      int size = 1 << 20;
+      int slowByteCount = 40;
+      upload.write(startPut(strict, size).setBody("x".repeat(size)).encodeHead());
+      for (int i = 0; i < slowByteCount; i++) {
+        upload.write("x");
+        Thread.sleep(100);
+      }
+      upload.write("x".repeat(size - slowByteCount));
+
+      upload.readResponse().assertStatus(200);
+    }
+  }
+
+  @Test
   void doesNotCountTimeThatClientWaitsForStore() throws IOException {
     try (var strict =
             new TestServer(new S3Settings(List.of(), 10, 0, Duration.ofSeconds(3), SHORT_TIMEOUT));
