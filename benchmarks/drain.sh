@@ -28,8 +28,8 @@ credentials=$(jq -r '"user = " + .access_key + ":" + .secret_key' "$cluster_dire
 # Prints the time, the pending bytes and the bytes that the link has carried. It starts no JVM.
 sample_backlog() {
   curl --silent --fail --config - "$admin_endpoint/api/status" <<<"$credentials" |
-    jq -c '{time: now, pending: .regions.usw.pending_bytes,
-      received: ([.links[].transferred_bytes] | add)}'
+    jq -c --argjson lost "$lost_node_bytes" '{time: now, pending: .regions.usw.pending_bytes,
+      received: ([.links[].transferred_bytes] | add | if . then . + $lost else . end)}'
 }
 
 run_homeward dev link sin usw --rtt "$round_trip" --bandwidth 20Mbps >/dev/null
@@ -48,7 +48,12 @@ else
 fi
 sleep 3 # The last extents are sealed after 2 s without a write.
 
+# The status leaves out what a killed node has sent.
+lost_node_bytes=0
 for ((number = 1; number <= ${LOST_NODES:-0}; number++)); do
+  node_endpoint=$(jq -r ".nodes[] | select(.name == \"usw-$number\") | .admin_endpoint" "$cluster_directory/cluster.json")
+  lost_node_bytes=$(curl --silent --fail --config - "$node_endpoint/metrics" <<<"$credentials" |
+    awk -v bytes="$lost_node_bytes" '/^homeward_link_paced_bytes/ { bytes += $NF } END { printf "%.0f", bytes }')
   run_homeward dev kill "usw-$number" >/dev/null
 done
 

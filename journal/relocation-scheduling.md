@@ -48,8 +48,8 @@ deletes once, from memory, and inventory is the only guarantee.
   plans a whole round against one model of the load, and every move must improve it.
 - **A lease blocked repair.** An extent has one lease, so one that was crossing a slow link stayed on
   its last copy until it arrived. Found by reading the code; the first fault tests passed because
-  they opened the link before they waited for redundancy. Repair now revokes such a lease, at the
-  price of sending those bytes again.
+  they opened the link before they waited for redundancy. Repair then revoked such a lease, and now
+  [runs beside it](streaming-open-extents.md#a-coded-backlog-after-two-nearby-losses).
 - **Repair ignored the headroom.** Disk reports leave it out, so a full region looked as if it had no
   node to repair onto. Repair now tries full disks, and the write decides.
 - **A nearly full home region stalled.** Candidates were filtered by the replica size of the widest

@@ -64,10 +64,15 @@ benchmarks/drain.sh 10MB 600MB 180ms 200Mbps`, on the same machine:
 | Reconstruction by a nearby node | 1.17 (one run) |
 | Also: a repair waits for a copy that ends within 20 s | 1.03 (one run) |
 | Also: unless that copy has stalled for 4 s | 1.07, 1.05, 1.06 |
+| **Instead of waiting, the repair runs beside the copy** | 1.009, 1.005, 1.006 |
 
 In virtual time, without a repair nearby, it is exactly 1 (`DrainTest`). The first guess, that
 reconstruction was the whole cause, was wrong: repairs interrupted running copies, which then started
-again. Waiting for a stalled copy kept a last copy unrepaired, which `RepairTest` refuses, so the last
-row stands and misses the target of 1.02. The remaining 35 to 45 MB are probably the partial copies
-from the script's slow link, which count as stalled; that was not measured. Keeping the prefix of every
-interrupted copy would remove them.
+again. Waiting for a stalled copy kept a last copy unrepaired, which `RepairTest` refuses.
+
+Keeping the prefix of an interrupted copy was not built: it loses the bytes in flight, and a copy that
+omits released ranges has no prefix. Instead the copy's lease moves to a second field of the row, and the
+repair takes the first. The displaced lease counts the repairs' swaps, so its own swap still compares
+epochs. No repair waits, and the estimate of a copy's remaining time is gone.
+
+The earlier rows are slightly too low: the script left out what the killed nodes had sent.
