@@ -8,6 +8,8 @@
 # "prepare" packs the build of CHECKOUT (default: this one) and a generated cluster. HOST_LIST has
 # one line per machine, "HOST REGION ROLE,ROLE...", and the first line's region is the home. The
 # roles are index, storage, gateway and load; a load machine uploads to the gateways of its region.
+# With "standby" among its roles, a gateway gets no load. A host may have several lines, each with
+# its own "run"; their nodes share a failure domain.
 # Variables: SHARD_COUNT (4), and SETTINGS, such as '{log: {level: debug}}'.
 #
 # Copy the bundle to every machine, and start "run" on all of them with the same phases. INDEX is
@@ -17,6 +19,7 @@
 # deleted. Clocks must agree.
 # Variables: ROUND_TRIP (180ms), HOMEWARD_JAVA_OPTIONS, and PHASE_COMMAND, which runs on this
 # machine beside each phase with the measured seconds in $1. The report includes its output.
+# node-faults.sh is such a command. A node starts again after SIGTERM, but not after SIGKILL.
 #
 # "report" takes the output directories of all machines, and prints each phase's results.
 set -euo pipefail
@@ -26,24 +29,33 @@ script_directory=$(cd "$(dirname "$0")" && pwd)
 readonly JVM_START_SECONDS=6 START_TIMEOUT_SECONDS=120
 
 prepare_bundle() {
-  local host_list=$1 bundle=$2 checkout=${3:-$script_directory/..} archive
+  local host_list=$1 bundle=$2 checkout=${3:-$script_directory/..} archive cluster
   mkdir -p "$(dirname "$bundle")"
   mkdir "$bundle" "$bundle/homeward"
   archive=$("$checkout/bin/package" "$bundle")
   tar -xzf "$archive" -C "$bundle/homeward" --strip-components 1
   rm "$archive"
   cp "$0" "$bundle/machines.sh"
+  cp "$script_directory/node-faults.sh" "$bundle/"
   awk 'NF { sub(/\r$/, ""); print $1, $2, $3 }' "$host_list" >"$bundle/hosts"
   {
     echo "home_region: $(awk '{ print $2; exit }' "$bundle/hosts")"
     echo "shard_count: ${SHARD_COUNT:-4}"
     echo "settings: ${SETTINGS:-"{}"}"
     echo "nodes:"
-    awk '{ roles = $3; gsub(/,load|load,?/, "", roles) }
-      roles { printf "  - {name: n%d, region: %s, host: %s, roles: [%s], settings: %s}\n",
-                NR - 1, $2, $1, roles, "{data_directory: ../../../data}" }' "$bundle/hosts"
+    awk '{ roles = $3; gsub(/,(load|standby)|(load|standby),?/, "", roles) }
+      roles {
+        port = 9000 + 3 * node_counts[$1]++
+        printf "  - {name: n%d, region: %s, host: %s, failure_domain: %s, roles: [%s], ", NR - 1, $2, $1, $1, roles
+        printf "settings: {data_directory: ../../../data"
+        if (port > 9000) printf ", network: {s3_port: %d, admin_port: %d, rpc_port: %d}", port, port + 1, port + 2
+        print "}}"
+      }' "$bundle/hosts"
   } >"$bundle/topology.yaml"
   "$bundle/homeward/bin/homeward" generate "$bundle/topology.yaml" --dir "$bundle/cluster"
+  cluster=$(jq --arg names "$(awk '$3 ~ /standby/ { print "n" NR - 1 }' "$bundle/hosts")" \
+    'del(.nodes[] | select(.name | IN($names | splits("\n"))) | .endpoint)' "$bundle/cluster/cluster.json")
+  echo "$cluster" >"$bundle/cluster/cluster.json"
 }
 
 query_cluster() {
@@ -92,13 +104,16 @@ sleep_until() {
 }
 
 # Prints the node's counters as JSON: its CPU seconds in all and by thread name, the busy and the
-# stolen seconds of the machine, and the paced bytes.
+# stolen seconds of the machine, the paced bytes, and its sockets and resident memory.
 sample_node() {
-  local metrics_file=$1 time=$EPOCHREALTIME
+  local metrics_file=$1 time=$EPOCHREALTIME server_pid
+  server_pid=$(<"$pid_file")
   call_endpoint "$admin_endpoint/metrics" >"$metrics_file" || return 0
   # A thread may end before its file is read.
   { cat "/proc/$server_pid"/{,task/*/}stat /proc/stat "$metrics_file" 2>/dev/null || true; } |
-    awk -v time="$time" -v ticks="$(getconf CLK_TCK)" '
+    awk -v time="$time" -v ticks="$(getconf CLK_TCK)" -v pid="$server_pid" \
+      -v sockets="$(find "/proc/$server_pid/fd" -lname 'socket:*' 2>/dev/null | wc -l)" \
+      -v resident_kib="$(awk '/^VmRSS/ { print $2 }' "/proc/$server_pid/status")" '
       /^[0-9]+ \(/ {
         name = $0
         gsub(/^[0-9]+ \(|\) .*|[-#]?[0-9]+/, "", name)
@@ -108,7 +123,8 @@ sample_node() {
       $1 == "cpu" { busy = ($2 + $3 + $4 + $7 + $8) / ticks; stolen = $9 / ticks }
       /^homeward_link_paced_bytes/ { bytes += $NF }
       END {
-        printf "{\"time\": %s, \"cpu\": %.2f, \"busy\": %.2f, \"stolen\": %.2f, \"link_bytes\": %.0f, \"threads\": {",
+        printf "{\"pid\": %d, \"sockets\": %d, \"resident_mib\": %d, ", pid, sockets, resident_kib / 1024
+        printf "\"time\": %s, \"cpu\": %.2f, \"busy\": %.2f, \"stolen\": %.2f, \"link_bytes\": %.0f, \"threads\": {",
           time, cpu, busy, stolen, bytes
         for (name in threads) printf "%s\"%s\": %.2f", count++ ? ", " : "", name, threads[name]
         print "}}"
@@ -133,16 +149,18 @@ run_phase() {
   fi
   sleep_until $((start + warm_up_seconds))
   if [[ -n ${PHASE_COMMAND:-} ]]; then
-    bash -c "$PHASE_COMMAND" phase-command "$seconds" >"$prefix.command.log" 2>&1 &
+    PHASE_NUMBER=${prefix##*-} NODE_NAME=n$index PID_FILE=$pid_file CLUSTER_DIRECTORY=$work_directory/cluster \
+      bash -c "$PHASE_COMMAND" phase-command "$seconds" >"$prefix.command.log" 2>&1 &
   fi
-  if [[ -n $server_pid ]]; then
+  if [[ $roles != load ]]; then
     first=$(sample_node "$prefix.first.metrics")
     sleep_until $((start + warm_up_seconds + seconds))
     last=$(sample_node "$prefix.last.metrics")
     jq -cs --arg group "$region $roles" '. as [$first, $last]
+      | select($last and $first.pid == $last.pid)
       | def rate(counter): (($last | counter) - ($first | counter // 0)) / ($last.time - $first.time);
         {group: $group, cores: rate(.cpu), busy: rate(.busy), stolen: rate(.stolen),
-         link_mbps: (rate(.link_bytes) / 125000),
+         link_mbps: (rate(.link_bytes) / 125000), sockets: $last.sockets, resident_mib: $last.resident_mib,
          threads: ($last.threads | keys | map(. as $name | {name: $name, cores: rate(.threads[$name])}))}' \
       <<<"$first $last" >"$prefix.node.json"
   fi
@@ -157,6 +175,15 @@ stop_machine() {
   done
   wait 2>/dev/null
   rm -rf "$work_directory"
+}
+
+run_server() {
+  local exit_code=0
+  while ((exit_code == 0 || exit_code == 143)); do
+    "$homeward" server --config "$1" &
+    echo $! >"$pid_file"
+    wait $! && exit_code=0 || exit_code=$?
+  done
 }
 
 run_machine() {
@@ -174,13 +201,10 @@ run_machine() {
   AWS_ACCESS_KEY_ID=$(query_cluster .access_key)
   AWS_SECRET_ACCESS_KEY=$(query_cluster .secret_key)
   export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY
-  server_pid=
+  pid_file=$output_directory/server.pid
   if [[ $roles != load ]]; then
     admin_endpoint=$(query_cluster ".nodes[] | select(.name == \"n$index\") | .admin_endpoint")
-    "$homeward" server --config "$work_directory/cluster/nodes/n$index/node.yaml" \
-      >"$output_directory/server.log" 2>&1 &
-    server_pid=$!
-    echo "$server_pid" >"$output_directory/server.pid"
+    run_server "$work_directory/cluster/nodes/n$index/node.yaml" >"$output_directory/server.log" 2>&1 &
   fi
   if ((index == 0)); then
     start_cluster >"$output_directory/start.log"
@@ -218,6 +242,8 @@ print_report() {
       group_by(.group)[]
       | "\(.[0].group): \(length) nodes, \(sum(.cores)) cores (machines: \(sum(.busy)) busy, \(sum(.stolen)) stolen), "
         + "\(sum(.link_mbps) | round) Mbps of copies and reads to other regions",
+        "  at most \(map(.cores) | max * 100 | round / 100) cores, \(map(.sockets) | max) sockets and "
+        + "\(map(.resident_mib) | max) MiB on one node",
         "  " + (map(.threads[]) | group_by(.name) | map({name: .[0].name, cores: sum(.cores)})
           | sort_by(-.cores)[:12] | map("\(.name) \(.cores)") | join(", "))'
     print_waits <(find "$@" -name "$phase.first.metrics" -exec cat {} +) \
