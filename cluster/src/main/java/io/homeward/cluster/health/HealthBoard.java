@@ -86,6 +86,27 @@ public final class HealthBoard implements ClusterHealth {
     }
   }
 
+  /** Returns whether this board, too, takes every node that {@code partial} omits for healthy. */
+  boolean agreesWithOmissions(RegionReport partial) {
+    RegionReport previous = reports.get(partial.getRegion());
+    Set<Integer> listedNodeIds = PartialReports.getNodeIds(partial.getNodesList());
+    return previous != null
+        && reachableRegions.contains(partial.getRegion())
+        && previous.getNodesList().stream()
+            .filter(node -> !listedNodeIds.contains(node.getNodeId()))
+            .map(node -> getHealth(node.getNodeId()))
+            .allMatch(health -> health.isAlive() && !health.disk().isIndexFull());
+  }
+
+  /** Requires {@link #agreesWithOmissions}. */
+  void publishPartialReport(RegionReport partial) {
+    partial.getNodesList().forEach(node -> publishNode(node, getLiveness(node, false)));
+    reports.computeIfPresent(
+        partial.getRegion(),
+        (_, previous) ->
+            previous.toBuilder().setRoundTripMicros(partial.getRoundTripMicros()).build());
+  }
+
   void publishUnreachable(String region) {
     RegionReport last = reports.get(region);
     if (reachableRegions.remove(region) && last != null) {

@@ -11,6 +11,7 @@ import io.homeward.protocol.cluster.HeartbeatResponse;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.RegionReport;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Exchanges health through hubs: the first two nodes of a region that answer. Every round a node
@@ -46,6 +48,10 @@ public final class Heartbeats {
   private final Set<Integer> awaitedNodeIds = new HashSet<>();
   private final Set<Integer> failedNodeIds = new HashSet<>();
   private long round;
+  private boolean wasHub;
+
+  /** Whether a partial report has omitted a node that this one does not know to be healthy. */
+  private boolean isOutdated = true;
 
   public Heartbeats(
       Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthBoard board) {
@@ -78,7 +84,8 @@ public final class Heartbeats {
             board.publishUnreachable(name);
           }
         });
-    if (reportToHubs(snapshot, ownReport)) {
+    wasHub = reportToHubs(snapshot, ownReport);
+    if (wasHub) {
       fetchRemoteReports(snapshot);
     }
   }
@@ -91,8 +98,12 @@ public final class Heartbeats {
         HeartbeatRequest.newBuilder()
             .setSender(ownReport)
             .setMapVersion(snapshot.getVersion())
-            .setIncludesRemoteRegions(round % 2 == 0 || lacksRemoteRegion)
+            .setIncludesRemoteRegions(round % 2 == 0 || lacksRemoteRegion || isOutdated)
+            // An index node places replicas and leaders by the latest reports of all nodes.
+            .setAcceptsPartialReports(
+                !wasHub && !isOutdated && !snapshot.hasRole(self.getId(), Role.ROLE_INDEX))
             .build();
+    isOutdated = false;
     int hubCount = 0;
     boolean isHub = false;
     for (Node node : snapshot.getNodes(self.getRegion())) {
@@ -124,14 +135,30 @@ public final class Heartbeats {
               }
               failedNodeIds.remove(nodeId);
               gossip.observeVersion(nodeId, response.getMapVersion());
-              response.getOwnRegion().getNodesList().forEach(this::mergeReport);
-              board.publishReport(table.createReport());
-              for (RegionReport report : response.getRemoteRegionsList()) {
-                if (getRemoteRegion(report.getRegion()).acceptRelayedReport(report)) {
-                  board.publishReport(report);
-                }
-              }
+              acceptOwnRegion(response.getOwnRegion());
+              response.getRemoteRegionsList().forEach(this::acceptRemoteRegion);
             });
+  }
+
+  private void acceptOwnRegion(RegionReport report) {
+    report.getNodesList().forEach(this::mergeReport);
+    if (report.getIsPartial()) {
+      isOutdated |= !board.agreesWithOmissions(report);
+      table.confirmOmittedNodes(PartialReports.getNodeIds(report.getNodesList()));
+    }
+    board.publishReport(table.createReport());
+  }
+
+  private void acceptRemoteRegion(RegionReport report) {
+    if (report.getIsPartial() && !board.agreesWithOmissions(report)) {
+      isOutdated = true;
+    } else if (getRemoteRegion(report.getRegion()).acceptRelayedReport(report)) {
+      if (report.getIsPartial()) {
+        board.publishPartialReport(report);
+      } else {
+        board.publishReport(report);
+      }
+    }
   }
 
   private void fetchRemoteReports(ClusterSnapshot snapshot) {
@@ -168,14 +195,25 @@ public final class Heartbeats {
     if (request.hasSender()) {
       mergeReport(request.getSender());
     }
+    long mapVersion = copy.getSnapshot().getVersion();
+    // With another map, the sender would take a node that this one lacks for healthy. Remote
+    // reports
+    // travel every second round, so the window advances at that pace.
+    UnaryOperator<RegionReport> shorten =
+        request.getAcceptsPartialReports() && request.getMapVersion() == mapVersion
+            ? report ->
+                PartialReports.omitHealthyNodes(report, request.getSender().getSequence() / 2)
+            : UnaryOperator.identity();
     HeartbeatResponse.Builder response =
         HeartbeatResponse.newBuilder()
-            .setMapVersion(copy.getSnapshot().getVersion())
-            .setOwnRegion(table.createReport());
+            .setMapVersion(mapVersion)
+            .setOwnRegion(shorten.apply(table.createReport()));
     if (request.getIncludesRemoteRegions()) {
       remoteRegions
           .values()
-          .forEach(region -> region.findReportToRelay().ifPresent(response::addRemoteRegions));
+          .forEach(
+              region ->
+                  region.findReportToRelay().map(shorten).ifPresent(response::addRemoteRegions));
     }
     return CompletableFuture.completedFuture(response.build());
   }

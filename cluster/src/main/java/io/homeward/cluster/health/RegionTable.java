@@ -59,6 +59,16 @@ final class RegionTable {
     }
   }
 
+  /** Records that a hub has just heard from every node but {@code listedNodeIds}. */
+  void confirmOmittedNodes(Set<Integer> listedNodeIds) {
+    int silentRoundCount = PartialReports.MAX_HEALTHY_SILENT_ROUND_COUNT;
+    reports.replaceAll(
+        (nodeId, report) ->
+            report.getSilentRoundCount() <= silentRoundCount || listedNodeIds.contains(nodeId)
+                ? report
+                : report.toBuilder().setSilentRoundCount(silentRoundCount).build());
+  }
+
   RegionReport createReport() {
     return RegionReport.newBuilder()
         .setRegion(region)
