@@ -223,18 +223,28 @@ public final class NodeRuntime implements AutoCloseable {
     cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
 
     var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
-    List<NodeLoop> loops = createNodeLoops(eventLoops, rpc, cluster, topology);
+    // Each router polls the shard leaders and stays connected to every index node.
+    boolean usesEveryLoop = config.hasRole(NodeRole.GATEWAY) || config.hasRole(NodeRole.INDEX);
+    List<NodeLoop> loops =
+        createNodeLoops(
+            eventLoops.getSchedulers().subList(usesEveryLoop ? 0 : loopCount - 1, loopCount),
+            rpc,
+            cluster,
+            topology);
     return new NodeServices(
         directory,
         eventLoops,
         loops,
         replicaLoops.getScheduler(0),
-        (hasStorageThreads ? createNodeLoops(copyLoops, rpc, cluster, topology) : loops).getFirst(),
+        (hasStorageThreads
+                ? createNodeLoops(copyLoops.getSchedulers(), rpc, cluster, topology)
+                : loops)
+            .getFirst(),
         config.hasRole(NodeRole.INDEX)
-            ? createNodeLoops(shardLoops, rpc, cluster, topology)
+            ? createNodeLoops(shardLoops.getSchedulers(), rpc, cluster, topology)
             : List.of(),
         (config.hasRole(NodeRole.INDEX)
-                ? createNodeLoops(listingLoops, rpc, cluster, topology)
+                ? createNodeLoops(listingLoops.getSchedulers(), rpc, cluster, topology)
                 : loops)
             .getFirst(),
         rpc,
@@ -250,9 +260,12 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   private List<NodeLoop> createNodeLoops(
-      EventLoops eventLoops, RpcNode rpc, ClusterNode cluster, ClusterStorageTopology topology) {
+      List<EventLoopScheduler> schedulers,
+      RpcNode rpc,
+      ClusterNode cluster,
+      ClusterStorageTopology topology) {
     List<NodeLoop> loops = new ArrayList<>();
-    for (EventLoopScheduler scheduler : eventLoops.getSchedulers()) {
+    for (EventLoopScheduler scheduler : schedulers) {
       RpcClient client = rpc.getClient(scheduler);
       RandomGenerator random = createRandom();
       var router = new IndexRouter(client, cluster.getView(), cluster.getHealth());
