@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.integration.harness.TestFiles;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import java.util.List;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
@@ -87,7 +88,7 @@ class NodeOperationsIT {
   }
 
   @Test
-  void addsANodeAndDecommissionsAnother() {
+  void addsANodeMovesAVoterAndDecommissionsAnotherNode() {
     operator.runUnderLoad(
         "usw",
         () -> {
@@ -95,6 +96,7 @@ class NodeOperationsIT {
           operator.runOperation("node", "add", newName);
           assertThat(operator.getStatus().groups())
               .anyMatch(group -> group.voters().contains(newName));
+          moveAVoterInTwoRuns();
 
           operator.runOperation("node", "decommission", "sin-1");
           CLUSTER.destroyNodes("sin-1");
@@ -103,6 +105,25 @@ class NodeOperationsIT {
     assertThat(operator.getStatus().nodes()).map(NodeStatus::name).doesNotContain("sin-1");
     operator.waitForHealthyGroupsWithout("sin-1");
     CLUSTER.waitForCleanFsck();
+  }
+
+  private void moveAVoterInTwoRuns() {
+    GroupStatus shard = operator.getStatus().groups().getLast();
+    String shardId = String.valueOf(shard.id());
+    String source = shard.voters().getFirst();
+    String target =
+        CLUSTER.listNodeNames("sin").stream()
+            .filter(name -> CLUSTER.getNode(name).pid() != null && !shard.voters().contains(name))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(CLUSTER.run("shard", "move", shardId, source, target, "--timeout=0s").errors())
+        .contains("run the command again to resume", "Copying shard " + shardId);
+    operator.runOperation("shard", "move", shardId, source, target);
+
+    assertThat(operator.getStatus().groups().getLast().voters())
+        .contains(target)
+        .doesNotContain(source);
   }
 
   @Test

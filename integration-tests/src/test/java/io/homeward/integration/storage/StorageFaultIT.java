@@ -39,7 +39,9 @@ class StorageFaultIT {
           "--index-nodes",
           "5",
           "--set",
-          "storage.scrub_pause=3s");
+          "storage.scrub_pause=3s",
+          "--set",
+          "log.debug_loggers=io.homeward.replication.worker");
 
   private static final int CLIP_SIZE = 4_000_000;
 
@@ -88,6 +90,22 @@ class StorageFaultIT {
   void storesAtMostOnePointFourBytesPerByteAtHome() throws IOException {
     IntStream.range(0, 25).forEach(i -> putObject("overhead/thumbnail-" + i, 20_000));
     IntStream.range(0, 5).forEach(i -> putObject("overhead/clip-" + i, CLIP_SIZE + i));
+    assertHomeOverhead();
+
+    // Uploads without a pause keep an extent open, so that it travels home while it grows.
+    for (int count = 0; count < 30 || !hasStreamedExtent(); count++) {
+      assertThat(count).as("uploads without a streamed extent").isLessThan(300);
+      putObject("overhead/streamed-" + count, 300_000 + count);
+    }
+    assertHomeOverhead();
+  }
+
+  private static boolean hasStreamedExtent() {
+    return CLUSTER.listNodeNames("sin").stream()
+        .anyMatch(name -> CLUSTER.readLog(name).contains("TASK_KIND_STREAM"));
+  }
+
+  private void assertHomeOverhead() throws IOException {
     long objectBytes = expectedObjects.values().stream().mapToLong(bytes -> bytes.length).sum();
 
     waitForRepair();
@@ -98,6 +116,7 @@ class StorageFaultIT {
         fileBytes += Files.size(file);
       }
     }
+    System.out.println("Home bytes per object byte: " + (double) fileBytes / objectBytes);
     assertThat((double) fileBytes / objectBytes).isBetween(8.0 / 6, 1.4);
     assertObjectsReadable("sin");
   }
