@@ -34,7 +34,12 @@ final class WorkerHints {
 
   /** Announces a new task at once, unless workers already know of a backlog. */
   void announce(Route route, long rank, int queuedCount) {
-    if (queuedCount <= MAX_HINTS_PER_TICK || TaskPriority.isUrgent(rank)) {
+    // The first workers to hear of a lost node would otherwise take all of its small extents.
+    int maxQueuedCount =
+        TaskPriority.isRepair(rank)
+            ? nodes.listWorkingNodes(route.workerRegion()).size()
+            : MAX_HINTS_PER_TICK;
+    if (queuedCount <= maxQueuedCount || TaskPriority.isUrgent(rank)) {
       remind(route, rank, 1);
     }
   }
