@@ -39,6 +39,14 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
   <T> CompletableFuture<T> readInBackground(ReadSize size, Function<KeyValueReader, T> query);
 
   /**
+   * Completes once {@code keys} are probably cached, so that the scheduler can read them without a
+   * wait for the disk. It never fails.
+   */
+  default CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
    * Returns the rows applied here, which are committed but may be arbitrarily stale, or empty
    * before the store has opened. Do not keep the reader beyond the current scheduler task.
    */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -33,6 +34,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final RocksDB database;
   private final WriteOptions writeOptions;
   private final WriteBatch writeBatch;
+  private final ReadOptions cacheOnlyOptions;
 
   /** Has one party for the store, and one for each open snapshot. */
   private final Phaser users = new Phaser(1);
@@ -47,6 +49,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     database = RocksDB.open(options, directory.toString());
     writeOptions = new WriteOptions().setDisableWAL(true);
     writeBatch = new WriteBatch();
+    cacheOnlyOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
   }
 
   Path getDirectory() {
@@ -65,6 +68,16 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   @Override
   public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
     return openCursor(startKey, endKey, new ReadOptions());
+  }
+
+  /** Returns whether {@link #get} would read no file. */
+  public boolean isCached(byte[] key) {
+    try {
+      database.get(cacheOnlyOptions, key);
+      return true;
+    } catch (RocksDBException _) {
+      return false;
+    }
   }
 
   /** Returns the present rows, for one other thread to read beside later writes. */
@@ -135,6 +148,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     database.close();
     writeBatch.close();
     writeOptions.close();
+    cacheOnlyOptions.close();
   }
 
   /** Returns the live table files, or none after {@link #close}. Any thread may call it. */

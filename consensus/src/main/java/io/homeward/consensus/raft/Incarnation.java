@@ -101,6 +101,12 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     if (reconciler == null || request.getForcedResumeCount() != forcedResumeCount) {
       throw context.tracker().createNotLeaderError();
     }
+    if (request.getAppliedIndex() == 0
+        && !reconciler.hasLaggingJoiner()
+        && snapshotPolicy.isDueBeforeCopy(getBytesSinceSnapshot(), getSnapshotAge())) {
+      takeSnapshot();
+      return JoinResponse.getDefaultInstance();
+    }
     return reconciler.handleJoin(request);
   }
 
@@ -118,6 +124,12 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
       node.setElectionTimeout(context.backoff().getTimeout());
     }
     if (isSnapshotDue()) {
+      takeSnapshot();
+    }
+  }
+
+  private void takeSnapshot() {
+    if (!isTakingSnapshot) {
       isTakingSnapshot = true;
       long appliedBytes = context.applier().getAppliedBytes();
       Futures.completeOn(scheduler, node.takeSnapshot().thenCompose(_ -> freeLogIfSpaceIsShort()))
@@ -138,14 +150,21 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
 
   private boolean isSnapshotDue() {
     // A resumed candidate's configuration must reach a snapshot only through the log.
-    return !isTakingSnapshot
-        && context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER
+    return context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER
         && snapshotPolicy.isDue(
-            context.applier().getAppliedBytes() - snapshotAppliedBytes,
-            Duration.ofNanos(scheduler.getNanoTime() - snapshotNanos),
+            getBytesSinceSnapshot(),
+            getSnapshotAge(),
             context.applier().getStoreSizeBytes(),
             context.host().spaceMonitor().getSpace(),
             reconciler != null && reconciler.hasLaggingJoiner());
+  }
+
+  private long getBytesSinceSnapshot() {
+    return context.applier().getAppliedBytes() - snapshotAppliedBytes;
+  }
+
+  private Duration getSnapshotAge() {
+    return Duration.ofNanos(scheduler.getNanoTime() - snapshotNanos);
   }
 
   /** Ends the leadership at once. The future completes when the log is final. */

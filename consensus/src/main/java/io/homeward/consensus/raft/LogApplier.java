@@ -46,6 +46,7 @@ final class LogApplier<C extends MessageLite, R> {
   private final StateMachine<C, R> stateMachine;
   private final Consumer<Throwable> onFailure;
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong skippedBytes = new AtomicLong();
 
   /** The applied index once the scheduler has run everything queued. */
   private volatile long queuedIndex;
@@ -79,9 +80,9 @@ final class LogApplier<C extends MessageLite, R> {
     return appliedState;
   }
 
-  /** Returns the size of the entries applied by this process. */
+  /** Returns the size of the entries that this process has applied, or found applied already. */
   long getAppliedBytes() {
-    return appliedBytes;
+    return appliedBytes + skippedBytes.get();
   }
 
   long getStoreSizeBytes() {
@@ -130,6 +131,8 @@ final class LogApplier<C extends MessageLite, R> {
         throw new IOException(
             "The rows have appliedIndex=%d, but the log was lost from index=%d on"
                 .formatted(queuedIndex, entry.index()));
+      } else {
+        skippedBytes.addAndGet(entry.data().remaining());
       }
     }
     if (!parsed.isEmpty()) {

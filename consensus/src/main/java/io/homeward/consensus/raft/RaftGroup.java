@@ -17,6 +17,7 @@ import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.disk.DiskException;
+import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.membership.GroupFinder;
 import io.homeward.consensus.membership.GroupPeers;
 import io.homeward.consensus.membership.LocalReplica;
@@ -62,6 +63,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private Cancellable maintenance = () -> {};
   private volatile boolean isClosing;
   private boolean hasFailed;
+  private boolean exceedsCache;
 
   RaftGroup(
       HostContext host,
@@ -120,6 +122,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   private void runMaintenance() {
+    exceedsCache = supervisor.getApplier().getStoreSizeBytes() > host.settings().blockCacheBytes();
     Incarnation<C, R> incarnation = getLifecycle().findRunning();
     if (incarnation != null) {
       incarnation.runMaintenance();
@@ -191,6 +194,28 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
                     host.readThreads()
                         .runQuery(supervisor.getApplier().openSnapshot(), size, query)))
         .exceptionallyCompose(this::redirectAfterDiskFailure);
+  }
+
+  @Override
+  public CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
+    // The check costs a read, which a small store would never regain.
+    if (!exceedsCache || !(getLocalState() instanceof RocksKeyValueStore rows)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<byte[]> missingKeys = keys.get().stream().filter(key -> !rows.isCached(key)).toList();
+    if (missingKeys.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> read =
+        host.readThreads()
+            .runQuery(
+                rows.openSnapshot(),
+                ReadSize.FEW_ROWS,
+                snapshot -> {
+                  missingKeys.forEach(snapshot::get);
+                  return null;
+                });
+    return Futures.completeOn(scheduler, read.exceptionally(_ -> null));
   }
 
   /** This replica gives up its leadership, and the next leader can answer. */

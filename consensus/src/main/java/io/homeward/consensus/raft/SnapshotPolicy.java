@@ -19,6 +19,8 @@ record SnapshotPolicy(long intervalBytes) {
   /** A snapshot also keeps tables that compactions have replaced, even while nobody writes. */
   private static final Duration FULL_DISK_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Duration MIN_AGE_BEFORE_COPY = Duration.ofSeconds(10);
+
   /** {@code newBytes} of log were applied in the time {@code age} since the last snapshot. */
   boolean isDue(
       long newBytes, Duration age, long storeBytes, DiskSpace space, boolean hasLaggingJoiner) {
@@ -30,6 +32,14 @@ record SnapshotPolicy(long intervalBytes) {
       return newBytes >= dueBytes * POSTPONEMENT_FACTOR;
     }
     return newBytes >= dueBytes || (space.isFull() && age.compareTo(FULL_DISK_INTERVAL) > 0);
+  }
+
+  /**
+   * Returns whether an empty replica should wait for a new snapshot, because a copy is much faster
+   * than a replay. The minimum {@code age} admits the replica after one attempt, even under load.
+   */
+  boolean isDueBeforeCopy(long newBytes, Duration age) {
+    return newBytes >= intervalBytes && age.compareTo(MIN_AGE_BEFORE_COPY) > 0;
   }
 
   /** Returns whether deleted entries should not wait for the log's next compaction. */

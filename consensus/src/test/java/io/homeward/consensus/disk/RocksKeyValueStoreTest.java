@@ -52,6 +52,25 @@ class RocksKeyValueStoreTest {
   }
 
   @Test
+  void flushedRowIsCachedOnlyAfterARead(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory.resolve("node"), ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      byte[] key = {1};
+      KeyValueBatch batch = store.createBatch();
+      batch.put(key, key);
+      store.write(batch);
+      assertThat(store.isCached(key)).isTrue();
+      assertThat(store.isCached(new byte[] {2})).isTrue();
+
+      store.createCheckpoint(directory.resolve("checkpoint"));
+
+      assertThat(store.isCached(key)).isFalse();
+      assertThat(store.get(key)).isEqualTo(key);
+      assertThat(store.isCached(key)).isTrue();
+    }
+  }
+
+  @Test
   void inMemoryStoreBehavesLikeASortedMap() {
     runRandomBatches(new InMemoryKeyValueStore());
   }

@@ -22,6 +22,13 @@ class SnapshotPolicyTest {
   }
 
   @Test
+  void takesOneSnapshotForAnEmptyReplicaIfTheLogIsLong() {
+    assertThat(policy.isDueBeforeCopy(32 * MIB, MINUTE)).isTrue();
+    assertThat(policy.isDueBeforeCopy(31 * MIB, MINUTE)).isFalse();
+    assertThat(policy.isDueBeforeCopy(100 * MIB, Duration.ofSeconds(2))).isFalse();
+  }
+
+  @Test
   void keepsAShortLogOnASmallDisk() {
     var space = new DiskSpace(128 * MIB, 16 * MIB, 8 * MIB);
 

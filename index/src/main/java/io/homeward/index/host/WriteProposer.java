@@ -6,6 +6,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.extents.ExtentTails;
 import io.homeward.extents.Redundancy;
+import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.CompleteUpload;
@@ -96,7 +97,14 @@ final class WriteProposer {
     if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET) {
       return Optional.of(logWrite(write));
     }
-    return readLeaderTime(group).flatMap(now -> moveDeadline(write, now)).map(this::logWhenDurable);
+    return readLeaderTime(group).flatMap(now -> moveDeadline(write, now)).map(this::logWhenCached);
+  }
+
+  /** A disk read on the scheduler would delay every write of the shard. */
+  private CompletableFuture<CommandResult> logWhenCached(Write write) {
+    return group
+        .prefetchRows(() -> ShardQueries.listObjectRowKeys(write))
+        .thenCompose(_ -> logWhenDurable(write));
   }
 
   private Optional<Write> moveDeadline(Write write, ShardTime now) {

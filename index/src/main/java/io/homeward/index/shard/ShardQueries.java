@@ -4,10 +4,12 @@ import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ResumeState;
 import io.homeward.protocol.index.ShardHeader;
+import io.homeward.protocol.index.Write;
 import java.util.List;
 
 /** The queries that need only one shard's rows. They keep no state, so any thread may run them. */
@@ -43,6 +45,19 @@ public final class ShardQueries {
       result.setStatus(refusal.getStatus()).setMessage(refusal.getDescription());
     }
     return result.build();
+  }
+
+  /** Returns the keys of the object rows that {@code write} reads when it is applied. */
+  public static List<byte[]> listObjectRowKeys(Write write) {
+    List<String> keys =
+        switch (write.getMutationCase()) {
+          case PUT_OBJECT -> List.of(write.getPutObject().getKey());
+          case COMPLETE_UPLOAD -> List.of(write.getCompleteUpload().getKey());
+          case DELETE_OBJECTS ->
+              write.getDeleteObjects().getObjectsList().stream().map(DeleteObject::getKey).toList();
+          case CREATE_UPLOAD, PUT_PART, ABORT_UPLOAD, IS_NOT_DURABLE, MUTATION_NOT_SET -> List.of();
+        };
+    return keys.stream().map(key -> RowKeys.createObjectKey(write.getBucketId(), key)).toList();
   }
 
   public static ShardHeader readHeader(KeyValueReader store) {

@@ -34,21 +34,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** An index node on real disks and sockets, with a server's event loops and one for a client. */
+/** An index node on real disks and sockets, with a server's event loops and one per client. */
 final class BenchmarkNode implements AutoCloseable {
+  static final int CLIENT_COUNT = 3;
   static final int SHARD_COUNT = Integer.getInteger("shardCount", 4);
   private static final int LOOP_COUNT = 4;
 
   private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
 
-  private final EventLoops loops = new EventLoops("shard", LOOP_COUNT + 1);
+  private final EventLoops loops = new EventLoops("shard", LOOP_COUNT + CLIENT_COUNT);
   private final EventLoops networkLoops = new EventLoops("loop", LOOP_COUNT);
   private final EventLoops consensusLoop = new EventLoops("consensus", 1);
   private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
   private final RpcNode rpc;
   private final RaftHost host;
   private final IndexNode indexNode;
-  private final IndexClient client;
+  private final List<IndexClient> clients = new ArrayList<>();
 
   BenchmarkNode(
       int nodeId,
@@ -106,12 +107,21 @@ final class BenchmarkNode implements AutoCloseable {
                 (_, _) -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)),
             IndexSettings.DEFAULTS);
     indexNode.start(rpc, networkLoops.getSchedulers());
-    var router = new IndexRouter(rpc.getClient(loops.getScheduler(LOOP_COUNT)), view, health);
-    client = new ShardedIndexClient(router, meters);
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      var router =
+          new IndexRouter(rpc.getClient(loops.getScheduler(LOOP_COUNT + index)), view, health);
+      clients.add(new ShardedIndexClient(router, meters));
+    }
   }
 
   <T> CompletableFuture<T> callClient(Function<IndexClient, CompletableFuture<T>> request) {
-    return Futures.startOn(loops.getScheduler(LOOP_COUNT), () -> request.apply(client));
+    return callClient(0, request);
+  }
+
+  <T> CompletableFuture<T> callClient(
+      int index, Function<IndexClient, CompletableFuture<T>> request) {
+    return Futures.startOn(
+        loops.getScheduler(LOOP_COUNT + index), () -> request.apply(clients.get(index)));
   }
 
   boolean hasState(int shardId, GroupStatus.State state) {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Verify;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
@@ -72,20 +73,29 @@ final class IndexBenchmark {
 
   private void loadObjects() {
     long startNanos = System.nanoTime();
-    var window = new Semaphore(4000);
-    for (long number = 0; number < objectCount; number++) {
-      window.acquireUninterruptibly();
-      PutObject put = createPut(createKey(number), number);
-      putUntilAccepted(put).thenRun(window::release);
-    }
-    window.acquireUninterruptibly(4000);
+    var nextNumber = new AtomicLong();
+    IntStream.range(0, BenchmarkNode.CLIENT_COUNT)
+        .parallel()
+        .forEach(clientIndex -> loadThroughClient(clientIndex, nextNumber));
     printDuration("load", startNanos);
   }
 
-  private CompletableFuture<Void> putUntilAccepted(PutObject put) {
-    return node.callClient(client -> client.putObject(sessionId, BUCKET, put).answer())
+  private void loadThroughClient(int clientIndex, AtomicLong nextNumber) {
+    var window = new Semaphore(4000);
+    for (long number; (number = nextNumber.getAndIncrement()) < objectCount; ) {
+      window.acquireUninterruptibly();
+      PutObject put = createPut(createKey(number), number);
+      putUntilAccepted(clientIndex, put).thenRun(window::release);
+    }
+    window.acquireUninterruptibly(4000);
+  }
+
+  private CompletableFuture<Void> putUntilAccepted(int clientIndex, PutObject put) {
+    long loadSessionId = SessionIds.create(2 + clientIndex, 1);
+    return node.callClient(
+            clientIndex, client -> client.putObject(loadSessionId, BUCKET, put).answer())
         .thenAccept(_ -> {})
-        .exceptionallyCompose(_ -> putUntilAccepted(put));
+        .exceptionallyCompose(_ -> putUntilAccepted(clientIndex, put));
   }
 
   /** Every request goes to a uniformly random position, so caches help as little as possible. */
@@ -122,6 +132,8 @@ final class IndexBenchmark {
           map.addNodes(TestMaps.createNode(2, "sin", 2, /* hasIndexRole= */ true));
           map.getShardsBuilder(0).getPlacementBuilder().addVoterNodeIds(2).setIsEstablished(true);
         });
+    // A leader takes no snapshot for a new replica in its first 10 s.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
     long startNanos = System.nanoTime();
     node.setVoters(1, List.of(1, 2));
     try (var newNode = new BenchmarkNode(2, directory, network, view, new SimpleMeterRegistry())) {
