@@ -50,6 +50,21 @@ class RepairTest {
   }
 
   @Test
+  void inventoryStatusAndRepairReadNoOldExtentFromDiskOnTheShardsLoop() {
+    writeHomeExtents(60);
+    cluster.runForSeconds(20);
+    cluster.evictShardCaches();
+
+    cluster.kill(1);
+    cluster.runForSeconds(4);
+    assertThat(cluster.getStatus().totals().orElseThrow().underReplicatedExtentCount())
+        .isGreaterThan(30);
+    cluster.assertHealthyAfter(35);
+
+    assertThat(cluster.evictShardCaches()).as("headers, sessions and counters").isLessThan(10);
+  }
+
+  @Test
   void narrowsTheCodeWhenNoSpareNodeIsLeft() {
     long extentId = writeHomeExtents(1).getFirst();
 

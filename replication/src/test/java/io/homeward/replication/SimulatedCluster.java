@@ -120,6 +120,11 @@ final class SimulatedCluster {
     scheduler.runFor(Duration.ofSeconds(1));
   }
 
+  /** Returns the sum of {@link SimulatedShard#evictCache}. */
+  int evictShardCaches() {
+    return shards.values().stream().mapToInt(SimulatedShard::evictCache).sum();
+  }
+
   static boolean isHome(int nodeId) {
     return nodeId <= NODES_PER_REGION || nodeId > 2 * NODES_PER_REGION;
   }

@@ -3,7 +3,9 @@ package io.homeward.replication;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
 import io.homeward.extents.catalog.ExtentCatalog;
@@ -13,9 +15,14 @@ import io.homeward.extents.leader.ShardHandle;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The production catalog and leader of one shard, on a log that never fails. */
 final class SimulatedShard implements ShardHandle {
@@ -26,7 +33,9 @@ final class SimulatedShard implements ShardHandle {
   private final Scheduler scheduler;
   private final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
   private final ExtentCatalog catalog;
+  private final Set<ByteBuffer> cachedKeys = new HashSet<>();
   private CatalogLeader leader;
+  private int blockingReadCount;
 
   SimulatedShard(int shardId, LeaderEnvironment environment) {
     this.shardId = shardId;
@@ -61,11 +70,42 @@ final class SimulatedShard implements ShardHandle {
 
   @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
+    return Futures.sleep(scheduler, LOG_DELAY).thenApply(_ -> query.apply(getLocalState()));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readInBackground(
+      ReadSize size, Function<KeyValueReader, T> query) {
     return Futures.sleep(scheduler, LOG_DELAY).thenApply(_ -> query.apply(store));
   }
 
   @Override
+  public CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
+    return Futures.sleep(scheduler, LOG_DELAY)
+        .thenRun(() -> keys.get().forEach(key -> cachedKeys.add(ByteBuffer.wrap(key))));
+  }
+
+  /** Returns how many uncached rows the leader has read on its scheduler since the last call. */
+  int evictCache() {
+    int count = blockingReadCount;
+    blockingReadCount = 0;
+    cachedKeys.clear();
+    return count;
+  }
+
+  @Override
   public KeyValueReader getLocalState() {
-    return store;
+    return new KeyValueReader() {
+      @Override
+      public byte[] get(byte[] key) {
+        blockingReadCount += cachedKeys.add(ByteBuffer.wrap(key)) ? 1 : 0;
+        return store.get(key);
+      }
+
+      @Override
+      public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
+        return store.openCursor(startKey, endKey);
+      }
+    };
   }
 }

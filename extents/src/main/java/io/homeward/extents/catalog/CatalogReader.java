@@ -109,8 +109,12 @@ public final class CatalogReader {
     return listLastNumbers(CatalogKeys.create(Table.UNSETTLED, sessionId), limit);
   }
 
+  public static byte[] createExtentKey(long extentId) {
+    return CatalogKeys.create(Table.EXTENT, extentId);
+  }
+
   public Optional<ExtentRow> findExtent(long extentId) {
-    return find(CatalogKeys.create(Table.EXTENT, extentId), ExtentRow.parser());
+    return find(createExtentKey(extentId), ExtentRow.parser());
   }
 
   /** Returns the rows of those of {@code extentIds} that exist. */

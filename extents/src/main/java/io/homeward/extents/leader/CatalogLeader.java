@@ -2,8 +2,10 @@ package io.homeward.extents.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
+import io.homeward.consensus.ReadSize;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.extents.AbandonTask;
@@ -16,6 +18,7 @@ import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -55,7 +58,7 @@ public final class CatalogLeader implements AutoCloseable {
     nodes = new NodeStates(environment.view(), environment.health());
     reports = new OpenExtentReports(environment.getScheduler());
     var leasePlanner = new LeasePlanner(policy, nodes, log, reports);
-    queries = new CatalogQueries(environment, reports);
+    queries = new CatalogQueries(environment);
     rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
     var planner = new TaskPlanner(environment, leasePlanner, backoff, reports, homeRegion);
     var hints = new WorkerHints(environment, shardId);
@@ -78,15 +81,11 @@ public final class CatalogLeader implements AutoCloseable {
       case REGISTER_EXTENTS -> registerExtents(request.getRegisterExtents());
       case UPDATE_EXTENTS ->
           log.proposeForCaller(command.setUpdateExtents(request.getUpdateExtents()));
-      case RELEASE_RANGES ->
-          log.proposeForCaller(command.setReleaseRanges(request.getReleaseRanges()));
-      case LOCATE_EXTENTS ->
-          log.read(
-              catalog ->
-                  CatalogQueries.locateExtents(
-                      catalog, request.getLocateExtents().getExtentIdsList()));
+      case RELEASE_RANGES -> releaseRanges(request);
+      case LOCATE_EXTENTS -> locateExtents(request.getLocateExtents().getExtentIdsList());
       case FIND_DEAD_FRAGMENTS ->
-          log.read(
+          log.readInBackground(
+              ReadSize.FEW_ROWS,
               catalog ->
                   CatalogResponse.newBuilder()
                       .addAllDeadFragments(
@@ -103,11 +102,17 @@ public final class CatalogLeader implements AutoCloseable {
       case ABANDON_TASK -> abandonTask(request.getAbandonTask());
       case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
       case LIST_REFERENCES ->
-          log.read(catalog -> CatalogQueries.listReferences(catalog, request.getListReferences()));
+          log.readInBackground(
+              ReadSize.MANY_ROWS,
+              catalog -> CatalogQueries.listReferences(catalog, request.getListReferences()));
       case LIST_EXTENTS ->
-          log.read(catalog -> CatalogQueries.listExtents(catalog, request.getListExtents()));
-      case REBALANCE -> log.read(rebalancePlanner::planRound).thenCompose(this::startRound);
-      case GET_STATISTICS -> log.read(queries::getStatistics);
+          log.readInBackground(
+              ReadSize.MANY_ROWS,
+              catalog -> CatalogQueries.listExtents(catalog, request.getListExtents()));
+      case REBALANCE ->
+          log.readInBackground(ReadSize.MANY_ROWS, rebalancePlanner::planRound)
+              .thenCompose(this::startRound);
+      case GET_STATISTICS -> readStatistics();
       case REQUEST_NOT_SET -> completedFuture(createResponse(false));
     };
   }
@@ -129,6 +134,31 @@ public final class CatalogLeader implements AutoCloseable {
     reports.removeExpired();
     tasks.tick();
     deleter.tick();
+  }
+
+  private CompletableFuture<CatalogResponse> locateExtents(List<Long> extentIds) {
+    return log.prefetchExtents(extentIds)
+        .thenCompose(_ -> log.read(catalog -> CatalogQueries.locateExtents(catalog, extentIds)));
+  }
+
+  private CompletableFuture<CatalogResponse> releaseRanges(CatalogRequest request) {
+    var release = request.getReleaseRanges();
+    return log.prefetchExtents(
+            Lists.transform(release.getFragmentsList(), each -> each.getExtentId()))
+        .thenCompose(
+            _ -> log.proposeForCaller(CatalogCommand.newBuilder().setReleaseRanges(release)));
+  }
+
+  /** The status must not queue behind listings. */
+  private CompletableFuture<CatalogResponse> readStatistics() {
+    return log.readInBackground(ReadSize.FEW_ROWS, queries::getStatistics)
+        .thenApply(
+            statistics ->
+                CatalogResponse.newBuilder()
+                    .setStatistics(
+                        statistics.putAllStreamedAgeMillis(
+                            reports.getPendingAgeMillisByExtentId(log.getLocalState())))
+                    .build());
   }
 
   /** A gateway with an old map must not put replicas on a node that has been removed. */

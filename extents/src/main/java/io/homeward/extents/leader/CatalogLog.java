@@ -1,5 +1,6 @@
 package io.homeward.extents.leader;
 
+import io.homeward.consensus.ReadSize;
 import io.homeward.extents.ExtentSettings;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -60,6 +61,17 @@ final class CatalogLog {
   /** Runs a linearizable read. */
   <T> CompletableFuture<T> read(Function<CatalogReader, T> query) {
     return shard.read(store -> query.apply(new CatalogReader(store)));
+  }
+
+  /** Like {@link #read}, on another thread, so that no commit waits for the disk. */
+  <T> CompletableFuture<T> readInBackground(ReadSize size, Function<CatalogReader, T> query) {
+    return shard.readInBackground(size, store -> query.apply(new CatalogReader(store)));
+  }
+
+  /** Completes once the rows of {@code extentIds} are probably cached. */
+  CompletableFuture<Void> prefetchExtents(List<Long> extentIds) {
+    return shard.prefetchRows(
+        () -> extentIds.stream().distinct().map(CatalogReader::createExtentKey).toList());
   }
 
   /** Returns rows that may be stale. Only a command's own preconditions make their use safe. */

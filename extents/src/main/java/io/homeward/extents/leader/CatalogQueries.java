@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The read-only requests, each answered from one state of the catalog. */
+/** The read-only requests, each answered from one state of the catalog, on any thread. */
 final class CatalogQueries {
   private static final int MAX_PAGE_SIZE = 512;
 
@@ -30,10 +30,8 @@ final class CatalogQueries {
 
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
-  private final OpenExtentReports reports;
 
-  CatalogQueries(LeaderEnvironment environment, OpenExtentReports reports) {
-    this.reports = reports;
+  CatalogQueries(LeaderEnvironment environment) {
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
   }
@@ -100,12 +98,11 @@ final class CatalogQueries {
     return CatalogResponse.newBuilder().addAllRows(rows).setHasMore(rows.size() == limit).build();
   }
 
-  CatalogResponse getStatistics(CatalogReader catalog) {
+  CatalogStatistics.Builder getStatistics(CatalogReader catalog) {
     Map<Integer, UsageRow> usageByNodeId = catalog.getUsageByNodeId();
     CatalogStatistics.Builder statistics =
         CatalogStatistics.newBuilder()
             .putAllNodes(usageByNodeId)
-            .putAllStreamedAgeMillis(reports.getPendingAgeMillisByExtentId(catalog))
             .setLostExtentCount(catalog.countFlaggedExtents(ExtentFlag.LOST))
             .addAllOpenExtents(catalog.listFlaggedExtents(ExtentFlag.OPEN));
     countDegradedExtents(catalog, statistics);
@@ -126,7 +123,7 @@ final class CatalogQueries {
                       .setOldestAgeMillis(Math.max(0, nowMillis - oldestMillis))
                       .build());
             });
-    return CatalogResponse.newBuilder().setStatistics(statistics).build();
+    return statistics;
   }
 
   /** Counts sealed extents with live bytes that have a damaged replica, or one on a failed node. */

@@ -15,9 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 
 /** Chooses the layout of home extents, and the nodes of new replicas. */
@@ -44,7 +44,9 @@ final class PlacementPolicy {
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
   private final String homeRegion;
-  private final Map<Integer, Long> failureNanosByNodeId = new HashMap<>();
+
+  /** Rebalancing is planned on another thread. */
+  private final Map<Integer, Long> failureNanosByNodeId = new ConcurrentHashMap<>();
 
   PlacementPolicy(LeaderEnvironment environment, String homeRegion) {
     this.environment = environment;

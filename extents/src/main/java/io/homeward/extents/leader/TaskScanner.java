@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the tasks that no command of this leader announced: in the durable queue, and in the node
@@ -37,6 +38,7 @@ final class TaskScanner {
   private Set<Integer> knownSuspectNodeIds = Set.of();
   private ReplicaKey nodeCursor = ReplicaKey.getDefaultInstance();
   private long nextNodeScanNanos;
+  private CompletableFuture<Void> lastNodePage = CompletableFuture.completedFuture(null);
 
   /** Nodes that are down for {@code repairDelay} are scanned. */
   TaskScanner(
@@ -85,6 +87,9 @@ final class TaskScanner {
   }
 
   private boolean scanNodePage() {
+    if (!lastNodePage.isDone()) {
+      return true;
+    }
     if (unscannedNodeIds.isEmpty()) {
       Set<Integer> suspectNodeIds = listSuspectNodeIds();
       boolean hasNewSuspect = !Sets.difference(suspectNodeIds, knownSuspectNodeIds).isEmpty();
@@ -98,7 +103,9 @@ final class TaskScanner {
     }
     List<ReplicaKey> page =
         log.getLocalState().listReferences(unscannedNodeIds.first(), nodeCursor, PAGE_SIZE);
-    page.forEach(key -> tasks.reschedule(key.getExtentId()));
+    List<Long> extentIds = page.stream().map(ReplicaKey::getExtentId).toList();
+    lastNodePage = log.prefetchExtents(extentIds);
+    lastNodePage.thenRun(() -> environment.getScheduler().execute(() -> rescheduleAll(extentIds)));
     nextNodeScanNanos += PAGE_INTERVAL.toNanos() * (1 + NODE_SCAN_PAUSE_FACTOR);
     if (page.size() == PAGE_SIZE) {
       nodeCursor = page.getLast();
@@ -107,6 +114,12 @@ final class TaskScanner {
       unscannedNodeIds.removeFirst();
     }
     return !unscannedNodeIds.isEmpty();
+  }
+
+  private void rescheduleAll(List<Long> extentIds) {
+    if (!log.isClosed()) {
+      extentIds.forEach(tasks::reschedule);
+    }
   }
 
   private Set<Integer> listSuspectNodeIds() {

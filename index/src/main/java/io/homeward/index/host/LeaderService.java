@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Serves a shard's requests and runs its background work, for one term in which a replica leads.
@@ -165,6 +166,17 @@ final class LeaderService implements AutoCloseable {
     @Override
     public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
       return group.read(query);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readInBackground(
+        ReadSize size, Function<KeyValueReader, T> query) {
+      return group.readInBackground(size, query);
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
+      return group.prefetchRows(keys);
     }
 
     @Override

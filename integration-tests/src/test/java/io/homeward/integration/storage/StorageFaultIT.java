@@ -100,9 +100,13 @@ class StorageFaultIT {
     assertHomeOverhead();
   }
 
-  private static boolean hasStreamedExtent() {
-    return CLUSTER.listNodeNames("sin").stream()
-        .anyMatch(name -> CLUSTER.readLog(name).contains("TASK_KIND_STREAM"));
+  private static boolean hasStreamedExtent() throws IOException {
+    for (String nodeName : CLUSTER.listNodeNames("sin")) {
+      if (CLUSTER.readLog(nodeName).contains("TASK_KIND_STREAM")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void assertHomeOverhead() throws IOException {
