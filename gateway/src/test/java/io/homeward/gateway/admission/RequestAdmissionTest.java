@@ -202,6 +202,23 @@ class RequestAdmissionTest {
   }
 
   @Test
+  void refusesWaitingRequestsOnceHomeIsSilent() {
+    capacity = 400;
+    var client = new Client("key", RequestKind.LISTING, 0);
+    Loop loop = loops.getFirst();
+    for (int i = 0; i < 30; i++) {
+      client.sendRepeatedly(loop);
+    }
+    runFor(10);
+    assertThat(client.refusedCount).isZero();
+
+    loop.isHomeSilent = true;
+    runFor(2);
+
+    assertThat(client.refusedCount).isPositive();
+  }
+
+  @Test
   void startsOtherFlowsAndTimersBeforeTheBacklogOfOneFlow() {
     RequestAdmission admission = loops.getFirst().admission;
     var backlog =
@@ -258,14 +275,21 @@ class RequestAdmissionTest {
     return Futures.sleep(scheduler, Duration.ofNanos(nanos));
   }
 
-  private final class Loop {
+  private final class Loop implements RequestAdmission.PathDelay {
     final DelayMeter reportedDelay = new DelayMeter();
     final RequestAdmission admission =
-        new RequestAdmission(
-            scheduler,
-            random,
-            new SimpleMeterRegistry(),
-            (_, _) -> reportedDelay.getNanos(scheduler.getNanoTime()));
+        new RequestAdmission(scheduler, random, new SimpleMeterRegistry(), this);
+    boolean isHomeSilent;
+
+    @Override
+    public long getNanos(String homeRegion, RequestKind kind) {
+      return reportedDelay.getNanos(scheduler.getNanoTime());
+    }
+
+    @Override
+    public boolean isSilent(String homeRegion) {
+      return isHomeSilent;
+    }
 
     CompletableFuture<Void> callServer(RequestKind kind) {
       long arrivalNanos = scheduler.getNanoTime() + ONE_WAY_NANOS;
