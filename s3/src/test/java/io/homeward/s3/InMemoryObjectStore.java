@@ -63,6 +63,7 @@ final class InMemoryObjectStore implements ObjectStore {
   final AtomicInteger openReaderCount = new AtomicInteger();
   volatile CompletableFuture<Void> largeReadReadiness = completedFuture(null);
   final AtomicInteger permitCount = new AtomicInteger();
+  volatile boolean isDelayingRefusals;
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
   final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
@@ -144,6 +145,9 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<RequestPermit> admitRequest(
       String accessKeyId, String bucketName, RequestKind kind) {
+    if (isDelayingRefusals) {
+      return fail(Reason.SLOW_DOWN_DELAYED);
+    }
     if (refusedKinds.contains(kind)) {
       return fail(Reason.SLOW_DOWN);
     }

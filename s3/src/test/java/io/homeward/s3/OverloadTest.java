@@ -80,6 +80,24 @@ class OverloadTest {
   }
 
   @Test
+  void delaysRefusalAndKeepsItsConnection() throws IOException {
+    RawConnection connection = server.connect();
+    connections.add(connection);
+    var upload = server.createRequest("PUT", "/clips/k").setBody("x".repeat(500_000)).encode();
+    server.store.isDelayingRefusals = true;
+    long startNanos = System.nanoTime();
+
+    connection.write(upload);
+    connection.readResponse().assertError(503, "SlowDown");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+    server.store.isDelayingRefusals = false;
+    connection.write(upload);
+    connection.readResponse().assertStatus(200);
+  }
+
+  @Test
   void acceptsWaitingConnectionsInFewPassesOfTheEventLoop() throws Exception {
     var eventLoop = server.loops.getScheduler(0).eventLoop();
     var meters = new SimpleMeterRegistry();

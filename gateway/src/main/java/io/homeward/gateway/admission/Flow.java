@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -73,36 +72,56 @@ final class Flow {
   /** The wait while shedding, which bridges the time between two batches of answers. */
   private static final long SHEDDING_WAIT_NANOS = Duration.ofMillis(25).toNanos();
 
+  /**
+   * If shedding has not shortened the queue in this time, the refusals take most of the loop. They
+   * are then delayed, which slows their clients.
+   */
+  private static final double MAX_BACKLOG_SECONDS = 2;
+
+  /** They are prompt again once the loop causes fewer of them per admission than this. */
+  private static final double STOP_DELAYING_RATIO = 0.1;
+
+  @FunctionalInterface
+  interface RefusalCounter {
+    /** Counts a refusal, and returns its failure. */
+    Throwable countRefusal(boolean isDelayed);
+  }
+
   private record WaitingRequest(CompletableFuture<RequestPermit> permit, long arrivalNanos) {}
 
   private final Scheduler scheduler;
   private final RequestKind kind;
   private final ConcurrencyLimit limit;
 
-  /** Counts a refusal, and returns its failure. */
-  private final Supplier<Throwable> countRefusal;
+  private final RefusalCounter refusalCounter;
 
   private final DecayingSum arrivals = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum admissions = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
+
+  /** The refusals that the pass quota caused, and not the limit. */
+  private final DecayingSum loopRefusals = new DecayingSum(Duration.ofSeconds(1));
+
   private final DelayMeter usualDelay = new DelayMeter(Duration.ofMinutes(1));
   private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
   private LoopLoad load = LoopLoad.IDLE;
   private int passStartCount;
   private int passRefusalCount;
   private long sheddingEndNanos;
+  private double backlogSeconds;
   private boolean isNextPassScheduled;
   private boolean isYielding;
+  private boolean isDelayingRefusals;
   private boolean isServingQueue;
 
   Flow(
       Scheduler scheduler,
       RandomGenerator random,
       RequestKind kind,
-      Supplier<Throwable> countRefusal) {
+      RefusalCounter refusalCounter) {
     this.scheduler = scheduler;
     this.kind = kind;
-    this.countRefusal = countRefusal;
+    this.refusalCounter = refusalCounter;
     limit = new ConcurrencyLimit(random);
     sheddingEndNanos = scheduler.getNanoTime();
   }
@@ -181,6 +200,7 @@ final class Flow {
         hasExcess,
         elapsedSeconds,
         nowNanos);
+    updateRefusalDelay(elapsedSeconds, nowNanos);
     if (hasWaitingRequests() && isQueueTooLong(nowNanos)) {
       startShedding(nowNanos);
     }
@@ -198,6 +218,17 @@ final class Flow {
   private void startShedding(long nowNanos) {
     double factor = Math.clamp(SHEDDING_ARRIVAL_COUNT / arrivals.getRate(nowNanos), 1, 10);
     sheddingEndNanos = nowNanos + (long) (factor * SHEDDING_NANOS);
+  }
+
+  private void updateRefusalDelay(double elapsedSeconds, long nowNanos) {
+    boolean hasBacklog =
+        isShedding(nowNanos)
+            && hasWaitingRequests()
+            && getLongestWaitNanos(nowNanos) > 4 * SHEDDING_WAIT_NANOS;
+    backlogSeconds = hasBacklog ? backlogSeconds + elapsedSeconds : 0;
+    isDelayingRefusals &=
+        loopRefusals.getRate(nowNanos) > STOP_DELAYING_RATIO * admissions.getRate(nowNanos);
+    isDelayingRefusals |= backlogSeconds > MAX_BACKLOG_SECONDS;
   }
 
   private boolean isSurgingBesideUploads(long nowNanos) {
@@ -293,7 +324,10 @@ final class Flow {
   private Throwable recordRefusal(long nowNanos) {
     passRefusalCount++;
     startShedding(nowNanos);
-    return countRefusal.get();
+    if (passStartCount >= getPassQuota() && limit.allowsRequest()) {
+      loopRefusals.add(1, nowNanos);
+    }
+    return refusalCounter.countRefusal(isDelayingRefusals);
   }
 
   private RequestPermit issuePermit(long nowNanos) {
@@ -314,15 +348,16 @@ final class Flow {
     }
     isServingQueue = true;
     long nowNanos = scheduler.getNanoTime();
-    while (hasWaitingRequests()
-        && getLongestWaitNanos(nowNanos) > SHEDDING_WAIT_NANOS
-        && canRefuse(nowNanos)) {
-      waitingRequests.remove().permit().completeExceptionally(recordRefusal(nowNanos));
-    }
+
     while (hasWaitingRequests() && canStart()) {
       WaitingRequest next =
           isShedding(nowNanos) ? waitingRequests.removeLast() : waitingRequests.remove();
       next.permit().complete(issuePermit(nowNanos));
+    }
+    while (hasWaitingRequests()
+        && getLongestWaitNanos(nowNanos) > SHEDDING_WAIT_NANOS
+        && canRefuse(nowNanos)) {
+      waitingRequests.remove().permit().completeExceptionally(recordRefusal(nowNanos));
     }
     isServingQueue = false;
   }

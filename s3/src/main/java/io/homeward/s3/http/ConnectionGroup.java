@@ -174,6 +174,10 @@ public final class ConnectionGroup {
     return handler;
   }
 
+  boolean hasSpareConnections() {
+    return totalConnectionCount.get() < 0.75 * limits.maxConnectionCount();
+  }
+
   boolean isDraining() {
     return isDraining;
   }

@@ -1,9 +1,12 @@
 package io.homeward.s3.operation;
 
 import com.google.common.primitives.Longs;
+import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -13,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * Runs a request between the store's admission of it and its answer. Admission precedes the
- * signature check, which would be a third of a refusal's cost.
+ * signature check, which would be a quarter of a refusal's cost.
  */
 final class RequestAdmitter {
   /** A DeleteObjects body of about this size names as many keys as a bulk write may cost. */
@@ -26,9 +29,16 @@ final class RequestAdmitter {
       String accessKeyId,
       Operation operation,
       S3Request request,
+      RequestBody body,
       Supplier<CompletableFuture<S3Response>> run) {
     return store
         .admitRequest(accessKeyId, request.bucketName(), classifyRequest(operation, request))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof ObjectStoreException e
+                        && e.getReason() == ObjectStoreException.Reason.SLOW_DOWN_DELAYED
+                    ? body.delayRefusal().thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(
             permit ->
                 CompletableFuture.completedFuture(permit)

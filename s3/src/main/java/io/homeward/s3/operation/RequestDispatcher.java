@@ -83,6 +83,7 @@ public final class RequestDispatcher implements RequestHandler {
         identity.accessKeyId(),
         trace.getOperation(),
         request,
+        body,
         () -> authenticateAndRun(request, body, identity, deadline));
   }
 

@@ -23,6 +23,12 @@ public interface RequestBody {
    */
   CompletableFuture<Void> read(Consumer consumer);
 
+  /**
+   * Discards the body, and completes when the refusal should be sent. Until then, the connection
+   * brings no other request.
+   */
+  CompletableFuture<Void> delayRefusal();
+
   /** Returns whether the request arrived over TLS. */
   boolean isEncrypted();
 

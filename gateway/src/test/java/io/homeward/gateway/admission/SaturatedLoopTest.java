@@ -1,0 +1,83 @@
+package io.homeward.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.homeward.common.Futures;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.RequestKind;
+import io.homeward.testkit.SimulatedScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The event loop is the bottleneck: each pass takes 10 ms, so it starts 3,200 uploads per second.
+ */
+class SaturatedLoopTest {
+  private final SimulatedScheduler scheduler = new SimulatedScheduler();
+  private final SimulatedScheduler loop = scheduler.createProcess(Duration.ZERO);
+  private final RequestAdmission admission =
+      new RequestAdmission(loop, new Random(1), new SimpleMeterRegistry(), (_, _) -> 0);
+  private final Multiset<Reason> refusals = EnumMultiset.create(Reason.class);
+  private int admittedCount;
+  private long maxWaitNanos;
+
+  @Test
+  void refusesAtOnceWhileItCanAndStartsTheRestSoon() {
+    offerLoad(20_000, 2);
+    offerLoad(20_000, 5);
+
+    assertThat(refusals.elementSet()).containsExactly(Reason.SLOW_DOWN);
+    assertThat(admittedCount).isGreaterThan(5 * 3100);
+    assertThat(Duration.ofNanos(maxWaitNanos)).isLessThan(Duration.ofMillis(50));
+  }
+
+  @Test
+  void delaysRefusalsOfStormAndRecovers() {
+    offerLoad(30_000, 3);
+    offerLoad(30_000, 5);
+    assertThat(refusals.elementSet()).containsExactly(Reason.SLOW_DOWN_DELAYED);
+    assertThat(admittedCount).isGreaterThan(5 * 3100);
+
+    offerLoad(2000, 1);
+    offerLoad(2000, 5);
+    assertThat(refusals).isEmpty();
+  }
+
+  /** Forgets the results so far. */
+  private void offerLoad(int rate, int seconds) {
+    refusals.clear();
+    admittedCount = 0;
+    maxWaitNanos = 0;
+    for (int passIndex = 0; passIndex < 100 * seconds; passIndex++) {
+      for (int i = 0; i < rate / 100; i++) {
+        sendUpload();
+      }
+      // The timers that are due run before this task, and those that they add wait for the next
+      // pass.
+      scheduler.runFor(Duration.ofMillis(1));
+      scheduler.schedule(Duration.ofMillis(9), () -> loop.pause(Duration.ofMillis(10)));
+      scheduler.runFor(Duration.ofMillis(9));
+    }
+  }
+
+  private void sendUpload() {
+    long sentNanos = scheduler.getNanoTime();
+    admission
+        .admitRequest("key", "sin", RequestKind.WRITE)
+        .whenComplete(
+            (permit, failure) -> {
+              if (failure == null) {
+                admittedCount++;
+                maxWaitNanos = Math.max(maxWaitNanos, scheduler.getNanoTime() - sentNanos);
+                scheduler.schedule(Duration.ofMillis(180), permit::release);
+              } else {
+                refusals.add(((ObjectStoreException) Futures.unwrap(failure)).getReason());
+              }
+            });
+  }
+}
