@@ -10,6 +10,7 @@ import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.admission.PathDelays;
 import io.homeward.gateway.admission.RequestAdmission;
+import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
@@ -83,6 +84,7 @@ public final class Gateway implements ObjectStore {
 
   /** {@code index}, {@code catalog} and {@code reader} belong to the context's scheduler. */
   public Gateway(
+      SharedWriteLoad sharedWriteLoad,
       GatewaySettings settings,
       GatewayContext context,
       BucketClient buckets,
@@ -105,7 +107,8 @@ public final class Gateway implements ObjectStore {
             context.getScheduler(),
             context.random(),
             context.meters(),
-            new PathDelays(index, uploads));
+            new PathDelays(index, uploads),
+            sharedWriteLoad);
   }
 
   /** Starts opening sessions and registering extents. Any thread may call it. */

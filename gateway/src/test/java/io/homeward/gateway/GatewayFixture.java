@@ -12,6 +12,7 @@ import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
@@ -95,7 +96,15 @@ final class GatewayFixture {
       if (node.getId() == GATEWAY_NODE_ID) {
         var context =
             new GatewayContext(node.getId(), "usw", 0, 1, endpoint, view, health, random, meters);
-        created = new Gateway(settings, context, null, index, catalogClient, storage.getReader());
+        created =
+            new Gateway(
+                new SharedWriteLoad(),
+                settings,
+                context,
+                null,
+                index,
+                catalogClient,
+                storage.getReader());
       }
     }
     gateway = created;

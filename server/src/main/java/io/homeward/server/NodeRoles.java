@@ -6,6 +6,7 @@ import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.DiskUsage;
 import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.gateway.Gateway;
+import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 
 /** Starts the storage, index and gateway roles of one node. */
 final class NodeRoles {
+  private final SharedWriteLoad sharedWriteLoad = new SharedWriteLoad();
   private final NodeConfig config;
   private final NodeServices services;
   private final ShutdownSequence shutdown;
@@ -147,6 +149,7 @@ final class NodeRoles {
 
   private Gateway createGateway(NodeLoop loop, BucketClient buckets) {
     return new Gateway(
+        sharedWriteLoad,
         config.gateway(),
         new GatewayContext(
             config.node().id(),

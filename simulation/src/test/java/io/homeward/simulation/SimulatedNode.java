@@ -13,6 +13,7 @@ import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.ExtentSettings;
 import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.gateway.Gateway;
+import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.multipart.PartDirectory;
@@ -184,6 +185,7 @@ final class SimulatedNode {
     Relay.register(rpc, rpc, storage.getReader(), catalog);
     var gateway =
         new Gateway(
+            new SharedWriteLoad(),
             GatewaySettings.DEFAULTS.withNearbyCoding(cluster.usesNearbyCoding),
             new GatewayContext(
                 self.getId(),

@@ -109,6 +109,8 @@ final class Flow {
   private int passRefusalCount;
   private long sheddingEndNanos;
   private double backlogSeconds;
+  private double delaySeconds;
+  private boolean hasDelaySample;
   private boolean isNextPassScheduled;
   private boolean isYielding;
   private boolean isDelayingRefusals;
@@ -126,10 +128,6 @@ final class Flow {
     sheddingEndNanos = scheduler.getNanoTime();
   }
 
-  RequestKind getKind() {
-    return kind;
-  }
-
   /** Returns the rough CPU time of a request, in small uploads. */
   int getCost() {
     return switch (kind) {
@@ -139,11 +137,15 @@ final class Flow {
     };
   }
 
-  double getArrivalRate(long nowNanos) {
-    return arrivals.getRate(nowNanos);
+  WriteLoad getWriteLoad(long nowNanos) {
+    double rate = arrivals.getRate(nowNanos);
+    return kind == RequestKind.WRITE && hasDelaySample
+        ? new WriteLoad(
+            rate, getUsualRate(nowNanos), rate * delaySeconds, usualDelay.getNanos(nowNanos) / 1e9)
+        : WriteLoad.NONE;
   }
 
-  double getUsualRate(long nowNanos) {
+  private double getUsualRate(long nowNanos) {
     return usualAdmissions.getRate(nowNanos);
   }
 
@@ -155,10 +157,6 @@ final class Flow {
   double getRefusedCostRate(long nowNanos) {
     double refusedRate = arrivals.getRate(nowNanos) - admissions.getRate(nowNanos);
     return isShedding(nowNanos) && !isYielding ? getCost() * Math.max(0, refusedRate) : 0;
-  }
-
-  double getUsualDelaySeconds(long nowNanos) {
-    return usualDelay.getNanos(nowNanos) / 1e9;
   }
 
   boolean hasWaitingRequests() {
@@ -185,7 +183,10 @@ final class Flow {
   /** Adapts the flow to the {@code delayNanos} on its path. */
   void update(long delayNanos, LoopLoad newLoad, double elapsedSeconds, long nowNanos) {
     load = newLoad;
+    delaySeconds = delayNanos / 1e9;
+    hasDelaySample = true;
     boolean hasExcess = isShedding(nowNanos) || waitingRequests.size() > getPassQuota();
+    isYielding &= load.writes().isActive();
     if (!limit.isSet()) {
       isYielding = (isYielding && hasExcess) || isSurgingBesideUploads(nowNanos);
     }
@@ -194,7 +195,7 @@ final class Flow {
         Math.min(delayNanos, isOverloaded ? usualDelay.getNanos(nowNanos) : MAX_USUAL_DELAY_NANOS),
         nowNanos);
     limit.update(
-        delayNanos / 1e9,
+        isYielding ? Math.max(delaySeconds, load.writes().getDelaySeconds()) : delaySeconds,
         getTarget(nowNanos),
         load.isBusy() ? arrivals.getRate(nowNanos) : 0,
         hasExcess,
@@ -233,8 +234,9 @@ final class Flow {
 
   private boolean isSurgingBesideUploads(long nowNanos) {
     return (kind == RequestKind.READ || kind == RequestKind.LISTING)
-        && load.hasSmallUploads()
-        && arrivals.getRate(nowNanos) > SURGE_FACTOR * load.writeGrowth() * getUsualRate(nowNanos);
+        && load.writes().isActive()
+        && arrivals.getRate(nowNanos)
+            > SURGE_FACTOR * load.writes().getGrowth() * getUsualRate(nowNanos);
   }
 
   private ConcurrencyLimit.Target getTarget(long nowNanos) {
@@ -250,12 +252,13 @@ final class Flow {
 
   private double getTargetSeconds() {
     if (isYielding) {
-      return Math.min(MAX_TARGET_SECONDS, load.usualWriteDelaySeconds() + YIELDING_MARGIN_SECONDS);
+      return Math.min(
+          MAX_TARGET_SECONDS, load.writes().usualDelaySeconds() + YIELDING_MARGIN_SECONDS);
     }
     double minSeconds =
-        load.hasSmallUploads()
+        load.writes().isActive()
             ? Math.max(
-                MIN_TARGET_SECONDS, load.usualWriteDelaySeconds() + MIN_TARGET_MARGIN_SECONDS)
+                MIN_TARGET_SECONDS, load.writes().usualDelaySeconds() + MIN_TARGET_MARGIN_SECONDS)
             : MIN_TARGET_SECONDS;
     double severity = Math.min(1, 2 * load.refusedShare());
     return MAX_TARGET_SECONDS - severity * (MAX_TARGET_SECONDS - minSeconds);

@@ -57,6 +57,7 @@ public final class RequestAdmission {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final PathDelay pathDelay;
+  private final SharedWriteLoad.Member nodeWriteLoad;
   private final LoopDelayProbe loopDelay;
   private final Map<RequestKind, Counter> refusalCounters = new EnumMap<>(RequestKind.class);
   private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
@@ -66,7 +67,12 @@ public final class RequestAdmission {
   private boolean isTimerRunning;
 
   public RequestAdmission(
-      Scheduler scheduler, RandomGenerator random, MeterRegistry meters, PathDelay pathDelay) {
+      Scheduler scheduler,
+      RandomGenerator random,
+      MeterRegistry meters,
+      PathDelay pathDelay,
+      SharedWriteLoad sharedWriteLoad) {
+    nodeWriteLoad = sharedWriteLoad.addMember();
     this.scheduler = scheduler;
     this.random = random;
     this.pathDelay = pathDelay;
@@ -137,7 +143,13 @@ public final class RequestAdmission {
     boolean isBusy =
         burstCost.getValue(nowNanos) > MIN_BURST_COST
             || sustainedCost.getValue(nowNanos) > MIN_SUSTAINED_COST;
-    LoopLoad load = LoopLoad.measure(flows.values(), isBusy, nowNanos);
+    WriteLoad writes =
+        flows.values().stream()
+            .map(flow -> flow.getWriteLoad(nowNanos))
+            .reduce(WriteLoad.NONE, WriteLoad::add);
+    LoopLoad load =
+        LoopLoad.measure(
+            flows.values(), isBusy, nodeWriteLoad.exchangeLoad(writes, nowNanos), nowNanos);
     // An admitted request may end at once, and its connection may then start the next one.
     for (FlowKey key : List.copyOf(flows.keySet())) {
       Flow flow = flows.get(key);

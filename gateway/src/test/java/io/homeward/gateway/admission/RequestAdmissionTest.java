@@ -29,6 +29,7 @@ class RequestAdmissionTest {
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final Random random = new Random(1);
+  private final SharedWriteLoad sharedWriteLoad = new SharedWriteLoad();
   private final List<Loop> loops =
       IntStream.range(0, LOOP_COUNT).mapToObj(_ -> new Loop()).toList();
   private double capacity = CAPACITY;
@@ -74,6 +75,35 @@ class RequestAdmissionTest {
     assertThat(bystander.refusedCount).isZero();
     assertThat(bystander.getExcessMillis(99)).isLessThan(90);
     assertThat(storm.getGoodput() * getCost(kind)).isGreaterThan(0.8 * (CAPACITY - 1000));
+  }
+
+  @Test
+  void shieldsUploadsOnOneLoopFromReadsOnTheOthers() {
+    var bystander = new Client("bystander", RequestKind.WRITE, 1000);
+    bystander.loopCount = 1;
+    runFor(20);
+    var storm = new Client("storm", RequestKind.READ, 5.0 * CAPACITY);
+    runFor(5);
+    assertThat(bystander.refusedCount).isZero();
+
+    bystander.restart(1000);
+    runFor(10);
+    assertThat(bystander.getExcessMillis(99)).isLessThan(60);
+    assertThat(storm.getGoodput()).isGreaterThan(0.8 * (CAPACITY - 1000));
+  }
+
+  @Test
+  void refusesNoNewReadsBesideUploadsBetweenBriefStalls() {
+    capacity = 4 * CAPACITY;
+    var uploader = new Client("uploader", RequestKind.WRITE, 500);
+    runFor(20);
+    var viewer = new Client("viewer", RequestKind.READ, 5000);
+    for (int i = 0; i < 15; i++) {
+      runFor(2);
+      stallServer(Duration.ofMillis(150));
+    }
+
+    assertThat(uploader.refusedCount + viewer.refusedCount).isZero();
   }
 
   @Test
@@ -278,7 +308,7 @@ class RequestAdmissionTest {
   private final class Loop implements RequestAdmission.PathDelay {
     final DelayMeter reportedDelay = new DelayMeter();
     final RequestAdmission admission =
-        new RequestAdmission(scheduler, random, new SimpleMeterRegistry(), this);
+        new RequestAdmission(scheduler, random, new SimpleMeterRegistry(), this, sharedWriteLoad);
     boolean isHomeSilent;
 
     @Override
@@ -308,6 +338,7 @@ class RequestAdmissionTest {
     double rate;
     long startNanos;
     int refusedCount;
+    int loopCount = LOOP_COUNT;
 
     Client(String accessKeyId, RequestKind kind, double rate) {
       this.accessKeyId = accessKeyId;
@@ -343,7 +374,7 @@ class RequestAdmissionTest {
       sleep((long) (1e9 * random.nextExponential() / rate))
           .thenRun(
               () -> {
-                send(loops.get(random.nextInt(LOOP_COUNT)));
+                send(loops.get(random.nextInt(loopCount)));
                 scheduleArrival();
               });
     }

@@ -21,7 +21,8 @@ class SaturatedLoopTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final SimulatedScheduler loop = scheduler.createProcess(Duration.ZERO);
   private final RequestAdmission admission =
-      new RequestAdmission(loop, new Random(1), new SimpleMeterRegistry(), (_, _) -> 0);
+      new RequestAdmission(
+          loop, new Random(1), new SimpleMeterRegistry(), (_, _) -> 0, new SharedWriteLoad());
   private final Multiset<Reason> refusals = EnumMultiset.create(Reason.class);
   private int admittedCount;
   private long maxWaitNanos;
