@@ -15,8 +15,13 @@ import io.homeward.rpc.tls.PemCredentials;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +82,38 @@ class RpcNodeTest {
         response.payload().release();
       }
     }
+  }
+
+  @Test
+  void keepsAConnectionWhoseLargeResponseArrivesSlowly() throws IOException {
+    RpcClient client = getClient(startNode(1, "usw"));
+    startNode(2, "usw");
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+        var proxy = new ServerSocket(0, 1, loopback);
+        var server = new Socket(loopback, peers.get(2).port())) {
+      peers.put(2, new Peer(2, "usw", "127.0.0.1", proxy.getLocalPort()));
+      var request = new Envelope<>(Int32Value.of(1), Unpooled.wrappedBuffer(new byte[1 << 20]));
+      var response =
+          client.callWithPayload(2, ECHO, request, new CallOptions(TrafficClass.WRITE, TIMEOUT));
+      try (Socket caller = proxy.accept()) {
+        executor.submit(() -> caller.getInputStream().transferTo(server.getOutputStream()));
+        executor.submit(() -> forwardSlowly(server.getInputStream(), caller.getOutputStream()));
+
+        assertThat(response.join().payload().readableBytes()).isEqualTo(1 << 20);
+        response.join().payload().release();
+      }
+    }
+  }
+
+  /** Forwards less than the receive watermark for longer than a connection may be silent. */
+  private static long forwardSlowly(InputStream input, OutputStream output) throws Exception {
+    byte[] buffer = new byte[2000];
+    for (int i = 0; i < 100; i++) {
+      output.write(buffer, 0, input.read(buffer));
+      Thread.sleep(100);
+    }
+    return input.transferTo(output);
   }
 
   @Test
