@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,26 @@ class UnevenNodesTest {
 
       assertThat(Stats.of(runUploads(100)).max()).isLessThan(250);
     }
+  }
+
+  @Test
+  void keepsExtentsWhenAllPeersJitterAlike() {
+    Map<List<Integer>, Long> lastArrivalNanos = new HashMap<>();
+    fixture.network.setDelay(
+        (from, to) -> {
+          long nowNanos = fixture.scheduler.getNanoTime();
+          // Most of the delay is the gateway's own, and changes every 10 ms.
+          double delayMillis =
+              1.5 * new SplittableRandom(nowNanos / 10_000_000).nextExponential()
+                  + 0.7 * fixture.random.nextExponential();
+          long arrivalNanos = nowNanos + (from.equals(to) ? 0 : (long) (1e6 * delayMillis));
+          return Duration.ofNanos(
+              lastArrivalNanos.merge(List.of(from, to), arrivalNanos, Math::max) - nowNanos);
+        });
+
+    runUploads(20 * UPLOADS_PER_SECOND);
+
+    assertThat(countUsedExtents()).isLessThan(10);
   }
 
   private long countUsedExtents() {

@@ -16,7 +16,7 @@ public final class NodeLatency {
   private static final long DECAY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final double DECAY_FACTOR = 0.93;
-  private static final int SMOOTHING_SAMPLE_COUNT = 32;
+  private static final int SMOOTHING_SAMPLE_COUNT = 128;
 
   /** Bounds the time for which one pause keeps a node unused. */
   private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(200).toNanos();

@@ -39,6 +39,9 @@ public final class RegionExtents {
   /** Each extent costs a registration and a relocation, so speed alone closes no younger one. */
   private static final long MIN_REPLACED_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** With less, jitter alone opens an extent every second. See journal/nearby-latency.md. */
+  private static final int MIN_NEW_EXTENT_SPEEDUP = 2;
+
   /** Open extents cannot drain, so each may take only this fraction of a disk. */
   private static final int MIN_EXTENTS_PER_DISK = 32;
 
@@ -139,14 +142,14 @@ public final class RegionExtents {
     return best;
   }
 
-  /** Returns a new extent on significantly faster nodes, or else {@code extent}. */
+  /** Returns a new extent on much faster nodes, or else {@code extent}. */
   private OpenExtent replaceIfSlow(
       OpenExtent extent,
       List<OpenExtent> extents,
       Predicate<NodeStatus> isAcceptable,
       long nowNanos) {
     long latencyNanos = extent.getExpectedLatencyNanos(nowNanos);
-    LongPredicate isFaster = nanos -> NodeLatency.isSignificantlySlower(latencyNanos, nanos);
+    LongPredicate isFaster = nanos -> MIN_NEW_EXTENT_SPEEDUP * nanos < latencyNanos;
     if (!isFaster.test(NodeLatency.MIN_NANOS)
         || (extents.size() >= MAX_EXTENTS_PER_KIND
             && findSlowest(extents, nowNanos).getAgeNanos(nowNanos) < MIN_REPLACED_AGE_NANOS)) {
