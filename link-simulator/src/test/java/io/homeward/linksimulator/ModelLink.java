@@ -11,6 +11,8 @@ final class ModelLink {
     SHARED,
     /** Each machine has its own queue, and busy machines have equal shares. */
     MACHINE_SHARES,
+    /** The same, but the shares follow the last half second, as measured between real machines. */
+    AVERAGED_SHARES,
     /** One queue, but machine 1 has its own, with a tenth of the capacity. */
     ONE_SLOW_MACHINE
   }
@@ -27,6 +29,7 @@ final class ModelLink {
 
   private final Scheduler clock;
   private final MachineShares shares;
+  private final AveragedShares averagedShares;
   private final Map<Integer, Queue> queues = new HashMap<>();
 
   Queueing queueing = Queueing.SHARED;
@@ -42,6 +45,7 @@ final class ModelLink {
   ModelLink(Scheduler clock) {
     this.clock = clock;
     shares = new MachineShares(clock.getNanoTime());
+    averagedShares = new AveragedShares(clock.getNanoTime());
   }
 
   Outcome send(int machineId, int sizeBytes) {
@@ -51,9 +55,14 @@ final class ModelLink {
         switch (queueing) {
           case SHARED -> bytesPerSecond;
           case MACHINE_SHARES -> shares.recordBytes(machineId, sizeBytes, bytesPerSecond, nowNanos);
+          case AVERAGED_SHARES ->
+              averagedShares.recordBytes(machineId, sizeBytes, bytesPerSecond, nowNanos);
           case ONE_SLOW_MACHINE -> bytesPerSecond * (isSlowMachine ? 0.1 : 0.9);
         };
-    boolean hasOwnQueue = isSlowMachine || queueing == Queueing.MACHINE_SHARES;
+    boolean hasOwnQueue =
+        isSlowMachine
+            || queueing == Queueing.MACHINE_SHARES
+            || queueing == Queueing.AVERAGED_SHARES;
     Queue queue = queues.computeIfAbsent(hasOwnQueue ? machineId : 0, _ -> new Queue());
     double backlogSeconds =
         Math.max(-burstSeconds, queue.backlogSeconds - (nowNanos - queue.updatedNanos) / 1e9);

@@ -39,7 +39,7 @@ class PacerModelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "RATE_10_MBPS,0.95,16",
+    "RATE_10_MBPS,0.97,12",
     "SHARES_10_GBPS,0.97,12",
     "CHANGING_SENDERS,0.95,14",
     "CHANGING_SENDERS_10_GBPS,0.97,14",
@@ -67,6 +67,22 @@ class PacerModelTest {
 
     assertThat(cluster.runFor(3).utilization()).isGreaterThan(0.85);
     assertFull(cluster.runFor(20), 0.97, 8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AVERAGED_SHARES,0.95,12", "CHANGING_AVERAGED_SHARES_10_GBPS,0.95,16"})
+  void fillsALinkWhoseSharesFollowLate(
+      PacerScenario scenario, double minUtilization, double maxQueueMillis) {
+    assertFull(scenario.run(SEED).steady(), minUtilization, maxQueueMillis);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SHARES_10_GBPS", "JITTER", "SATURATED_CPUS_SHARES_10_GBPS"})
+  void fillsAnUnknownLinkWithinFiveSeconds(PacerScenario scenario) {
+    ModelCluster cluster = scenario.start(SEED);
+    cluster.runFor(5);
+
+    assertThat(cluster.runFor(2).utilization()).isGreaterThan(0.85);
   }
 
   @Test

@@ -38,6 +38,14 @@ enum PacerScenario {
         cluster.link.bytesPerSecond = 75e6;
       },
       _ -> {}),
+  AVERAGED_SHARES(
+      12,
+      cluster -> {
+        useMeasuredLink(cluster);
+        cluster.link.bytesPerSecond = 250e6;
+        cluster.processStalls = new Stalls(10, 0.01);
+      }),
+  CHANGING_AVERAGED_SHARES_10_GBPS(48, 132, PacerScenario::useMeasuredLink, _ -> {}),
   WANDERING_DELAY(5, cluster -> cluster.wanderMillis = 3),
   JITTER(5, cluster -> cluster.jitterMillis = 3),
   PAUSES(5, cluster -> cluster.processStalls = new Stalls(100, 0.02)),
@@ -145,6 +153,12 @@ enum PacerScenario {
     cluster.jitterMillis = 1;
     cluster.wanderMillis = 3;
     cluster.link.bufferSeconds = 0.05;
+  }
+
+  private static void useMeasuredLink(ModelCluster cluster) {
+    useCloudLink(cluster);
+    cluster.link.queueing = Queueing.AVERAGED_SHARES;
+    cluster.link.burstSeconds = 0;
   }
 
   private static void saturateCpus(ModelCluster cluster) {

@@ -2,7 +2,7 @@ package io.homeward.rpc.pacing;
 
 /** Bytes over the last seconds, from which a late signal finds the traffic that caused it. */
 final class ByteHistory {
-  private static final long BIN_NANOS = 5_000_000;
+  private static final long BIN_NANOS = 10_000_000;
   private static final int BIN_COUNT = 512;
 
   private final double[] bytesByBin = new double[BIN_COUNT];

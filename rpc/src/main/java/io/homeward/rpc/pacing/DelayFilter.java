@@ -28,11 +28,17 @@ final class DelayFilter {
   /** After a longer one, the clocks have drifted too far apart. */
   private static final long MAX_OUTAGE_NANOS = 120_000_000_000L;
 
+  /** The controller empties so short a queue in less time, so such a delay is the path's. */
+  private static final double MAX_WANDER_NANOS = 4e6;
+
+  private static final long WANDER_WINDOW_NANOS = 700_000_000;
+
   private record Sample(long sentNanos, long delayNanos) {}
 
   private final ArrayDeque<Sample> window = new ArrayDeque<>();
 
   private final SlidingMinimum pathDelay = new SlidingMinimum();
+  private final SlidingMinimum recentDelay = new SlidingMinimum();
   private long observedNanos;
   private double noiseNanos;
   private Optional<QueueSample> queue = Optional.empty();
@@ -46,6 +52,7 @@ final class DelayFilter {
     long gapNanos = window.isEmpty() ? 0 : sentNanos - window.getLast().sentNanos();
     observedNanos += gapNanos > MAX_OUTAGE_NANOS ? gapNanos : Math.min(gapNanos, MAX_GAP_NANOS);
     pathDelay.record((double) sample.delayNanos(), observedNanos, baseWindowNanos);
+    recentDelay.record((double) sample.delayNanos(), observedNanos, WANDER_WINDOW_NANOS);
     // Probes that arrive together have waited outside the link, and more of them may follow.
     boolean isBatched =
         !window.isEmpty()
@@ -72,7 +79,9 @@ final class DelayFilter {
     Sample lowest = ascending.getFirst();
     double gapNanos = (double) (ascending.get(1).delayNanos() - lowest.delayNanos());
     noiseNanos += NOISE_GAIN * (Math.min(gapNanos, MAX_NOISE_NANOS) - noiseNanos);
-    long excessNanos = lowest.delayNanos() - (long) pathDelay.getMinimum();
+    boolean isWandering = recentDelay.getMinimum() - pathDelay.getMinimum() < MAX_WANDER_NANOS;
+    long excessNanos =
+        lowest.delayNanos() - (long) (isWandering ? recentDelay : pathDelay).getMinimum();
     long queueNanos = Math.max(0, excessNanos - (long) (NOISE_ALLOWANCE_FACTOR * noiseNanos));
     queue = Optional.of(new QueueSample(lowest.sentNanos(), queueNanos / 1e9));
   }

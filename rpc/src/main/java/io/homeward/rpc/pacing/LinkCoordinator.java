@@ -10,27 +10,32 @@ import java.util.OptionalLong;
 
 /**
  * Divides one link's rate fairly among a region's senders. The rate comes from a {@link
- * RateController}, fed with the queue that the median byte meets, so neither one stalled node nor
- * one machine's own queue can lower it.
+ * RateController}, fed with a quantile of the senders' queues, so neither one stalled node nor one
+ * machine's own queue can lower it.
  */
 final class LinkCoordinator {
   /** Reads go first, but under contention get only this share. */
   static final double READ_SHARE = 1.0 / 6;
 
+  /** The rate of an unknown link, for every five senders. */
+  static final long INITIAL_BYTES_PER_SECOND = 6_250_000;
+
   private static final long UPDATE_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Senders on busy CPUs miss turns. If they use less of their rates, they are given more. */
-  private static final double MIN_USED_FRACTION = 0.91;
-
   private static final double MAX_OVERBOOKING = 1.5;
-  private static final double OVERBOOKING_SECONDS = 1;
+
+  private static final double MIN_OVERBOOKING = 0.9;
+
+  /** A link that limits each machine expects it to send this much more than it has. */
+  private static final double DEMAND_MARGIN = 1.1;
 
   private final Scheduler scheduler;
   private final OptionalLong fixedBitsPerSecond;
   private final TrafficHistory history;
   private final RateController controller;
   private final SenderTable senders;
-  private final ShareDelay shareDelay = new ShareDelay();
+  private double grantedRate;
   private double queueSeconds;
   private double bytesPerSecond;
   private double overbooking = 1;
@@ -41,7 +46,10 @@ final class LinkCoordinator {
     this.fixedBitsPerSecond = fixedBitsPerSecond;
     updatedNanos = scheduler.getNanoTime() - UPDATE_INTERVAL_NANOS;
     history = new TrafficHistory(updatedNanos);
-    controller = new RateController((double) knownBytesPerSecond, history);
+    controller = new RateController(history);
+    if (knownBytesPerSecond != INITIAL_BYTES_PER_SECOND) {
+      controller.resetCapacity((double) knownBytesPerSecond);
+    }
     senders = new SenderTable(updatedNanos);
   }
 
@@ -70,10 +78,13 @@ final class LinkCoordinator {
     double readRate =
         senders.collect(each -> Math.min(readLevel, (double) each.getReadDemand())).sum();
     double bulkBudget = Math.max(0, budget - readRate);
-    double bulkShare =
-        FairShare.computeLevel(
-            1, senders.collect(each -> each.getBulkDemand() / Math.max(1, bulkBudget)));
-    double bulkLevel = bulkBudget * shareDelay.limitShare(bulkShare, nowNanos);
+    double bulkLevel =
+        Math.min(
+            FairShare.computeLevel(bulkBudget, senders.collect(ShareRequest::getBulkDemand)),
+            overbooking * getMachineShare());
+    grantedRate =
+        readRate
+            + senders.collect(each -> Math.min(bulkLevel, (double) each.getBulkDemand())).sum();
     return ShareResponse.newBuilder()
         .setReadBytesPerSecond(Math.min((long) readLevel, request.getReadDemand()))
         .setBulkBytesPerSecond(Math.min((long) bulkLevel, request.getBulkDemand()))
@@ -83,6 +94,16 @@ final class LinkCoordinator {
         .setQueueSeconds(queueSeconds)
         .setIsLossy(controller.isLossy())
         .build();
+  }
+
+  /**
+   * Returns what a link that limits each machine would allow one sender. Such a link follows the
+   * others' mean rates, so it passes a stopped sender's share on late.
+   */
+  private double getMachineShare() {
+    return FairShare.computeLevel(
+        Math.max(bytesPerSecond, controller.getCapacity()),
+        senders.collectMeanRates().map(rate -> rate * DEMAND_MARGIN));
   }
 
   private void updateRate(long nowNanos) {
@@ -96,20 +117,20 @@ final class LinkCoordinator {
         senders.collect(each -> (double) (each.getReadDemand() + each.getBulkDemand())).sum();
     boolean isBacklogged = demand > bytesPerSecond * overbooking && bytesPerSecond > 0;
     double shortfall =
-        isBacklogged ? MIN_USED_FRACTION - sentRate / bytesPerSecond : 1 - overbooking;
+        isBacklogged ? (grantedRate / overbooking - sentRate) / bytesPerSecond : 1 - overbooking;
     double seconds = Math.min(nowNanos - updatedNanos, REPORT_DELAY_NANOS) / 1e9;
-    overbooking =
-        Math.clamp(overbooking + shortfall * seconds / OVERBOOKING_SECONDS, 1, MAX_OVERBOOKING);
-    shareDelay.recordQueues(senders.summarizeQueues(), seconds);
+    overbooking = Math.clamp(overbooking + shortfall * seconds, MIN_OVERBOOKING, MAX_OVERBOOKING);
     history.recordAllowance(bytesPerSecond, demand, updatedNanos, nowNanos);
     updatedNanos = nowNanos;
     senders
-        .findMedianQueue()
+        .findLinkQueue()
         .ifPresent(
             sample -> {
               queueSeconds = sample.queueSeconds();
               controller.recordQueue(sample, nowNanos);
             });
+    controller.assumeCapacity(
+        INITIAL_BYTES_PER_SECOND * Math.max(1, senders.getSenderCount() / 5.0));
     bytesPerSecond = controller.getBytesPerSecond(nowNanos);
   }
 }

@@ -33,10 +33,13 @@ final class LinkSender {
 
   private static final int MIN_OVERDRAFT_BYTES = 32 << 10;
 
-  /** The interval between reports is a millisecond per sender, within these bounds. */
-  private static final int MIN_INTERVAL_MILLIS = 10;
+  /** One machine may get only a small share of a fast link. */
+  private static final int MAX_OVERDRAFT_BYTES = 512 << 10;
 
-  private static final int MAX_INTERVAL_MILLIS = 25;
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(20);
+
+  /** On a slow link, probes are this far apart in a sender's share, so that they take 1% of it. */
+  private static final double MIN_BYTES_PER_PROBE = 10_000;
 
   /** An idle sender keeps probing for a while, so that it can tell a queue from the path. */
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
@@ -64,7 +67,7 @@ final class LinkSender {
   private volatile double queueSeconds;
   private ShareResponse share =
       ShareResponse.newBuilder()
-          .setLinkBytesPerSecond(RateController.INITIAL_BYTES_PER_SECOND)
+          .setLinkBytesPerSecond(LinkCoordinator.INITIAL_BYTES_PER_SECOND)
           .build();
   private Cancellable timer = () -> {};
   private List<GrantClient> grantClients = List.of();
@@ -74,6 +77,7 @@ final class LinkSender {
   private long reportSequence;
   private long reportedBytes;
   private long reportedNanos;
+  private long probedNanos;
   private long activeNanos;
 
   LinkSender(
@@ -88,6 +92,7 @@ final class LinkSender {
     scheduler = client.getScheduler();
     reportedNanos = scheduler.getNanoTime();
     handoverEndNanos = reportedNanos;
+    probedNanos = reportedNanos;
     selector = new CoordinatorSelector(options, targetRegion, peers, client);
     prober = new LinkProber(client);
     machineLimit = new MachineLimit(reportedNanos);
@@ -124,6 +129,7 @@ final class LinkSender {
       @Override
       public void recordRetransmission(long sizeBytes) {
         resentBytes.addAndGet(sizeBytes);
+        (isRead ? reads : copies).chargeBytes(sizeBytes, thread.getNanoTime());
       }
     };
   }
@@ -146,7 +152,8 @@ final class LinkSender {
 
   private void runInterval() {
     long nowNanos = scheduler.getNanoTime();
-    if (!isRateFixed) {
+    if (!isRateFixed && isProbeDue(nowNanos)) {
+      probedNanos = nowNanos;
       prober.sendProbe(receiverNodeId, (double) share.getLinkBytesPerSecond());
     }
     ShareRequest request = createRequest(nowNanos);
@@ -157,9 +164,7 @@ final class LinkSender {
     Duration interval = IDLE_INTERVAL;
     if (nowNanos - activeNanos < ACTIVE_NANOS) {
       requestShare(request, nowNanos);
-      interval =
-          Duration.ofMillis(
-              Math.clamp(share.getSenderCount(), MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
+      interval = REPORT_INTERVAL;
     } else {
       // A rate of 0 makes the next bytes wake this sender.
       applyShare(share.toBuilder().clearReadBytesPerSecond().clearBulkBytesPerSecond().build());
@@ -173,6 +178,13 @@ final class LinkSender {
                 runInterval();
               });
     }
+  }
+
+  private boolean isProbeDue(long nowNanos) {
+    long gapNanos = nowNanos - probedNanos;
+    return gapNanos >= IDLE_INTERVAL.toNanos()
+        || gapNanos / 1e9 * share.getLinkBytesPerSecond()
+            >= MIN_BYTES_PER_PROBE * share.getSenderCount();
   }
 
   private ShareRequest createRequest(long nowNanos) {
@@ -216,9 +228,9 @@ final class LinkSender {
     return request.build();
   }
 
-  /** Returns the rate that sends all waiting bytes before the next report. */
+  /** Returns the rate that sends all waiting bytes in half a report interval. */
   private static double getDemand(PacedTraffic traffic, long nowNanos) {
-    return traffic.getWaitingBytes(nowNanos) * 1000.0 / MIN_INTERVAL_MILLIS;
+    return traffic.getWaitingBytes(nowNanos) * 2e9 / REPORT_INTERVAL.toNanos();
   }
 
   private double getLimit(long nowNanos) {
@@ -279,8 +291,9 @@ final class LinkSender {
     share = response;
     long nowNanos = scheduler.getNanoTime();
     double linkRate = Math.min((double) response.getLinkBytesPerSecond(), getLimit(nowNanos));
-    reads.setRate((double) response.getReadBytesPerSecond(), linkRate, nowNanos);
-    copies.setRate((double) response.getBulkBytesPerSecond(), linkRate, nowNanos);
-    overdraftBytes = Math.max(MIN_OVERDRAFT_BYTES, linkRate * OVERDRAFT_SECONDS);
+    reads.setRate((double) response.getReadBytesPerSecond(), nowNanos);
+    copies.setRate((double) response.getBulkBytesPerSecond(), nowNanos);
+    overdraftBytes =
+        Math.clamp(linkRate * OVERDRAFT_SECONDS, MIN_OVERDRAFT_BYTES, MAX_OVERDRAFT_BYTES);
   }
 }

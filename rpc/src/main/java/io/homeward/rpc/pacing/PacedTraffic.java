@@ -13,16 +13,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * their turn comes, so a stalled thread delays no other, and collects no permits for a burst.
  */
 final class PacedTraffic {
-  /** A write takes this long at the node's rate, or half as long at the link's. */
+  /** A write takes this long at the node's rate. A small packet may have to wait for it. */
   private static final double WRITE_SECONDS = 0.002;
 
   private static final int MIN_WRITE_BYTES = 2 << 10;
-  private static final int EFFICIENT_WRITE_BYTES = 64 << 10;
 
-  /** A late thread makes up for this much of the link's time, and of its own at most 5 times it. */
-  private static final double BURST_SECONDS = 0.005;
-
-  private static final int MAX_BURST_FACTOR = 5;
+  /** A late thread makes up for this many writes. */
+  private static final double MAX_BURST_WRITES = 3;
 
   /** The rate may change while a thread waits. */
   private static final double MAX_WAIT_SECONDS = 0.004;
@@ -39,17 +36,14 @@ final class PacedTraffic {
     this.onDemand = onDemand;
   }
 
-  void setRate(double bytesPerSecond, double linkBytesPerSecond, long nowNanos) {
-    double burstRate = Math.min(linkBytesPerSecond, MAX_BURST_FACTOR * bytesPerSecond);
-    bucket.setRate(bytesPerSecond, burstRate * BURST_SECONDS, nowNanos);
-    double efficientBytes = Math.min(EFFICIENT_WRITE_BYTES, linkBytesPerSecond * WRITE_SECONDS / 2);
-    writeBytes =
-        (int) Math.max(MIN_WRITE_BYTES, Math.max(efficientBytes, bytesPerSecond * WRITE_SECONDS));
+  void setRate(double bytesPerSecond, long nowNanos) {
+    writeBytes = (int) Math.max(MIN_WRITE_BYTES, bytesPerSecond * WRITE_SECONDS);
+    bucket.setRate(bytesPerSecond, MAX_BURST_WRITES * bytesPerSecond * WRITE_SECONDS, nowNanos);
   }
 
   /** Stops the rate, and lets {@code sizeBytes} more pass. */
   void grant(int sizeBytes, long nowNanos) {
-    bucket.setRate(0, (double) MAX_BURST_FACTOR * sizeBytes, nowNanos);
+    bucket.setRate(0, MAX_BURST_WRITES * sizeBytes, nowNanos);
     bucket.deposit(sizeBytes);
     writeBytes = Math.max(MIN_WRITE_BYTES, sizeBytes);
   }
@@ -71,6 +65,12 @@ final class PacedTraffic {
     sentBytes.addAndGet(sizeBytes);
     signalDemand();
     return true;
+  }
+
+  /** Counts bytes that have left without a turn, so that later ones wait for them. */
+  void chargeBytes(long sizeBytes, long nowNanos) {
+    bucket.reserve(sizeBytes, nowNanos);
+    sentBytes.addAndGet(sizeBytes);
   }
 
   /** Must run on {@code thread}. */

@@ -3,73 +3,45 @@ package io.homeward.rpc.pacing;
 import java.util.ArrayDeque;
 
 /**
- * Remembers the capacity of a bottleneck, and sends 1% above it until a short queue appears.
+ * Measures the capacity of a bottleneck, and sends at the rate that a {@link ProbeSchedule} derives
+ * from it until a queue forms. The rate then drops enough to empty the queue.
  *
- * <p>While a queue stands, the delivered rate is the capacity, and the rate drops just enough to
- * empty the queue. Without one, the rate grows only by the excess: the bytes beyond the capacity
- * that the link has carried without queueing them. So an unchanged link is probed by a few percent,
- * and a faster one is found at an exponential pace. A delay alone lowers the capacity only slowly.
- * A quick cut takes a link that delivers less than it was given.
+ * <p>The capacity rises to what the link has delivered, and falls to it while a queue stands. A
+ * delay alone lowers it only slowly. A quick cut takes a link that delivers less than it was given.
  *
- * <p>Pure logic: the caller supplies all times. See journal/link-pacer.md.
+ * <p>Pure logic: the caller supplies all times. See journal/link-headroom.md.
  */
 final class RateController {
-  static final long INITIAL_BYTES_PER_SECOND = 6_250_000;
   private static final double MIN_BYTES_PER_SECOND = 125_000;
-
-  private static final double PROBE_GAIN = 0.01;
-
-  /** The most by which the rate exceeds what the link is known to deliver. */
-  private static final double MAX_GAIN = 1.6;
-
-  /** An excess of this much link time doubles the rate. */
-  private static final double GROWTH_SECONDS = 0.25;
-
-  /** A token bucket saves up unused link time, so this much of it offsets a later excess. */
-  private static final double MAX_DEFICIT_SECONDS = 0.003;
-
-  private static final double SHORT_QUEUE_SECONDS = 0.0015;
+  private static final double SHORT_QUEUE_SECONDS = 0.001;
 
   /** A longer queue may be a full one, which hides by how much the link is overloaded. */
-  private static final double LONG_QUEUE_SECONDS = 0.04;
+  private static final double LONG_QUEUE_SECONDS = 0.03;
 
-  /** The time over which a queue is emptied, and the delivered rate is measured. */
-  private static final double DRAIN_SECONDS = 0.15;
+  /** The time over which the delivered rate is measured, and a queue is emptied. */
+  private static final double WINDOW_SECONDS = 0.2;
 
-  private static final double MEASUREMENT_SECONDS = 0.2;
+  /** While a queue stands the link is busy, so a longer window measures it more exactly. */
+  private static final double BUSY_WINDOW_SECONDS = 0.8;
 
   /** Senders that reach this fraction of a rate have tested it. */
   private static final double TESTED_FRACTION = 0.8;
 
-  /** The same for senders that ask for the whole rate, and miss turns on busy CPUs. */
-  private static final double BACKLOGGED_TESTED_FRACTION = 0.6;
-
-  /** How fast the capacity may fall, relative and per second. */
-  private enum Evidence {
-    SHORT_QUEUE(0.1),
-    LONG_QUEUE(0.4),
-    OVERLOAD(5);
-
-    final double decayPerSecond;
-
-    Evidence(double decayPerSecond) {
-      this.decayPerSecond = decayPerSecond;
-    }
-  }
+  /**
+   * A delay alone, which stalls can fake, lowers the capacity at most to this part of the plateau.
+   */
+  private static final double MIN_PLATEAU_FRACTION = 0.5;
 
   private final TrafficHistory history;
+  private final ProbeSchedule probes = new ProbeSchedule();
   private final ArrayDeque<QueueSample> samples = new ArrayDeque<>();
   private double capacity;
-  private double excessSeconds;
-  private double deliveredRate;
+  private double peakQueueSeconds;
   private boolean isLossy;
   private boolean isCongested;
-  private boolean isStartingUp;
 
-  RateController(double initialBytesPerSecond, TrafficHistory history) {
+  RateController(TrafficHistory history) {
     this.history = history;
-    capacity = Math.max(MIN_BYTES_PER_SECOND, initialBytesPerSecond);
-    isStartingUp = initialBytesPerSecond == INITIAL_BYTES_PER_SECOND;
   }
 
   double getCapacity() {
@@ -78,12 +50,14 @@ final class RateController {
 
   void resetCapacity(double bytesPerSecond) {
     capacity = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond);
-    excessSeconds = 0;
-    isStartingUp = false;
+    probes.resetPlateau(capacity);
   }
 
-  boolean isCongested() {
-    return isCongested;
+  /** Raises the capacity to {@code bytesPerSecond}, unless it has been measured. */
+  void assumeCapacity(double bytesPerSecond) {
+    if (probes.getPlateauRate() == 0) {
+      capacity = Math.max(capacity, bytesPerSecond);
+    }
   }
 
   boolean isLossy() {
@@ -95,8 +69,7 @@ final class RateController {
       return capacity;
     }
     if (!isCongested) {
-      double gain = isStartingUp ? 1 : PROBE_GAIN + Math.max(0, excessSeconds) / GROWTH_SECONDS;
-      return Math.min(capacity * (1 + gain), MAX_GAIN * Math.max(capacity, deliveredRate));
+      return capacity * (1 + probes.getGain(capacity));
     }
     QueueSample last = samples.getLast();
     double queueSeconds = last.queueSeconds();
@@ -106,8 +79,9 @@ final class RateController {
       double sentRate = history.getSentRate(last.sentNanos(), endNanos);
       queueSeconds += (sentRate / capacity - 1) * (endNanos - last.sentNanos()) / 1e9;
     }
-    // Aiming below an empty queue lets the probes see the path's own delay.
-    return capacity * Math.clamp(1 - (queueSeconds + SHORT_QUEUE_SECONDS) / DRAIN_SECONDS, 0.25, 1);
+    return capacity
+        * (1 - ProbeSchedule.HEADROOM)
+        * Math.clamp(1 - queueSeconds / WINDOW_SECONDS, 0.25, 1);
   }
 
   void recordQueue(QueueSample sample, long nowNanos) {
@@ -115,62 +89,86 @@ final class RateController {
     if (previous != null && sample.sentNanos() <= previous.sentNanos()) {
       return;
     }
-    samples.add(sample);
-    while (samples.size() > 2 && getSeconds(samples.getFirst(), sample) > MEASUREMENT_SECONDS) {
-      samples.removeFirst();
-    }
+    addSample(sample);
     QueueSample start = samples.getFirst();
     double seconds = getSeconds(start, sample);
-    if (previous == null || seconds < MEASUREMENT_SECONDS / 2) {
+    if (previous == null || seconds < WINDOW_SECONDS / 2) {
       return;
     }
     TrafficHistory.Rates rates = history.getRates(start.sentNanos(), sample.sentNanos(), nowNanos);
     double queueGrowth = (sample.queueSeconds() - start.queueSeconds()) / seconds;
-    deliveredRate = (rates.sent() - rates.lost()) / Math.max(0.5, 1 + queueGrowth);
+    double deliveredRate = (rates.sent() - rates.lost()) / Math.max(0.5, 1 + queueGrowth);
+    double stepSeconds = Math.min(getSeconds(previous, sample), WINDOW_SECONDS);
     isLossy = rates.lost() > 0;
-    isCongested = isLossy || sample.queueSeconds() > SHORT_QUEUE_SECONDS;
-    double stepSeconds = Math.min(getSeconds(previous, sample), MEASUREMENT_SECONDS);
-    if (!isCongested) {
-      countExcess(
-          rates, history.getRates(previous.sentNanos(), sample.sentNanos(), nowNanos), stepSeconds);
-    } else if (deliveredRate > capacity) {
-      // After growth the old capacity is void. Otherwise a falling delay may be noise.
-      boolean hasGrown = excessSeconds > 0 || isStartingUp;
-      double confirmed = hasGrown ? Math.clamp(rates.sent(), capacity, deliveredRate) : capacity;
-      resetCapacity(confirmed + (deliveredRate - confirmed) * stepSeconds / MEASUREMENT_SECONDS);
+    // An overload loses probes, so the samples that remain overstate what was delivered.
+    double maxCapacity =
+        isCongested ? Math.min(probes.getOnsetCapacity(), rates.allowed()) : rates.allowed();
+    capacity = Math.max(capacity, Math.min(deliveredRate, maxCapacity));
+    updateCongestion(sample.queueSeconds());
+    if (isCongested) {
+      lowerCapacity(sample.queueSeconds(), rates, deliveredRate, stepSeconds);
     } else {
-      double decay = weighEvidence(sample, rates).decayPerSecond * stepSeconds;
-      resetCapacity(Math.max(deliveredRate, capacity * Math.exp(-decay)));
+      probes.recordEmptyQueue(capacity, stepSeconds);
     }
   }
 
-  private Evidence weighEvidence(QueueSample sample, TrafficHistory.Rates rates) {
-    if (rates.sent() > TESTED_FRACTION * capacity
-        && deliveredRate < (1 - TrafficHistory.OVERLOAD_FRACTION) * rates.sent()) {
-      return Evidence.OVERLOAD;
+  private void addSample(QueueSample sample) {
+    samples.add(sample);
+    while (samples.size() > 2) {
+      QueueSample first = samples.getFirst();
+      boolean isBusy = isCongested && first.queueSeconds() > SHORT_QUEUE_SECONDS;
+      if (getSeconds(first, sample) <= (isBusy ? BUSY_WINDOW_SECONDS : WINDOW_SECONDS)) {
+        return;
+      }
+      samples.removeFirst();
     }
-    if (sample.queueSeconds() < LONG_QUEUE_SECONDS) {
-      return Evidence.SHORT_QUEUE;
+  }
+
+  private void updateCongestion(double queueSeconds) {
+    if (isCongested) {
+      peakQueueSeconds = Math.max(peakQueueSeconds, queueSeconds);
+      isCongested = isLossy || queueSeconds > SHORT_QUEUE_SECONDS;
+      if (!isCongested) {
+        probes.recordQueueEnd(peakQueueSeconds);
+      }
+      return;
+    }
+    // A large gain ends in a long queue, so jitter need not stop it. Right after a probe, resent
+    // bytes stem from the queue that has just ended.
+    double jitterSeconds = probes.getGain(capacity) * LONG_QUEUE_SECONDS;
+    isCongested =
+        queueSeconds > Math.max(SHORT_QUEUE_SECONDS, jitterSeconds)
+            || (isLossy && !probes.hasJustEnded());
+    if (isCongested) {
+      peakQueueSeconds = queueSeconds;
+      probes.recordQueueStart(capacity);
+    }
+  }
+
+  private void lowerCapacity(
+      double queueSeconds, TrafficHistory.Rates rates, double deliveredRate, double stepSeconds) {
+    if (queueSeconds < Math.min(peakQueueSeconds, LONG_QUEUE_SECONDS) / 2) {
+      // Toward the end of a queue, parts of the link are idle.
+      return;
     }
     // A full queue stops growing, but then full sockets keep the senders from asking for the rate.
-    return rates.requested() < TESTED_FRACTION * rates.allowed()
-        ? Evidence.OVERLOAD
-        : Evidence.LONG_QUEUE;
-  }
-
-  private void countExcess(
-      TrafficHistory.Rates rates, TrafficHistory.Rates latest, double stepSeconds) {
-    // Senders miss a few turns, so counting only their bytes would end all probing.
-    boolean isBacklogged =
-        rates.requested() > (1 - TrafficHistory.OVERLOAD_FRACTION) * rates.allowed();
-    double minSentFraction = isBacklogged ? BACKLOGGED_TESTED_FRACTION : TESTED_FRACTION;
-    boolean isTested =
-        rates.sent() > minSentFraction * rates.allowed() && rates.sent() < rates.allowed();
-    double testedRate = isTested ? latest.allowed() : latest.sent();
-    excessSeconds =
-        Math.clamp(
-            excessSeconds + (testedRate / capacity - 1) * stepSeconds, -MAX_DEFICIT_SECONDS, 1);
-    capacity = Math.max(capacity, isStartingUp ? rates.sent() : rates.sent() / 2);
+    boolean isOverloaded =
+        isLossy
+            || (rates.sent() > TESTED_FRACTION * capacity
+                && deliveredRate < (1 - TrafficHistory.OVERLOAD_FRACTION) * rates.sent())
+            || (queueSeconds >= LONG_QUEUE_SECONDS
+                && rates.requested() < TESTED_FRACTION * rates.allowed());
+    double decayPerWindow =
+        isOverloaded ? 1 : Math.min(queueSeconds, LONG_QUEUE_SECONDS) / (2 * WINDOW_SECONDS);
+    double minCapacity = capacity * Math.exp(-decayPerWindow * stepSeconds / WINDOW_SECONDS);
+    if (!isOverloaded) {
+      minCapacity =
+          Math.clamp(MIN_PLATEAU_FRACTION * probes.getPlateauRate(), minCapacity, capacity);
+    }
+    capacity = Math.max(MIN_BYTES_PER_SECOND, Math.clamp(deliveredRate, minCapacity, capacity));
+    if (isOverloaded) {
+      probes.recordOverload(capacity);
+    }
   }
 
   private static double getSeconds(QueueSample first, QueueSample second) {

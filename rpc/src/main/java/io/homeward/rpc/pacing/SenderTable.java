@@ -3,7 +3,6 @@ package io.homeward.rpc.pacing;
 import io.homeward.protocol.rpc.ShareRequest;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +20,16 @@ final class SenderTable {
   /** Exceeds the drift between two clocks. */
   private static final double MAX_CLOCK_RATIO = 1.001;
 
-  private record Report(ShareRequest request, long createdNanos, long listeningNanos) {
-    double getWeight() {
-      return (double) request.getSentBytes()
-          / Math.max(request.getIntervalNanos(), MAX_GAP_NANOS / 3);
-    }
-  }
+  /** The time constant of a sender's mean rate. */
+  private static final double MEAN_RATE_NANOS = 0.15e9;
+
+  /**
+   * Under shares per machine, a queue forms at some senders well before it does at half of them.
+   */
+  private static final double QUEUE_QUANTILE = 0.7;
+
+  private record Report(
+      ShareRequest request, long createdNanos, long listeningNanos, double meanRate) {}
 
   private final Map<Integer, Report> reportsByNodeId = new HashMap<>();
   private long listeningNanos;
@@ -44,10 +47,15 @@ final class SenderTable {
     Report previous = reportsByNodeId.get(nodeId);
     long createdNanos = nowNanos;
     if (previous != null && request.getSequence() == previous.request.getSequence() + 1) {
-      long intervalNanos = (long) (request.getIntervalNanos() * MAX_CLOCK_RATIO);
-      createdNanos = Math.min(nowNanos, previous.createdNanos + intervalNanos);
+      long maxIntervalNanos = (long) (request.getIntervalNanos() * MAX_CLOCK_RATIO);
+      createdNanos = Math.min(nowNanos, previous.createdNanos + maxIntervalNanos);
     }
-    reportsByNodeId.put(nodeId, new Report(request, createdNanos, listeningNanos));
+    long intervalNanos = Math.max(1, request.getIntervalNanos());
+    double weight = -Math.expm1(-intervalNanos / MEAN_RATE_NANOS);
+    double meanRate =
+        weight * request.getSentBytes() * 1e9 / intervalNanos
+            + (previous == null ? 0 : (1 - weight) * previous.meanRate);
+    reportsByNodeId.put(nodeId, new Report(request, createdNanos, listeningNanos, meanRate));
     return createdNanos;
   }
 
@@ -55,30 +63,26 @@ final class SenderTable {
     return reportsByNodeId.size();
   }
 
-  /** Returns the range of the queues that the senders meet. */
-  DoubleSummaryStatistics summarizeQueues() {
-    return reportsByNodeId.values().stream()
-        .map(Report::request)
-        .filter(ShareRequest::hasQueueSeconds)
-        .mapToDouble(ShareRequest::getQueueSeconds)
-        .summaryStatistics();
+  DoubleStream collectMeanRates() {
+    return reportsByNodeId.values().stream().mapToDouble(Report::meanRate);
   }
 
   DoubleStream collect(ToDoubleFunction<ShareRequest> getValue) {
     return reportsByNodeId.values().stream().map(Report::request).mapToDouble(getValue);
   }
 
-  /** Returns the lower median, with each report weighted by its sender's rate. */
-  Optional<QueueSample> findMedianQueue() {
+  /** Returns a quantile of the queues, with each report weighted by its sender's rate. */
+  Optional<QueueSample> findLinkQueue() {
     List<Report> ascending =
         reportsByNodeId.values().stream()
             .filter(each -> each.request.hasQueueSeconds())
             .sorted(Comparator.comparingDouble(each -> each.request.getQueueSeconds()))
             .toList();
-    double halfWeight = ascending.stream().mapToDouble(Report::getWeight).sum() / 2;
+    double remainingWeight =
+        ascending.stream().mapToDouble(Report::meanRate).sum() * QUEUE_QUANTILE;
     for (Report report : ascending) {
-      halfWeight -= report.getWeight();
-      if (halfWeight <= 0) {
+      remainingWeight -= report.meanRate;
+      if (remainingWeight <= 0) {
         long sentNanos = report.createdNanos - report.request.getQueueAgeNanos();
         return Optional.of(new QueueSample(sentNanos, report.request.getQueueSeconds()));
       }

@@ -27,7 +27,7 @@ final class TokenBucket {
   }
 
   /** Returns the position of the reserved bytes, for {@link #getWaitSeconds}. */
-  synchronized long reserve(int sizeBytes, long nowNanos) {
+  synchronized long reserve(long sizeBytes, long nowNanos) {
     refill(nowNanos);
     reservedBytes += sizeBytes;
     return reservedBytes - sizeBytes;

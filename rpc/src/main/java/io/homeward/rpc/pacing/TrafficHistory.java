@@ -8,6 +8,9 @@ final class TrafficHistory {
   /** A link that fails to deliver this share of its input is overloaded beyond doubt. */
   static final double OVERLOAD_FRACTION = 0.05;
 
+  /** The controller ends an overload sooner, so a loss that lasts this long is the path's. */
+  private static final long PATH_LOSS_AGE_NANOS = 1_500_000_000;
+
   /** Keeps one lost packet among few from counting as an overload. */
   private static final double MIN_LOST_BYTES = 64 << 10;
 
@@ -49,17 +52,21 @@ final class TrafficHistory {
   /** The interval must have ended about a round trip before {@code nowNanos}. */
   Rates getRates(long startNanos, long endNanos, long nowNanos) {
     double sentRate = getSentRate(startNanos, endNanos);
-    // Bytes are resent a round trip after they were lost. A constant loss is the path's own.
+    // Bytes are resent a round trip after they were lost.
     long lagNanos = nowNanos - REPORT_DELAY_NANOS - endNanos;
-    double lostRate =
-        resentBytes.getBytesPerSecond(startNanos + lagNanos, endNanos + lagNanos)
-            - resentBytes.getBytesPerSecond(startNanos, endNanos);
+    double lostRate = resentBytes.getBytesPerSecond(startNanos + lagNanos, endNanos + lagNanos);
+    long pastStartNanos = startNanos - PATH_LOSS_AGE_NANOS;
+    long pastEndNanos = endNanos - PATH_LOSS_AGE_NANOS;
+    double pathLostRate =
+        sentRate
+            * resentBytes.getBytesPerSecond(pastStartNanos, pastEndNanos)
+            / Math.max(1, getSentRate(pastStartNanos, pastEndNanos));
     double minLostRate =
         OVERLOAD_FRACTION * sentRate + MIN_LOST_BYTES * 1e9 / (endNanos - startNanos);
     return new Rates(
         allowedBytes.getBytesPerSecond(startNanos, endNanos),
         requestedBytes.getBytesPerSecond(startNanos, endNanos),
         sentRate,
-        lostRate > minLostRate ? Math.min(lostRate, sentRate / 2) : 0);
+        lostRate - pathLostRate > minLostRate ? Math.min(lostRate, sentRate / 2) : 0);
   }
 }

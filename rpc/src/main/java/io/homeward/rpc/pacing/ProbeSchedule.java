@@ -1,0 +1,118 @@
+package io.homeward.rpc.pacing;
+
+/**
+ * Decides when, and by how much, a {@link RateController} exceeds the rate that its link has
+ * carried.
+ *
+ * <p>Between probes the rate stays below it. During a probe, as in CUBIC, the gain is small near
+ * the rate at which the last queues formed, and grows with the distance from it. So an unchanged
+ * link is probed by 1%, and a faster one is found within seconds. Where even that causes a long
+ * queue, as behind a token bucket or under shares per machine, the probes become rarer and smaller.
+ */
+final class ProbeSchedule {
+  /** The unused fraction of the capacity between probes. It absorbs the senders' bursts. */
+  static final double HEADROOM = 0.025;
+
+  private static final double MIN_INTERVAL_SECONDS = 0.6;
+  private static final double MIN_GAIN = 0.008;
+  private static final double MAX_GAIN = 0.5;
+
+  /** The relative distance from the plateau at which the gain is at its maximum. */
+  private static final double PLATEAU_WIDTH = 0.18;
+
+  /** A probe that causes a longer queue raises the backoff. */
+  private static final double MAX_PROBE_QUEUE_SECONDS = 0.0055;
+
+  private static final double MAX_BACKOFF = 32;
+
+  /** In bytes per second, or 0 before the first queue. */
+  private double plateauRate;
+
+  /** Whether the plateau stems from an overload, which measures a link only roughly. */
+  private boolean isRough;
+
+  private double backoff = 1;
+  private double secondsSinceProbe = Double.POSITIVE_INFINITY;
+  private boolean isProbing = true;
+
+  /** The capacity when the last queue formed, and its ratio to the plateau. */
+  private double onsetCapacity;
+
+  private double onsetRatio;
+
+  /** Whether that queue has shown a much slower or faster link. */
+  private boolean hasChanged;
+
+  double getPlateauRate() {
+    return plateauRate;
+  }
+
+  void resetPlateau(double capacity) {
+    plateauRate = capacity;
+    backoff = 1;
+  }
+
+  /** Returns the fraction by which the rate exceeds {@code capacity} while there is no queue. */
+  double getGain(double capacity) {
+    if (!isProbing) {
+      return -HEADROOM;
+    }
+    double curve = MAX_GAIN * Math.pow((capacity / plateauRate - 1) / PLATEAU_WIDTH, 2);
+    double scale = 1 / Math.sqrt(backoff);
+    // From below, each round trip covers half of the distance to the plateau's headroom.
+    double growth =
+        capacity < plateauRate
+            ? Math.max(0, plateauRate * (1 - HEADROOM) / capacity - 1) / 2
+            : curve * scale;
+    return Math.min(MAX_GAIN, (isRough ? HEADROOM : MIN_GAIN * scale) + growth);
+  }
+
+  double getOnsetCapacity() {
+    return onsetCapacity;
+  }
+
+  boolean hasJustEnded() {
+    return secondsSinceProbe < MIN_INTERVAL_SECONDS;
+  }
+
+  void recordEmptyQueue(double capacity, double seconds) {
+    secondsSinceProbe += seconds;
+    if (!isProbing) {
+      plateauRate = Math.max(plateauRate, capacity);
+      // A capacity below the plateau may have been lowered by mistake.
+      boolean isSettled = capacity > plateauRate * (1 - HEADROOM);
+      isProbing = secondsSinceProbe > MIN_INTERVAL_SECONDS * (isSettled ? backoff : 1);
+    }
+  }
+
+  void recordQueueStart(double capacity) {
+    onsetCapacity = capacity;
+    onsetRatio = capacity / plateauRate;
+    hasChanged = onsetRatio > 1 + MAX_GAIN;
+    plateauRate = Math.max(plateauRate, capacity);
+  }
+
+  /** An overloaded link is measured too low, so the plateau stays above {@code capacity}. */
+  void recordOverload(double capacity) {
+    double maxRate = capacity * (1 + 2 * PLATEAU_WIDTH);
+    hasChanged |= maxRate < plateauRate;
+    plateauRate = Math.min(plateauRate, maxRate);
+  }
+
+  void recordQueueEnd(double peakQueueSeconds) {
+    if (hasChanged) {
+      backoff = 1;
+    } else if (!isProbing) {
+      return;
+    } else if (isRough || onsetRatio < 1 - HEADROOM) {
+      plateauRate = Math.min(plateauRate, onsetCapacity * (1 + HEADROOM / 2));
+    } else {
+      plateauRate = (plateauRate + onsetCapacity) / 2;
+      double factor = peakQueueSeconds > MAX_PROBE_QUEUE_SECONDS ? 4 : 0.5;
+      backoff = Math.clamp(backoff * factor, 1, MAX_BACKOFF);
+    }
+    isRough = hasChanged;
+    isProbing = false;
+    secondsSinceProbe = 0;
+  }
+}
