@@ -60,7 +60,8 @@ class NewKeyTest {
     for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
       String key = "key" + delayMicros;
       CompletableFuture<ObjectInfo> completion = completeIfAbsent(key);
-      scheduler.runFor(Duration.ofNanos(1000L * delayMicros));
+      // The leader logs the completion after a round trip to the replicas of its part.
+      scheduler.runFor(SimulatedIndex.ROUND_TRIP.plusNanos(1000L * delayMicros));
       CompletableFuture<ObjectInfo> put = putIfAbsent(key);
       scheduler.runFor(Duration.ofSeconds(1));
 
