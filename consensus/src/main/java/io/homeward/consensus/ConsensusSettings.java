@@ -15,7 +15,8 @@ import java.util.Optional;
  * @param snapshotIntervalBytes the log growth after which a replica takes a snapshot. It bounds the
  *     replay after a restart.
  * @param blockCacheBytes the cache of index blocks, outside the heap, shared by all groups
- * @param writeBufferBytes the size of each group's in-memory table, outside the heap
+ * @param writeBufferBytes a group flushes its rows at twice this size, and buffers at most four
+ *     times as much, outside the heap
  * @param logDirectory a directory on another device for the Raft log, whose syncs then never wait
  *     for copies and compactions
  */
