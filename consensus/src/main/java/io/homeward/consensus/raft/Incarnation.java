@@ -73,7 +73,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
             this,
             context.host().meters());
     proposals = new ProposalQueue<>(scheduler, context.tracker(), node, context.host());
-    readBarrier = new ReadBarrier(scheduler, context.tracker(), node, proposals);
+    readBarrier = new ReadBarrier(scheduler, context.tracker(), node);
   }
 
   RaftNode getNode() {

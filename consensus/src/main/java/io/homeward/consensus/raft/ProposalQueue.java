@@ -21,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -93,7 +92,6 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private long lastEntryNanos;
   private long nextEntryNanos;
-  private boolean isBusy;
   private boolean isFlushScheduled;
 
   ProposalQueue(Scheduler scheduler, LeadershipTracker tracker, RaftNode node, HostContext host) {
@@ -138,16 +136,6 @@ final class ProposalQueue<C extends MessageLite, R> {
   /** Makes the log grow by an entry, which is empty unless commands are waiting. */
   void requestEntry() {
     getOpenProposal();
-  }
-
-  /** Returns the commit of an entry that is not proposed yet, if one is about to be anyway. */
-  Optional<CompletableFuture<Void>> findImminentEntry() {
-    boolean isImminent =
-        isBusy
-            && scheduler.getNanoTime() - lastEntryNanos < batchIntervalNanos
-            && waiting.size() <= 1
-            && inFlight.size() < MAX_ENTRIES_IN_FLIGHT;
-    return isImminent ? Optional.of(getOpenProposal().completion) : Optional.empty();
   }
 
   /** Fails the commands that JRaft has not seen. Those in flight may still be committed. */
@@ -218,7 +206,7 @@ final class ProposalQueue<C extends MessageLite, R> {
   private long chooseInterval(int commandCount, long nowNanos) {
     long elapsedNanos = Math.max(batchIntervalNanos / 2, nowNanos - lastEntryNanos);
     lastEntryNanos = nowNanos;
-    isBusy = commandCount * batchIntervalNanos >= BUSY_COMMAND_COUNT * elapsedNanos;
+    boolean isBusy = commandCount * batchIntervalNanos >= BUSY_COMMAND_COUNT * elapsedNanos;
     return isBusy ? batchIntervalNanos / 2 : batchIntervalNanos;
   }
 }

@@ -10,8 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Confirms the leadership for batches of reads, with one round of heartbeats at a time. In a busy
- * group the next log entry does that at no cost: a majority must accept it in the same term.
+ * Confirms the leadership for batches of reads, with one round of heartbeats at a time.
  *
  * <p>A confirmed leader need not wait for its commit index. It has applied all earlier terms, and
  * in its own term a result is visible only after this same replica has applied the command.
@@ -20,34 +19,18 @@ final class ReadBarrier {
   private final Scheduler scheduler;
   private final LeadershipTracker tracker;
   private final RaftNode node;
-  private final ProposalQueue<?, ?> proposals;
   private List<CompletableFuture<Void>> waiting = new ArrayList<>();
   private List<CompletableFuture<Void>> confirming = new ArrayList<>();
   private long roundNumber;
 
-  ReadBarrier(
-      Scheduler scheduler,
-      LeadershipTracker tracker,
-      RaftNode node,
-      ProposalQueue<?, ?> proposals) {
+  ReadBarrier(Scheduler scheduler, LeadershipTracker tracker, RaftNode node) {
     this.scheduler = scheduler;
     this.tracker = tracker;
     this.node = node;
-    this.proposals = proposals;
   }
 
   /** Completes after a round that starts after this call. */
   CompletableFuture<Void> awaitConfirmation() {
-    return proposals
-        .findImminentEntry()
-        .map(
-            entry ->
-                entry.exceptionallyCompose(
-                    _ -> CompletableFuture.failedFuture(tracker.createNotLeaderError())))
-        .orElseGet(this::awaitRound);
-  }
-
-  private CompletableFuture<Void> awaitRound() {
     var confirmation = new CompletableFuture<Void>();
     if (waiting.isEmpty() && confirming.isEmpty()) {
       scheduler.execute(this::startRound);

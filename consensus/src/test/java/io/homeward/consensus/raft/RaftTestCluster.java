@@ -40,12 +40,14 @@ final class RaftTestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Set<GroupStatus.State> VOTING_STATES =
       Set.of(GroupStatus.State.LEADER, GroupStatus.State.FOLLOWER);
+  private static final ConsensusSettings SETTINGS =
+      new ConsensusSettings(
+          Duration.ofMillis(500), Duration.ZERO, 16 << 10, 8 << 20, 1 << 20, Optional.empty());
 
   private record Node(
       LoopbackNetwork.Node process, ReplicatedGroup<StringValue, EntryContext> group) {}
 
   private final Path directory;
-  private final ConsensusSettings settings;
   private final LoopbackNetwork network = new LoopbackNetwork();
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
@@ -55,14 +57,7 @@ final class RaftTestCluster implements AutoCloseable {
   private int writeCount;
 
   RaftTestCluster(Path directory) {
-    this(directory, Duration.ZERO);
-  }
-
-  RaftTestCluster(Path directory, Duration batchInterval) {
     this.directory = directory;
-    settings =
-        new ConsensusSettings(
-            Duration.ofMillis(500), batchInterval, 16 << 10, 8 << 20, 1 << 20, Optional.empty());
   }
 
   static ConditionFactory awaitWithTimeout() {
@@ -79,7 +74,7 @@ final class RaftTestCluster implements AutoCloseable {
   void startNode(int nodeId, boolean mayCreate) {
     LoopbackNetwork.Node process =
         network.startNode(
-            nodeId, getDirectory(nodeId), settings, failure -> fatalErrors.put(nodeId, failure));
+            nodeId, getDirectory(nodeId), SETTINGS, failure -> fatalErrors.put(nodeId, failure));
 
     var group =
         process
