@@ -131,18 +131,7 @@ public final class GroupLog {
             }
           }
         });
-    entries.forEach(this::cacheEntry);
-  }
-
-  /** The copy has no checksum, which JRaft would verify whenever it asks for the term. */
-  private void cacheEntry(LogEntry entry) {
-    LogEntry cached = entry;
-    if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
-      cached = new LogEntry(entry.getType());
-      cached.setId(entry.getId());
-      cached.setData(entry.getData());
-    }
-    recentEntries.set(getSlot(entry.getId().getIndex()), cached);
+    entries.forEach(entry -> recentEntries.set(getSlot(entry.getId().getIndex()), entry));
   }
 
   /** Deletes the entries in {@code [startIndex, endIndex)}. */
