@@ -1,6 +1,5 @@
 package io.homeward.index;
 
-import java.util.concurrent.Future;
 import static io.homeward.index.SimulatedIndex.BUCKET;
 import static io.homeward.index.SimulatedIndex.hash;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** A key that a pending write creates must not count as new, although it has no row yet. */
@@ -76,7 +76,8 @@ class NewKeyTest {
 
   private CompletableFuture<ObjectInfo> completeIfAbsent(String key) {
     var upload = UploadInfo.newBuilder().setKey(key).build();
-    String uploadId = scheduler.await(client.index.createUpload(client.sessionId, BUCKET, upload)).getUploadId();
+    String uploadId =
+        scheduler.await(client.index.createUpload(client.sessionId, BUCKET, upload)).getUploadId();
     var part = PartInfo.newBuilder().setPartNumber(1).setSize(1).setMd5(hash("part"));
     var put = PutPart.newBuilder().setKey(key).setUploadId(uploadId).setPart(part);
     put.addFragments(client.allocateFragment(1));

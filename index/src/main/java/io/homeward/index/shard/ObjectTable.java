@@ -46,7 +46,8 @@ final class ObjectTable {
     }
     byte[] rowKey = RowKeys.createObjectKey(bucketId, put.getKey());
     ObjectRow previous = isNewKey ? null : Rows.findRow(batch, ObjectRow.parser(), rowKey);
-    ObjectInfo info = replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments, previous);
+    ObjectInfo info =
+        replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments, previous);
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder()
         .setVersion(info.getVersion())
@@ -66,7 +67,14 @@ final class ObjectTable {
     return replaceVersion(batch, nowMillis, rowKey, condition, row, segments, previous);
   }
 
-  private ObjectInfo replaceVersion(KeyValueBatch batch, long nowMillis, byte[] rowKey, WriteCondition condition, ObjectRow.Builder row, List<SegmentRow> segments, @Nullable ObjectRow previous) {
+  private ObjectInfo replaceVersion(
+      KeyValueBatch batch,
+      long nowMillis,
+      byte[] rowKey,
+      WriteCondition condition,
+      ObjectRow.Builder row,
+      List<SegmentRow> segments,
+      @Nullable ObjectRow previous) {
     IndexStatus status = evaluateCondition(condition, previous);
     if (status != IndexStatus.INDEX_STATUS_OK) {
       throw new IndexException(
