@@ -66,8 +66,13 @@ final class BatchingExecutor implements Executor {
     }
     taskCount.addAndGet(-runCount);
     intervalTaskCount += runCount;
-    if (runCount < MAX_TASKS_PER_RUN && intervalTaskCount >= MIN_TASKS_PER_POLL) {
-      long delayNanos = Math.max(0, intervalEndNanos - scheduler.getNanoTime());
+    if (intervalTaskCount >= MIN_TASKS_PER_POLL) {
+      // Even a backlog takes a timer: Netty runs no timer for up to 1 s while its task queue
+      // refills.
+      long delayNanos =
+          runCount == MAX_TASKS_PER_RUN
+              ? 0
+              : Math.max(0, intervalEndNanos - scheduler.getNanoTime());
       scheduler.schedule(Duration.ofNanos(delayNanos), this::runTasks);
       return;
     }

@@ -2,6 +2,8 @@ package io.homeward.index.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.common.EventLoops;
+import io.homeward.common.Scheduler;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,16 +32,25 @@ class BatchingExecutorTest {
   }
 
   @Test
-  void backlogStarvesNoOtherTask() {
-    var runCount = new AtomicInteger();
-    for (int index = 0; index < 10_000; index++) {
-      executor.execute(runCount::incrementAndGet);
-    }
+  void backlogStarvesNoTimerOfARealEventLoop() {
+    try (var loops = new EventLoops("test", 1)) {
+      Scheduler loop = loops.getScheduler(0);
+      var loopExecutor = new BatchingExecutor(loop);
+      var runCount = new AtomicInteger();
+      var runCountAtTimer = new CompletableFuture<Integer>();
+      loop.execute(
+          () -> {
+            loopExecutor.execute(
+                () -> loop.schedule(Duration.ZERO, () -> runCountAtTimer.complete(runCount.get())));
+            for (int index = 0; index < 10_000; index++) {
+              loopExecutor.execute(runCount::incrementAndGet);
+            }
+          });
 
-    assertThat(scheduler.await(CompletableFuture.supplyAsync(runCount::get, scheduler)))
-        .isEqualTo(BatchingExecutor.MAX_TASKS_PER_RUN);
-    scheduler.runFor(Duration.ofNanos(1));
-    assertThat(runCount).hasValue(10_000);
+      assertThat(runCountAtTimer.join()).isLessThan(BatchingExecutor.MAX_TASKS_PER_RUN);
+      assertThat(CompletableFuture.supplyAsync(runCount::get, loopExecutor).join())
+          .isEqualTo(10_000);
+    }
   }
 
   private List<Execution> submitTasks(int count, Duration gap) {
