@@ -19,6 +19,12 @@ final class ConnectionPool {
   /** A gateway's peers change over time, so unused connections for writes are closed. */
   static final int MAX_UNUSED_WRITE_CHECKS = 60;
 
+  // BBR paces by the most that a connection has carried in one round trip, so on a lightly used one
+  // every response takes half a round trip to leave. A pool that gets such responses opens one more
+  // connection, primes it with padding and then prefers it. See journal/read-latency.md.
+  private static final int MIN_RESPONSES_BEFORE_PRIMING = 3;
+  private static final int PRIMED_CONNECTION_BIAS_CALLS = 4;
+
   private final RpcNode node;
   private final EventLoopScheduler scheduler;
   private final int nodeId;
@@ -70,9 +76,15 @@ final class ConnectionPool {
   }
 
   private static boolean isBetter(OutboundConnection first, OutboundConnection second) {
-    return first.isReady() != second.isReady()
-        ? first.isReady()
-        : first.getCallCount() < second.getCallCount();
+    return first.isReady() != second.isReady() ? first.isReady() : getLoad(first) < getLoad(second);
+  }
+
+  private static int getLoad(OutboundConnection connection) {
+    return switch (connection.getPriming()) {
+      case NONE -> connection.getCallCount();
+      case RUNNING -> Integer.MAX_VALUE;
+      case DONE -> connection.getCallCount() - PRIMED_CONNECTION_BIAS_CALLS;
+    };
   }
 
   int getConnectionCount() {
@@ -103,6 +115,24 @@ final class ConnectionPool {
     } else if (isKeptConnected) {
       openIfDisconnected();
     }
+    if (needsPriming()) {
+      OutboundConnection connection = openConnection();
+      if (connection != null) {
+        connections.forEach(OutboundConnection::resetMediumResponseCount);
+        connection.startPriming();
+      }
+    }
+  }
+
+  /** The link simulator ends each connection on loopback, where TCP needs no priming. */
+  private boolean needsPriming() {
+    return trafficClass == TrafficClass.READ
+        && maxConnectionCount > 1
+        && node.getOptions().linkSimulator().isEmpty()
+        && connections.stream()
+            .allMatch(each -> each.getPriming() == OutboundConnection.Priming.NONE)
+        && connections.stream().mapToLong(OutboundConnection::getMediumResponseCount).sum()
+            >= MIN_RESPONSES_BEFORE_PRIMING;
   }
 
   void close(String cause) {

@@ -1,5 +1,6 @@
 package io.homeward.rpc;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Futures;
@@ -8,6 +9,7 @@ import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
 import io.homeward.rpc.quic.QuicSession;
 import io.homeward.rpc.tls.NodeTls;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /** Serves the requests of one connection that another node opened. */
 final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+
+  private static final int PADDING_BYTES = 1_000_000;
 
   /** The content of a response frame. An error's {@code code} is its refusal. */
   private record Response(Frame.Type type, int code, Envelope<? extends MessageLite> content) {
@@ -105,6 +109,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
             hello.getSourceRegion(),
             TrafficClass.valueOf(hello.getTrafficClass()));
     openBypass(context, hello.getConnectionId());
+    if (hello.getRequestsPadding()) {
+      ByteBuf padding = context.alloc().directBuffer(PADDING_BYTES).writeZero(PADDING_BYTES);
+      writer.write(Frame.Type.PONG, 0, 0, new Envelope<>(Empty.getDefaultInstance(), padding));
+    }
   }
 
   private void acceptHistory(Hello hello) {

@@ -46,6 +46,17 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   /** A paced connection may wait long for its turn on a slow link. */
   private static final int MAX_SILENT_CHECKS_WHEN_PACED = 20;
 
+  // Pacing hardly delays a shorter response, and a longer one primes the connection by itself.
+  private static final int MIN_MEDIUM_RESPONSE_BYTES = 8 << 10;
+  private static final int MAX_MEDIUM_RESPONSE_BYTES = 384 << 10;
+
+  /** Whether the peer has sent padding, which raises the pacing rate of its socket. */
+  enum Priming {
+    NONE,
+    RUNNING,
+    DONE
+  }
+
   private final RpcNode node;
   private final Peer peer;
   private final TrafficClass trafficClass;
@@ -56,6 +67,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable FrameWriter writer;
   private @Nullable PeerIdentity identity;
   private @Nullable DatagramBypass bypass;
+  private Priming priming = Priming.NONE;
+  private long mediumResponseCount;
   private long lastCallId;
   private long lastReadNanos = System.nanoTime();
   private boolean isClosed;
@@ -121,6 +134,23 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   int getCallCount() {
     return calls.size();
+  }
+
+  Priming getPriming() {
+    return priming;
+  }
+
+  /** Call it before the connection is ready. */
+  void startPriming() {
+    priming = Priming.RUNNING;
+  }
+
+  long getMediumResponseCount() {
+    return mediumResponseCount;
+  }
+
+  void resetMediumResponseCount() {
+    mediumResponseCount = 0;
   }
 
   void startCall(PendingCall<?> call) {
@@ -260,6 +290,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private Hello createHello(long connectionId) {
     return Hello.newBuilder()
         .setConnectionId(connectionId)
+        .setRequestsPadding(priming == Priming.RUNNING)
         .setProtocolVersion(node.getAuthorizer().getFeatureVersion())
         .setSupportedFeatureVersion(node.getAuthorizer().getSupportedFeatureVersion())
         .setHistoryId(announcedHistoryId)
@@ -288,6 +319,12 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    int size = frame.message().length + frame.payload().readableBytes();
+    if (frame.type() == Frame.Type.PONG && priming == Priming.RUNNING) {
+      priming = Priming.DONE;
+    } else if (size >= MIN_MEDIUM_RESPONSE_BYTES && size <= MAX_MEDIUM_RESPONSE_BYTES) {
+      mediumResponseCount++;
+    }
     receiveFrame(frame);
   }
 

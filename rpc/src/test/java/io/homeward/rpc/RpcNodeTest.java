@@ -12,6 +12,7 @@ import io.homeward.rpc.auth.Callers;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.rpc.tls.PemCredentials;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -34,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,7 @@ class RpcNodeTest {
   private final EventLoops servingLoops = new EventLoops("serving", 1);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final List<Integer> handledValues = new CopyOnWriteArrayList<>();
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private final List<RpcNode> nodes = new ArrayList<>();
 
   @AfterEach
@@ -114,6 +117,34 @@ class RpcNodeTest {
       Thread.sleep(100);
     }
     return input.transferTo(output);
+  }
+
+  @Test
+  void primesOneConnectionAfterSeveralMediumResponsesFromAnotherRegion()
+      throws InterruptedException {
+    RpcClient client = getClient(startNode(1, "usw"));
+    startNode(2, "sin");
+    var options = new CallOptions(TrafficClass.READ, TIMEOUT);
+    DoubleSupplier countLinkBytes =
+        () ->
+            meters.find("homeward.link.paced.bytes").counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
+
+    for (int round = 0; round < 2; round++) {
+      for (int count = 0; count < 3; count++) {
+        var request =
+            new Envelope<>(Int32Value.of(count), Unpooled.wrappedBuffer(new byte[10_000]));
+        Envelope<Int32Value> response = client.callWithPayload(2, ECHO, request, options).join();
+        assertThat(response.payload().readableBytes()).isEqualTo(10_000);
+        response.payload().release();
+      }
+      await().atMost(TIMEOUT).until(() -> countLinkBytes.getAsDouble() > 1_000_000);
+      // Lets the pool's periodic check run again.
+      Thread.sleep(1500);
+    }
+
+    assertThat(countLinkBytes.getAsDouble()).isLessThan(1_200_000);
   }
 
   @Test
@@ -271,7 +302,7 @@ class RpcNodeTest {
                 new NodeTls(AUTHORITY.getCredentials().certificate(), credentials)),
             id -> Optional.ofNullable(peers.get(id)),
             eventLoops,
-            new SimpleMeterRegistry());
+            meters);
     node.registerWithPayload(
         ECHO,
         eventLoops.getScheduler(1),
