@@ -28,6 +28,7 @@ class ConnectionMoveTest {
 
   private final EventLoops loops = new EventLoops("move-test", LOOP_COUNT);
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  private final List<Integer> listingLoopIndexes = new CopyOnWriteArrayList<>();
   private final List<Integer> uploadLoopIndexes = new CopyOnWriteArrayList<>();
   private final Set<String> callsOnWrongThread = ConcurrentHashMap.newKeySet();
   private final S3Server server =
@@ -71,6 +72,18 @@ class ConnectionMoveTest {
     }
 
     assertThat(uploadLoopIndexes).containsExactly(1, 2, 3, 1, 2, 3);
+  }
+
+  @Test
+  void keepsListingsOffTheLoopOfSmallUploads() throws IOException {
+    for (int i = 0; i < 2 * LOOP_COUNT; i++) {
+      try (var connection = new RawConnection(port)) {
+        connection.write(new RawRequest("GET", "/clips?list-type=2", port).encode());
+        connection.readResponse().assertStatus(200);
+      }
+    }
+
+    assertThat(listingLoopIndexes).containsOnly(1, 2, 3);
   }
 
   @Test
@@ -152,6 +165,8 @@ class ConnectionMoveTest {
           }
           if (method.getName().equals("beginObject")) {
             uploadLoopIndexes.add(loopIndex);
+          } else if (method.getName().equals("listObjects")) {
+            listingLoopIndexes.add(loopIndex);
           }
           return method.invoke(backend.store, arguments);
         });

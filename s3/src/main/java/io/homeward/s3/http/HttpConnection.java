@@ -20,6 +20,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int SHORT_IDLE_SECONDS = 1;
 
   private static final int MAX_SMALL_UPLOAD_BYTES = 256 << 10;
+
+  private static final Pattern MANY_KEYS_PARAMETER =
+      Pattern.compile("[?&](list-type|prefix|delimiter|marker|max-keys|encoding-type|delete)\\b");
 
   private final Channel channel;
   private final ConnectionGroup acceptingGroup;
@@ -198,7 +202,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return selected;
       }
     }
-    return acceptingGroup;
+    return isCpuIntensive(request) ? balancer.selectSpareGroup(slot) : acceptingGroup;
+  }
+
+  /** Guesses whether a request takes milliseconds of its loop: a listing, batch delete or copy. */
+  private static boolean isCpuIntensive(HttpRequest request) {
+    return request.headers().contains(AmzHeaders.COPY_SOURCE)
+        || MANY_KEYS_PARAMETER.matcher(request.uri()).find();
   }
 
   private void endLargeBody() {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the event loop of uploads. A loop batches its appends and commits, and a wake-up costs
@@ -79,6 +80,17 @@ public final class LoopBalancer {
     return Collections.min(
             loops.subList(loops.size() > 1 ? 1 : 0, loops.size()),
             Comparator.comparingInt(loop -> loop.group.getLargeUploadLoad()))
+        .group;
+  }
+
+  /** Returns a loop without small uploads if there is one, and otherwise any. */
+  ConnectionGroup selectSpareGroup(int slot) {
+    int[] spareIndexes =
+        IntStream.range(0, loops.size()).filter(index -> !assignment.hasSlots(index)).toArray();
+    return loops.get(
+            spareIndexes.length == 0
+                ? slot % loops.size()
+                : spareIndexes[slot % spareIndexes.length])
         .group;
   }
 
