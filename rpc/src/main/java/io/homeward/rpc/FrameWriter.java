@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * it holds bytes back until the pacer gives it a turn. Used only on that event loop.
  */
 final class FrameWriter implements PacedStream {
-  private static final long LOSS_CHECK_INTERVAL_NANOS = 20_000_000;
+  private static final long STALL_CHECK_INTERVAL_MILLIS = 20;
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
 
   /** The size of one TLS record. */
@@ -27,19 +29,23 @@ final class FrameWriter implements PacedStream {
 
   private final Channel channel;
   private final @Nullable SendBudget budget;
-  private final RetransmissionCounter retransmissions;
+  private final Supplier<TcpMonitor.State> tcpState;
   private final ArrayDeque<ByteBuf> heldBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private @Nullable ByteBuf batch;
   private long heldBytes;
-  private long nextLossCheckNanos = System.nanoTime();
+  private boolean isStalled;
   private boolean isFlushScheduled;
 
   /** {@code budget} is null for a connection that is not paced. */
   FrameWriter(Channel channel, @Nullable SendBudget budget) {
+    this(channel, budget, new TcpMonitor(channel)::readState);
+  }
+
+  FrameWriter(Channel channel, @Nullable SendBudget budget, Supplier<TcpMonitor.State> tcpState) {
     this.channel = channel;
     this.budget = budget;
-    retransmissions = new RetransmissionCounter(channel);
+    this.tcpState = tcpState;
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       // This class joins small writes, so the handler need not copy and cut them into records.
@@ -94,7 +100,7 @@ final class FrameWriter implements PacedStream {
 
   @Override
   public long getSendableBytes() {
-    return channel.isWritable() ? heldBytes : 0;
+    return channel.isWritable() && !isStalled ? heldBytes : 0;
   }
 
   @Override
@@ -114,15 +120,27 @@ final class FrameWriter implements PacedStream {
       writeBuffer(head.retainedSlice(start, remainingBytes));
     }
     channel.flush();
-    reportRetransmissions();
+    checkTcpState();
   }
 
-  private void reportRetransmissions() {
-    long nowNanos = System.nanoTime();
-    if (budget != null && nowNanos - nextLossCheckNanos >= 0) {
-      nextLossCheckNanos = nowNanos + LOSS_CHECK_INTERVAL_NANOS;
-      budget.recordRetransmission(retransmissions.takeResentBytes());
+  /** Bytes written to a stalled connection would all leave at once when its window reopens. */
+  private void checkTcpState() {
+    TcpMonitor.State state = tcpState.get();
+    if (budget != null && state.resentBytes() > 0) {
+      budget.recordRetransmission(state.resentBytes());
     }
+    isStalled = state.isStalled();
+    if (isStalled) {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::recheckStall, STALL_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void recheckStall() {
+    checkTcpState();
+    requestTurns();
   }
 
   /** Returns the buffer of small frames, with room for {@code size} more bytes. */

@@ -20,6 +20,9 @@ final class ProbeSchedule {
   /** The relative distance from the plateau at which the gain is at its maximum. */
   private static final double PLATEAU_WIDTH = 0.18;
 
+  /** An overloaded link is measured too low, so the plateau stays this far above it. */
+  private static final double OVERLOAD_MARGIN = 1 + 2 * PLATEAU_WIDTH;
+
   /** A probe that causes a longer queue raises the backoff. */
   private static final double MAX_PROBE_QUEUE_SECONDS = 0.0055;
 
@@ -92,15 +95,15 @@ final class ProbeSchedule {
     plateauRate = Math.max(plateauRate, capacity);
   }
 
-  /** An overloaded link is measured too low, so the plateau stays above {@code capacity}. */
   void recordOverload(double capacity) {
-    double maxRate = capacity * (1 + 2 * PLATEAU_WIDTH);
-    hasChanged |= maxRate < plateauRate;
+    double maxRate = capacity * OVERLOAD_MARGIN;
+    hasChanged |= maxRate < onsetCapacity;
     plateauRate = Math.min(plateauRate, maxRate);
   }
 
-  void recordQueueEnd(double peakQueueSeconds) {
+  void recordQueueEnd(double capacity, double peakQueueSeconds) {
     if (hasChanged) {
+      plateauRate = Math.max(plateauRate, Math.min(onsetCapacity, capacity * OVERLOAD_MARGIN));
       backoff = 1;
     } else if (!isProbing) {
       return;

@@ -32,11 +32,21 @@ final class RateController {
    */
   private static final double MIN_PLATEAU_FRACTION = 0.5;
 
+  /**
+   * While TCP recovers from an overshoot it delivers less than the link could, so the capacity
+   * keeps this part of what was delivered before.
+   */
+  private static final double OVERSHOOT_FLOOR = 0.9;
+
   private final TrafficHistory history;
   private final ProbeSchedule probes = new ProbeSchedule();
   private final ArrayDeque<QueueSample> samples = new ArrayDeque<>();
   private double capacity;
   private double peakQueueSeconds;
+  private double peakTailSeconds;
+  private double peakDeliveredRate;
+  private double overshootFloor;
+  private QueueSample onset = new QueueSample(0, 0);
   private boolean isLossy;
   private boolean isCongested;
 
@@ -104,9 +114,10 @@ final class RateController {
     double maxCapacity =
         isCongested ? Math.min(probes.getOnsetCapacity(), rates.allowed()) : rates.allowed();
     capacity = Math.max(capacity, Math.min(deliveredRate, maxCapacity));
-    updateCongestion(sample.queueSeconds());
+    updateCongestion(sample, deliveredRate);
     if (isCongested) {
-      lowerCapacity(sample.queueSeconds(), rates, deliveredRate, stepSeconds);
+      double minRate = getSeconds(onset, sample) < BUSY_WINDOW_SECONDS ? overshootFloor : 0;
+      lowerCapacity(sample.queueSeconds(), rates, Math.max(minRate, deliveredRate), stepSeconds);
     } else {
       probes.recordEmptyQueue(capacity, stepSeconds);
     }
@@ -124,15 +135,18 @@ final class RateController {
     }
   }
 
-  private void updateCongestion(double queueSeconds) {
+  private void updateCongestion(QueueSample sample, double deliveredRate) {
+    double queueSeconds = sample.queueSeconds();
     if (isCongested) {
       peakQueueSeconds = Math.max(peakQueueSeconds, queueSeconds);
+      peakTailSeconds = Math.max(peakTailSeconds, sample.tailSeconds());
       isCongested = isLossy || queueSeconds > SHORT_QUEUE_SECONDS;
       if (!isCongested) {
-        probes.recordQueueEnd(peakQueueSeconds);
+        probes.recordQueueEnd(capacity, peakTailSeconds);
       }
       return;
     }
+    peakDeliveredRate = Math.max(peakDeliveredRate, deliveredRate);
     // A large gain ends in a long queue, so jitter need not stop it. Right after a probe, resent
     // bytes stem from the queue that has just ended.
     double jitterSeconds = probes.getGain(capacity) * LONG_QUEUE_SECONDS;
@@ -141,6 +155,10 @@ final class RateController {
             || (isLossy && !probes.hasJustEnded());
     if (isCongested) {
       peakQueueSeconds = queueSeconds;
+      peakTailSeconds = sample.tailSeconds();
+      boolean isOvershoot = probes.getGain(capacity) > 1 - OVERSHOOT_FLOOR;
+      overshootFloor = isOvershoot ? OVERSHOOT_FLOOR * Math.min(capacity, peakDeliveredRate) : 0;
+      onset = sample;
       probes.recordQueueStart(capacity);
     }
   }

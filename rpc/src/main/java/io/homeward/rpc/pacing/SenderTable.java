@@ -28,6 +28,8 @@ final class SenderTable {
    */
   private static final double QUEUE_QUANTILE = 0.7;
 
+  private static final double TAIL_QUANTILE = 0.9;
+
   private record Report(
       ShareRequest request, long createdNanos, long listeningNanos, double meanRate) {}
 
@@ -78,15 +80,25 @@ final class SenderTable {
             .filter(each -> each.request.hasQueueSeconds())
             .sorted(Comparator.comparingDouble(each -> each.request.getQueueSeconds()))
             .toList();
-    double remainingWeight =
-        ascending.stream().mapToDouble(Report::meanRate).sum() * QUEUE_QUANTILE;
+    if (ascending.isEmpty()) {
+      return Optional.empty();
+    }
+    Report typical = findQuantile(ascending, QUEUE_QUANTILE);
+    return Optional.of(
+        new QueueSample(
+            typical.createdNanos - typical.request.getQueueAgeNanos(),
+            typical.request.getQueueSeconds(),
+            findQuantile(ascending, TAIL_QUANTILE).request.getQueueSeconds()));
+  }
+
+  private static Report findQuantile(List<Report> ascending, double quantile) {
+    double remainingWeight = ascending.stream().mapToDouble(Report::meanRate).sum() * quantile;
     for (Report report : ascending) {
       remainingWeight -= report.meanRate;
       if (remainingWeight <= 0) {
-        long sentNanos = report.createdNanos - report.request.getQueueAgeNanos();
-        return Optional.of(new QueueSample(sentNanos, report.request.getQueueSeconds()));
+        return report;
       }
     }
-    return Optional.empty();
+    return ascending.getLast();
   }
 }
