@@ -10,6 +10,7 @@ import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.raft.RaftHost;
+import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.ExtentSettings;
 import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.index.IndexClient;
@@ -48,6 +49,7 @@ final class BenchmarkNode implements AutoCloseable {
   private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
   private final RpcNode rpc;
   private final RaftHost host;
+  private final ExtentCatalogClient catalog;
   private final IndexNode indexNode;
   private final List<IndexClient> clients = new ArrayList<>();
 
@@ -106,6 +108,7 @@ final class BenchmarkNode implements AutoCloseable {
                 shardLoops.getFirst().router(),
                 (_, _) -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)),
             IndexSettings.DEFAULTS);
+    catalog = new ExtentCatalogClient(shardLoops.getFirst().router(), view, new Random());
     indexNode.start(rpc, networkLoops.getSchedulers());
     for (int index = 0; index < CLIENT_COUNT; index++) {
       var router =
@@ -122,6 +125,15 @@ final class BenchmarkNode implements AutoCloseable {
       int index, Function<IndexClient, CompletableFuture<T>> request) {
     return Futures.startOn(
         loops.getScheduler(LOOP_COUNT + index), () -> request.apply(clients.get(index)));
+  }
+
+  /** After a restart, shards refuse a session that the catalog does not know. */
+  long openSession(int slot) {
+    Scheduler scheduler = loops.getScheduler(0);
+    long sessionId = Futures.startOn(scheduler, () -> catalog.openSession("sin", slot)).join();
+    scheduler.scheduleRepeatedly(
+        ExtentCatalogClient.RENEWAL_INTERVAL, () -> catalog.renewSession("sin", sessionId));
+    return sessionId;
   }
 
   boolean hasState(int shardId, GroupStatus.State state) {

@@ -11,7 +11,6 @@ import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.extents.ExtentIds;
-import io.homeward.extents.SessionIds;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexClient;
 import io.homeward.protocol.index.DeleteObject;
@@ -41,7 +40,7 @@ final class IndexBenchmark {
   private static final int OBJECTS_PER_EXTENT = 2500;
   private static final int OBJECTS_PER_DIRECTORY = 1000;
 
-  private final long sessionId = SessionIds.create(1, (int) (System.currentTimeMillis() / 1000));
+  private final long sessionId;
   private final AtomicLong nextNewNumber = new AtomicLong(System.currentTimeMillis() * 100);
   private final BenchmarkNode node;
   private final long objectCount;
@@ -49,6 +48,7 @@ final class IndexBenchmark {
   private IndexBenchmark(BenchmarkNode node, long objectCount) {
     this.node = node;
     this.objectCount = objectCount;
+    sessionId = node.openSession(/* slot= */ 1);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -91,7 +91,7 @@ final class IndexBenchmark {
   }
 
   private CompletableFuture<Void> putUntilAccepted(int clientIndex, PutObject put) {
-    long loadSessionId = SessionIds.create(2 + clientIndex, 1);
+    long loadSessionId = node.openSession(2 + clientIndex);
     return node.callClient(
             clientIndex, client -> client.putObject(loadSessionId, BUCKET, put).answer())
         .thenAccept(_ -> {})
