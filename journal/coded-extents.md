@@ -15,7 +15,8 @@ striping. The cases differ only in the cell size.
 
 The cell size at home is computed from the extent's length, so that stripes come out even. With
 fixed 512 KiB cells, a 64 KiB extent would have stored 1.5 MiB. `StorageFaultIT` asserts at most
-1.4 bytes of files per object byte on ten nodes.
+1.4 bytes of files per object byte on ten nodes. It measured 1.34 for 20 MB of thumbnails and clips, and
+1.37 after at least 9 MB more with streamed extents, whose cells are chosen before their length is known.
 
 ## The kernel
 

@@ -33,6 +33,21 @@ Two details came from thinking through pauses and relays:
 Heartbeats also carry the map version and the groups that a node leads, so map distribution and
 leader balancing add no messages.
 
+## Partial reports
+
+The number of calls was constant, but each answer held the reports of all nodes, so a hub's bytes
+grew with the square of the cluster. Among 180 simulated nodes, a node received 11.8 KB/s, against
+3.2 KB/s among 48.
+
+A hub now lists the nodes that are not healthy, and a rotating window of at most 16 others per region;
+an omitted node is healthy. The 180 nodes then receive within 10% of what the 48 do
+(`LargeRegionHealthTest`). Failures travel as fast as before. The disk usage of a healthy node is up to
+one second old per 16 nodes, which suits gateways, because each append's answer carries it too. Hubs and
+index nodes still get everything, and so does a node that disagrees with an omission or has another map.
+A digest of the receiver's table was considered, and dropped because the window needs no state in the hub.
+
+Each node still walks its region's table in memory every round.
+
 ## Measurements
 
 - Simulation, 300 nodes in five regions: fewer than 4.5 calls per node and second, and no false alarm

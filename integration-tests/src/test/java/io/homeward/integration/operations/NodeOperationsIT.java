@@ -17,9 +17,18 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Changes to the home region's nodes under load. Each test leaves five healthy index nodes. */
 @TestMethodOrder(OrderAnnotation.class)
 class NodeOperationsIT {
+  /** The shards exceed the cache and the snapshot interval, as those of a large index do. */
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--regions", "sin,usw", "--set", "membership.voter_replacement_delay=5s");
+      new TestCluster(
+          "--regions",
+          "sin,usw",
+          "--set",
+          "membership.voter_replacement_delay=5s",
+          "--set",
+          "consensus.block_cache_bytes=1KiB",
+          "--set",
+          "consensus.snapshot_interval_bytes=16KiB");
 
   private final Operator operator = new Operator(CLUSTER);
 
