@@ -56,6 +56,9 @@ final class ModelCluster implements PeerDirectory {
   /** The most by which a sender's path is longer than its shortest, for about a second each. */
   double wanderMillis;
 
+  /** The most by which all paths together are delayed, for 100 ms each, as by a stalled router. */
+  double commonDelayMillis;
+
   /** Of each thread separately, as on saturated CPUs. */
   Stalls threadStalls = new Stalls(0.3, 0.02);
 
@@ -160,6 +163,8 @@ final class ModelCluster implements PeerDirectory {
     long second = (clock.getNanoTime() + message.sourceNodeId() * 137_000_000L) / 1_000_000_000;
     double wander = new SplittableRandom(second * 1000 + message.sourceNodeId()).nextDouble();
     seconds += outcome.queueSeconds() + wander * wander * wanderMillis / 1000;
+    double spike = new SplittableRandom(clock.getNanoTime() / 100_000_000).nextDouble();
+    seconds += Math.pow(spike, 8) * commonDelayMillis / 1000;
     if (outcome.droppedBytes() > 0 || random.nextDouble() < link.lossFraction) {
       seconds += link.roundTripSeconds;
     }

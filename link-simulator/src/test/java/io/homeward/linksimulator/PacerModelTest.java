@@ -46,6 +46,7 @@ class PacerModelTest {
     "CHANGING_SHARES,0.95,30",
     "CHANGING_SHARES_10_GBPS,0.95,25",
     "JITTER,0.97,12",
+    "DELAY_SPIKES,0.93,8",
     "PAUSES,0.95,16"
   })
   void fillsAnUnsteadyLink(PacerScenario scenario, double minUtilization, double maxQueueMillis) {

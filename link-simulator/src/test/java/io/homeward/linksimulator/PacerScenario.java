@@ -48,6 +48,7 @@ enum PacerScenario {
   CHANGING_AVERAGED_SHARES_10_GBPS(48, 132, PacerScenario::useMeasuredLink, _ -> {}),
   WANDERING_DELAY(5, cluster -> cluster.wanderMillis = 3),
   JITTER(5, cluster -> cluster.jitterMillis = 3),
+  DELAY_SPIKES(5, cluster -> cluster.commonDelayMillis = 20),
   PAUSES(5, cluster -> cluster.processStalls = new Stalls(100, 0.02)),
   SATURATED_CPUS(5, PacerScenario::saturateCpus),
   SATURATED_CPUS_SHARES_10_GBPS(

@@ -50,6 +50,9 @@ final class RateController {
   private boolean isLossy;
   private boolean isCongested;
 
+  /** Whether the queue tells of the capacity. A brief one that no probe has caused does not. */
+  private boolean isConfirmed;
+
   RateController(TrafficHistory history) {
     this.history = history;
   }
@@ -115,10 +118,16 @@ final class RateController {
         isCongested ? Math.min(probes.getOnsetCapacity(), rates.allowed()) : rates.allowed();
     capacity = Math.max(capacity, Math.min(deliveredRate, maxCapacity));
     updateCongestion(sample, deliveredRate);
-    if (isCongested) {
+    isConfirmed =
+        isCongested
+            && (isConfirmed
+                || isLossy
+                || rates.allowed() > capacity * (1 - ProbeSchedule.HEADROOM / 2)
+                || getSeconds(onset, sample) > 2 * WINDOW_SECONDS);
+    if (isCongested && isConfirmed) {
       double minRate = getSeconds(onset, sample) < BUSY_WINDOW_SECONDS ? overshootFloor : 0;
       lowerCapacity(sample.queueSeconds(), rates, Math.max(minRate, deliveredRate), stepSeconds);
-    } else {
+    } else if (!isCongested) {
       probes.recordEmptyQueue(capacity, stepSeconds);
     }
   }
@@ -141,7 +150,7 @@ final class RateController {
       peakQueueSeconds = Math.max(peakQueueSeconds, queueSeconds);
       peakTailSeconds = Math.max(peakTailSeconds, sample.tailSeconds());
       isCongested = isLossy || queueSeconds > SHORT_QUEUE_SECONDS;
-      if (!isCongested) {
+      if (!isCongested && isConfirmed) {
         probes.recordQueueEnd(capacity, peakTailSeconds);
       }
       return;
