@@ -93,7 +93,8 @@ final class CommitCostBenchmark {
         gateways.add(new BenchmarkGateway(nodeId, network, view, meters));
       } else {
         var node = new BenchmarkNode(nodeId, directory, network, view, meters);
-        Thread.ofPlatform().start(() -> spreadLeaders(node, start.plusSeconds(3)));
+        Thread.ofPlatform()
+            .start(() -> spreadLeaders(node, start.plusSeconds(phases.getFirst().seconds())));
       }
     }
     List<Samples> samples = new ArrayList<>();
@@ -135,8 +136,7 @@ final class CommitCostBenchmark {
     while (Instant.now().isBefore(end)) {
       for (int shardId = 1; shardId <= BenchmarkNode.SHARD_COUNT; shardId++) {
         if (node.hasState(shardId, State.LEADER)) {
-          node.transferLeadership(
-              shardId, 1 + (shardId - 1) % Integer.getInteger("leaderCount", INDEX_NODE_COUNT));
+          node.transferLeadership(shardId, 1 + (shardId - 1) % INDEX_NODE_COUNT);
         }
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
