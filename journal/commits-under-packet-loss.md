@@ -106,3 +106,23 @@ of a core per gateway at both rates, and the table above shows it gone at 6,000/
 Not built: staying on TCP until a sample of datagrams shows loss. It would remove this cost on a
 perfect link, but leave the first seconds of every lossy period unprotected, which is when a burst
 of uploads begins.
+
+## On separate machines
+
+Since then replies leave at once, requests wait 1 ms, and copies wait longer while nothing is lost;
+[commit-path.md](commit-path.md) has those gains and the machines. The p99 beyond the round trip in ms, per
+gateway's rate, with 1% loss each way unless stated:
+
+| Measure | 300/s | 1,500/s | 6,000/s |
+|---|---|---|---|
+| Commits of four gateways, 0.1.0 | 42 | 173 | 190 |
+| The same, `0b684a1` | 29 | 35 | 44 |
+| The same, now, two runs | 29, 17 | 24, 20 | 20, 25 |
+| PUT of 1 KB through one gateway | 22 | 19 | 43 |
+| The same without loss | 49 | 65 | 70 |
+
+No upload failed. The last row ran while the hosts withheld 1 to 2.5 cores per machine, so the last two
+rows show only that loss costs less than that. On one loaded machine, `commit-loss.sh 1500` gave 16.5 both
+with and without loss, and 16.6 with bursts of 1 ms. In a second run, bursts of 3 and 5 ms gave 24 to 44
+against 32 and 36 without loss; in the first they gave 124 and 133, with a p50 near 40 that we attribute to
+other work. Bursts of 20 ms still cost a round trip (249).

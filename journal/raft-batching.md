@@ -81,6 +81,17 @@ each, 5 to 8 s per rate after 11 s of warm-up. CPU is that of all five nodes.
 At 100,000/s the three compaction threads, which the five nodes share here, were saturated in both builds,
 so compaction is undercounted. The busiest shard loop used 60% of a core.
 
-The gain of each change by itself is not measured yet. No part of JRaft was replaced: its own threads
-are a small share. The largest remaining cost is that five replicas each read one row and write three
-per commit.
+Four of the changes were later measured by themselves, in µs per commit over five replicas:
+
+| Change | Gain | Method |
+|---|---|---|
+| Remembering request slots | 13 | One store in memory: applying takes 1.2 µs instead of 3.9 |
+| Every second interval | 16, for 3 ms at the p50 | 60,000/s on separate machines |
+| Followers apply every 128 KiB | about 4, against 32 KiB | The same |
+| The log's first level | 11 | One log in memory: compaction takes 0.9 µs instead of 3.1 |
+
+The two changes of threads and the log's own device were not. No part of JRaft was replaced: its own
+threads are a small share.
+
+A busy group now proposes twice per interval instead of in every second one, because the latency is worth
+more than the CPU; see [commit-path.md](commit-path.md).
