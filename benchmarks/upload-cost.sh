@@ -19,6 +19,7 @@ for load; do
   read -r size rate region ship_home_first <<<"$load"
   echo "== $load"
   run_homeward bucket set clips --ship-home-first "${ship_home_first:-false}" >/dev/null
+  # A rate above the capacity shows in its count of failures, and the other loads still run.
   measure_uploads "$cluster_directory" wait_for_drain --dir "$cluster_directory" \
-    --region "${region:-usw}" --size "$size" --rate "$rate" --read-fraction 0
+    --region "${region:-usw}" --size "$size" --rate "$rate" --read-fraction 0 || true
 done
