@@ -39,6 +39,9 @@ final class UploadBody implements Chunk.Listener {
   /** A shorter chunk would waste too much of its last stripe. */
   private static final int MIN_CODED_CHUNK_BYTES = 256 << 10;
 
+  /** Halving anything longer leaves enough to be coded. */
+  private static final int MAX_LAST_CHUNK_BYTES = 3 * MIN_CODED_CHUNK_BYTES;
+
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int LOCAL_WINDOW_BYTES = 5 << 20;
 
@@ -97,11 +100,14 @@ final class UploadBody implements Chunk.Listener {
     return awaitWindow();
   }
 
-  /** Divides the remaining bytes evenly, so that the last chunk is long enough to be coded. */
+  /** Halves the remaining bytes, because the client waits for the last chunk's transfer. */
   private int getChunkLength() {
     long remainingBytes = Math.max(1, maxSize - sentBytes);
-    long evenLength = Math.ceilDiv(remainingBytes, Math.ceilDiv(remainingBytes, MAX_CHUNK_BYTES));
-    return (int) Math.min(remainingBytes, Math.ceilDiv(evenLength, STRIPE_BYTES) * STRIPE_BYTES);
+    if (maxSize <= CHUNK_BYTES || remainingBytes <= MAX_LAST_CHUNK_BYTES) {
+      return (int) remainingBytes;
+    }
+    long stripeCount = Math.ceilDiv(remainingBytes / 2, STRIPE_BYTES);
+    return (int) Math.min(stripeCount * STRIPE_BYTES, MAX_CHUNK_BYTES);
   }
 
   /** Adds stored bytes of the destination's region, at most {@link #CHUNK_BYTES} of them. */
