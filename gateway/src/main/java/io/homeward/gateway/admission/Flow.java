@@ -38,10 +38,21 @@ final class Flow {
   /** Reads and listings yield to small uploads if they have grown this much more than those. */
   private static final double SURGE_FACTOR = 2;
 
+  /** Random arrivals exceed their usual rate by less than this many per second. */
+  private static final double MIN_SURGE_RATE = 10;
+
   /** What a flow that yields may add to the usual delay of small uploads. */
   private static final double YIELDING_MARGIN_SECONDS = 0.007;
 
   private static final double YIELDING_SHARE_FACTOR = 0.125;
+
+  private static final double MAX_YIELDING_SHARE = 16;
+
+  /**
+   * A flow that yields has a small limit, at which random arrivals alone cause refusals. So it
+   * returns to queueing unless it is refused this share.
+   */
+  private static final double MIN_YIELDING_REFUSED_SHARE = 0.4;
 
   /** The requests of cost 1 that a flow may start in one pass, which take about 4 ms. */
   private static final int PASS_QUOTA = 32;
@@ -72,15 +83,6 @@ final class Flow {
   /** The wait while shedding, which bridges the time between two batches of answers. */
   private static final long SHEDDING_WAIT_NANOS = Duration.ofMillis(25).toNanos();
 
-  /**
-   * If shedding has not shortened the queue in this time, the refusals take most of the loop. They
-   * are then delayed, which slows their clients.
-   */
-  private static final double MAX_BACKLOG_SECONDS = 2;
-
-  /** They are prompt again once the loop causes fewer of them per admission than this. */
-  private static final double STOP_DELAYING_RATIO = 0.1;
-
   @FunctionalInterface
   interface RefusalCounter {
     /** Counts a refusal, and returns its failure. */
@@ -98,22 +100,17 @@ final class Flow {
   private final DecayingSum arrivals = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum admissions = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
-
-  /** The refusals that the pass quota caused, and not the limit. */
-  private final DecayingSum loopRefusals = new DecayingSum(Duration.ofSeconds(1));
-
+  private final RefusalStormDetector stormDetector = new RefusalStormDetector();
   private final DelayMeter usualDelay = new DelayMeter(Duration.ofMinutes(1));
   private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
   private LoopLoad load = LoopLoad.IDLE;
   private int passStartCount;
   private int passRefusalCount;
   private long sheddingEndNanos;
-  private double backlogSeconds;
   private double delaySeconds;
   private boolean hasDelaySample;
   private boolean isNextPassScheduled;
   private boolean isYielding;
-  private boolean isDelayingRefusals;
   private boolean isServingQueue;
 
   Flow(
@@ -201,7 +198,8 @@ final class Flow {
         hasExcess,
         elapsedSeconds,
         nowNanos);
-    updateRefusalDelay(elapsedSeconds, nowNanos);
+    stormDetector.update(
+        hasRefusalBacklog(nowNanos), admissions.getRate(nowNanos), elapsedSeconds, nowNanos);
     if (hasWaitingRequests() && isQueueTooLong(nowNanos)) {
       startShedding(nowNanos);
     }
@@ -217,30 +215,29 @@ final class Flow {
   }
 
   private void startShedding(long nowNanos) {
-    double factor = Math.clamp(SHEDDING_ARRIVAL_COUNT / arrivals.getRate(nowNanos), 1, 10);
+    double factor =
+        isYielding ? 1 : Math.clamp(SHEDDING_ARRIVAL_COUNT / arrivals.getRate(nowNanos), 1, 10);
     sheddingEndNanos = nowNanos + (long) (factor * SHEDDING_NANOS);
   }
 
-  private void updateRefusalDelay(double elapsedSeconds, long nowNanos) {
-    boolean hasBacklog =
-        isShedding(nowNanos)
-            && hasWaitingRequests()
-            && getLongestWaitNanos(nowNanos) > 4 * SHEDDING_WAIT_NANOS;
-    backlogSeconds = hasBacklog ? backlogSeconds + elapsedSeconds : 0;
-    isDelayingRefusals &=
-        loopRefusals.getRate(nowNanos) > STOP_DELAYING_RATIO * admissions.getRate(nowNanos);
-    isDelayingRefusals |= backlogSeconds > MAX_BACKLOG_SECONDS;
+  private boolean hasRefusalBacklog(long nowNanos) {
+    return isShedding(nowNanos)
+        && hasWaitingRequests()
+        && getLongestWaitNanos(nowNanos) > 4 * SHEDDING_WAIT_NANOS;
   }
 
   private boolean isSurgingBesideUploads(long nowNanos) {
     return (kind == RequestKind.READ || kind == RequestKind.LISTING)
         && load.writes().isActive()
         && arrivals.getRate(nowNanos)
-            > SURGE_FACTOR * load.writes().getGrowth() * getUsualRate(nowNanos);
+            > SURGE_FACTOR * load.writes().getGrowth() * getUsualRate(nowNanos) + MIN_SURGE_RATE;
   }
 
   private ConcurrencyLimit.Target getTarget(long nowNanos) {
-    double share = QUEUE_SHARE * load.shareFactor() / getCost();
+    double share =
+        Math.min(
+            QUEUE_SHARE * load.shareFactor() / getCost(),
+            isYielding ? MAX_YIELDING_SHARE : QUEUE_SHARE);
     // Clients that wait are few, and must not starve however costly their requests are.
     double minLimit = 2 * Math.max(share, load.shareFactor());
     if (isShedding(nowNanos)) {
@@ -254,6 +251,10 @@ final class Flow {
     if (isYielding) {
       return Math.min(
           MAX_TARGET_SECONDS, load.writes().usualDelaySeconds() + YIELDING_MARGIN_SECONDS);
+    }
+    if (stormDetector.isLoopSaturated()) {
+      // The refusals themselves cause the delay, and a lower limit would only add to them.
+      return MAX_TARGET_SECONDS;
     }
     double minSeconds =
         load.writes().isActive()
@@ -326,11 +327,15 @@ final class Flow {
 
   private Throwable recordRefusal(long nowNanos) {
     passRefusalCount++;
-    startShedding(nowNanos);
-    if (passStartCount >= getPassQuota() && limit.allowsRequest()) {
-      loopRefusals.add(1, nowNanos);
+    if (!isYielding
+        || admissions.getRate(nowNanos)
+            < (1 - MIN_YIELDING_REFUSED_SHARE) * arrivals.getRate(nowNanos)) {
+      startShedding(nowNanos);
     }
-    return refusalCounter.countRefusal(isDelayingRefusals);
+    if (passStartCount >= getPassQuota() && limit.allowsRequest()) {
+      stormDetector.recordLoopRefusal(nowNanos);
+    }
+    return refusalCounter.countRefusal(stormDetector.isStorm());
   }
 
   private RequestPermit issuePermit(long nowNanos) {
@@ -351,7 +356,6 @@ final class Flow {
     }
     isServingQueue = true;
     long nowNanos = scheduler.getNanoTime();
-
     while (hasWaitingRequests() && canStart()) {
       WaitingRequest next =
           isShedding(nowNanos) ? waitingRequests.removeLast() : waitingRequests.remove();

@@ -107,6 +107,25 @@ class RequestAdmissionTest {
   }
 
   @Test
+  void stopsRefusingNewListingsBesideUploadsAfterStall() {
+    capacity = 20 * CAPACITY;
+    var uploader = new Client("key", RequestKind.WRITE, 2000);
+    runFor(30);
+    var lister = new Client("key", RequestKind.LISTING, 370);
+    runFor(1);
+    stallServer(Duration.ofSeconds(3));
+    for (int i = 0; i < 400; i++) {
+      if (i == 100) {
+        lister.restart(lister.rate);
+      }
+      fixedDelayNanos = Duration.ofMillis(random.nextInt(20) == 0 ? 60 : 8).toNanos();
+      scheduler.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(uploader.refusedCount + lister.refusedCount).isZero();
+  }
+
+  @Test
   void dividesCapacityEquallyAmongAccessKeysThatExceedTheirShare() {
     var modest = new Client("modest", RequestKind.WRITE, 500);
     var heavy = new Client("heavy", RequestKind.WRITE, CAPACITY);
