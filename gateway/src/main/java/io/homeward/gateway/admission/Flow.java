@@ -46,8 +46,6 @@ final class Flow {
 
   private static final double YIELDING_SHARE_FACTOR = 0.125;
 
-  private static final double MAX_YIELDING_SHARE = 16;
-
   /**
    * A flow that yields has a small limit, at which random arrivals alone cause refusals. So it
    * returns to queueing unless it is refused this share.
@@ -234,10 +232,7 @@ final class Flow {
   }
 
   private ConcurrencyLimit.Target getTarget(long nowNanos) {
-    double share =
-        Math.min(
-            QUEUE_SHARE * load.shareFactor() / getCost(),
-            isYielding ? MAX_YIELDING_SHARE : QUEUE_SHARE);
+    double share = QUEUE_SHARE * load.shareFactor() / getCost();
     // Clients that wait are few, and must not starve however costly their requests are.
     double minLimit = 2 * Math.max(share, load.shareFactor());
     if (isShedding(nowNanos)) {
