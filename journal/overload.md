@@ -52,7 +52,7 @@ One dedicated machine, three alternating runs of `SERVER_CPUS=0-9 CLIENT_CPUS=10
 
 **The spike's goodput is a miss, and worse than before.** 30,000 new uploads per second became over 80,000 attempts, whose refusals share the ten cores with everything else. The delay stayed, so the limit kept falling, to 2,000 to 9,000 uploads per second. Before, the generator ran out of file descriptors, which shed the excess at no cost to the nodes. On B, where the index has its own cores, goodput stayed at 28,000/s.
 
-The target now returns to 160 ms when over 70% is refused. On A, a target of 150 ms had about doubled the goodput of 50 ms in this regime; the change itself has not been timed. Still to try: a cheaper refusal before the signature check, holding refusals back so that retries slow down, a floor from the best recent goodput, and a median in place of the mean delay.
+The target then returned to 160 ms when over 70% is refused. On A, a target of 150 ms had about doubled the goodput of 50 ms in this regime; the change was not timed by itself. The collapse remained, and [queues replaced it](overload-queues.md).
 
 Also missed on A, with the 50 ms target: beside 40,000 reads/s no upload failed, but their p99 was +195 to +1,462 ms, mostly in the first seconds. While 10,000 viewers arrived within 5 s no upload or other download failed, but the upload p99 was +2,634 ms and 3 of 13 listings timed out. It was normal again once they had all stalled.
 
