@@ -30,6 +30,10 @@ public final class AdaptiveWindow {
     return bytes;
   }
 
+  void raiseTo(long newBytes) {
+    bytes = Math.clamp(newBytes, bytes, maxBytes);
+  }
+
   /** {@code mayGrow} is whether the window, not its user, limited the rate. */
   public void recordCompletion(long byteCount, long startNanos, long endNanos, boolean mayGrow) {
     if (endNanos / MIN_LATENCY_PERIOD_NANOS != periodIndex) {

@@ -7,6 +7,7 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -36,6 +37,12 @@ final class FragmentStream implements ExtentStream {
   private static final int MAX_WINDOW_BYTES = 96 << 20;
   private static final int MAX_CHUNK_COUNT = 1024;
 
+  // A consumer that takes this much of a distant stream in this time is a download and no player.
+  // It gets a window that fills a long link at once, which saves three round trips of growth.
+  private static final int FAST_START_BYTES = 6 << 20;
+  private static final long FAST_START_NANOS = Duration.ofMillis(600).toNanos();
+  private static final int FAST_START_WINDOW_BYTES = 40 << 20;
+
   private record Chunk(CompletableFuture<ByteBuf> data, int length, int budgetBytes) {}
 
   private final List<Fragment> fragments;
@@ -43,10 +50,12 @@ final class FragmentStream implements ExtentStream {
   private final Scheduler scheduler;
   private final ReadAheadBudget budget;
   private final AdaptiveWindow window;
+  private final long openedNanos;
   private final Deque<Chunk> chunks = new ArrayDeque<>();
   private int fragmentIndex;
   private long requestedFragmentBytes;
   private long aheadBytes;
+  private long remainingFastStartBytes;
   private long remainingOnDemandBytes;
 
   /** Requested bytes that have not arrived. The rest of {@code aheadBytes} await the consumer. */
@@ -66,6 +75,8 @@ final class FragmentStream implements ExtentStream {
     this.budget = budget;
     boolean isLong = fragments.stream().mapToLong(Fragment::getLength).sum() > ON_DEMAND_BYTES;
     remainingOnDemandBytes = isLong && reads.isLocal(fragments.getFirst()) ? ON_DEMAND_BYTES : 0;
+    remainingFastStartBytes = remainingOnDemandBytes == 0 ? FAST_START_BYTES : 0;
+    openedNanos = scheduler.getNanoTime();
     window =
         new AdaptiveWindow(
             2 * CHUNK_BYTES, budget.isContended() ? 0 : INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
@@ -88,8 +99,7 @@ final class FragmentStream implements ExtentStream {
         .data()
         .whenCompleteAsync(
             (data, failure) -> {
-              aheadBytes -= chunk.length();
-              remainingOnDemandBytes -= chunk.length();
+              recordConsumption(chunk.length());
               budget.release(chunk.budgetBytes());
               if (failure != null) {
                 result.completeExceptionally(failure);
@@ -99,6 +109,18 @@ final class FragmentStream implements ExtentStream {
             },
             scheduler);
     return result;
+  }
+
+  private void recordConsumption(int byteCount) {
+    aheadBytes -= byteCount;
+    remainingOnDemandBytes -= byteCount;
+    if (remainingFastStartBytes > 0) {
+      remainingFastStartBytes -= byteCount;
+      if (remainingFastStartBytes <= 0
+          && scheduler.getNanoTime() - openedNanos < FAST_START_NANOS) {
+        window.raiseTo(FAST_START_WINDOW_BYTES);
+      }
+    }
   }
 
   private void requestChunks() {

@@ -69,6 +69,20 @@ class ClusterExtentReaderTest {
   }
 
   @Test
+  void fillsALongLinkInTheSecondRoundTripOfAFastDownload() {
+    byte[] expected = cluster.createBytes(40 << 20);
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, expected);
+
+    Duration duration =
+        measureVirtualTime(
+            () ->
+                assertThat(cluster.read(HOME_CLIENT, extent, 0, expected.length))
+                    .isEqualTo(expected));
+
+    assertThat(duration).isLessThan(Duration.ofMillis(450));
+  }
+
+  @Test
   void failsOverToLastGoodCopyThenFails() {
     ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
     cluster.stopNode(11);
