@@ -44,3 +44,36 @@ so the offered load differs between runs, and the last three rows do not differ 
   sources: in virtual time that repeated 10% of an extent, and now none.
 - **Stripes of streams hold at most 2 MiB.** By arithmetic, a third of all full extents at 10+3 padded too
   much, and were coded a second time at home. Its gain was not measured.
+
+## Results
+
+Six home and eight nearby machines, a 2 Gbps link, and a fixed rate of 1,930 Mbps (96.5%), so that the rate
+controller plays no part. A temporary patch held the workers while a backlog formed. Each figure is from one
+run, in per cent of the link. The first column has nearby machines of 4 cores, and of the list above lacks
+the start, the decrease and the hedge rule; the others have 3 cores. The last has the redesigned pacer.
+
+| | 200 ms | 80 ms | 200 ms, `fd25cd4` |
+|---|---|---|---|
+| 20 KB objects | 95 | 96 | 91, mixed with the next row |
+| 4 GB objects | 96 | 96, mixed with 1 MB objects | |
+| First backlog of new processes, until 90% | 7 s | 1 s | 2 s |
+| Backlogs of 0.19, 1.9 and 20 GB | | under 2, 9 and 88 s | |
+| Home reads every upload, at half the link's rate | 95, with 1.04 crossings per byte | | 92 |
+| Uploads above the machines' capacity, CPUs 75% busy | 94 | | **67** |
+| Two nearby nodes killed | 85 to 96; no byte synced twice | | |
+| A home node paused for 19 s | | | 90, of which about 1.5 GB were never swapped in |
+| One home node alone | 1.1 to 1.9 Gbps | | |
+| Until `HOME` at half the link's rate, p50 and p99 | 2.2 and 4.8 s | | |
+
+In the run with 67% the windows were full, so the limit was at the senders. With a fixed rate the pacer does
+not make up for turns that a busy sender misses. That explanation was not tested, nor was this case run with
+the rate controller.
+
+With all defaults, 11 home and 24 nearby machines of 8 cores and a 5 Gbps link, the drain took 95% of the link
+under 15,000 uploads/s, 94% under 30,000, and 95% after them.
+
+## What remains
+
+- A failed target discards every partial copy that writes to it, and there are now more of those.
+- Without a backlog, 26 to 37% of the tasks in that larger run ended without a swap, as streams do whose
+  layout does not suit their final length. Their bytes cross the link once, but are coded twice at home.
