@@ -15,8 +15,8 @@ because the nodes became `UNKNOWN`. `OldBytesSimulationTest` failed 21 of its 24
 | The extent's shard inspects the replicas during the request | Right in all cases, but a second round trip for every upload that takes more than 3 s, which is most uploads from phones. |
 | **The gateway inspects its region's replicas, and the shard only the rest** | A put that stalls for 10 s commits in under 250 ms at a round trip of 180 ms (virtual time). |
 
-A completion still pays the second round trip while parts are pending, because its gateway does not
-know their extents. A cache of recent parts would miss whenever the parts used other connections.
+A completion at first paid the second round trip while parts were pending, because its gateway did not
+know their extents. [One gateway per upload](operation-round-trips.md) now does.
 
 A replica that does not answer is replaced at once. Otherwise the stricter check would have failed
 every commit in the 3 to 5 s before its node is reported down, and forever in a three-node region
