@@ -27,6 +27,7 @@ The pause misses the target of 280 ms on that machine, where the run without a f
 
 A node that is always slow raised the estimate, and so was never late. A gateway now measures how
 long each append waits for its last replica alone, and avoids a node whose mean reaches 4 ms.
+A [ranking](nearby-latency.md#ranking-the-nodes) has since replaced that limit.
 
 The set-up is that of [nearby-batching.md](nearby-batching.md), with three runs of each variant. In
 the last column one storage node was stopped for 30 ms in every 200.

@@ -29,7 +29,8 @@ A batch is one ordinary append of adjacent ranges, so it needs no new message an
 nodes accept it. Its uploads are acknowledged together, so their commits share a write as well.
 
 The timer of 8 ms saves another tenth, but may add all of its 8 ms to an upload whose target is 25.
-It is available as `gateway.append_interval`, and off.
+It is available as `gateway.append_interval`. A timer of 1 ms has since replaced the one batch in
+flight ([nearby-latency.md](nearby-latency.md)).
 
 ## What did not work
 
