@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The deadline that all of a request's waits for its home region share (P3): for the cluster map, a
  * session, an extent and index calls. It starts with the first of them, and starts again only if
- * the client has sent bytes since, or if the request has not needed home for a while. Use it on the
- * request's scheduler.
+ * the client has sent bytes since, if home has answered that a repair is under way, or if the
+ * request has not needed home for a while. Use it on the request's scheduler.
  */
 public final class RequestDeadline {
   /** Bytes that are read this soon after a wait may have been in the socket during that wait. */
@@ -72,9 +72,14 @@ public final class RequestDeadline {
   public void endBody() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - resumedNanos > SOCKET_DRAIN_NANOS) {
-      lastByteNanos = nowNanos;
-      isRunning = false;
+      restart();
     }
+  }
+
+  /** Gives the next wait the full time, because the time so far was not home's silence. */
+  public void restart() {
+    lastByteNanos = scheduler.getNanoTime();
+    isRunning = false;
   }
 
   public Duration getTimeSinceLastByte() {

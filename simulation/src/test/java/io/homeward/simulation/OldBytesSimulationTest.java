@@ -140,6 +140,30 @@ class OldBytesSimulationTest {
         .isLessThan(Duration.ofMillis(250));
   }
 
+  /** The part's extent is still open, so its repair ends only after the first attempt. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void completesAfterRepairWhenOneHolderFallsSilent(long seed) {
+    startCluster(seed);
+    cluster.dropRules.clear();
+    PartInfo part = putNearbyPart();
+    CheckedClient client = connect(SimulatedCluster.NEARBY_REGION);
+    int silentNodeId =
+        listHolders().stream()
+            .filter(node -> !client.process().equals(node.findProcess()))
+            .findFirst()
+            .orElseThrow()
+            .self
+            .getId();
+    cluster.dropRules.add(
+        message ->
+            message.targetNodeId() == silentNodeId || message.sourceNodeId() == silentNodeId);
+
+    await(complete(client, part));
+
+    await(connect(SimulatedCluster.HOME_REGION).readObject(KEY, new ByteSelection.All()));
+  }
+
   /** The gateways know the part's extents here, and must not vouch for replicas that are gone. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})

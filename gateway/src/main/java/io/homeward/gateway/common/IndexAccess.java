@@ -16,10 +16,14 @@ import java.util.function.Function;
 
 /**
  * Runs an index request under the current cluster map. When a shard refuses that map or has closed
- * the bucket, the request had no effect: it is authorized again with a fresh map, and repeated.
+ * the bucket, the request had no effect: it is authorized again with a fresh map, and repeated. So
+ * is a write whose bytes still wait for repair.
  */
 public final class IndexAccess {
   private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** A shard waits 3 s for repair. An open extent needs longer, since its seal comes first. */
+  private static final int MAX_REPAIR_ATTEMPT_COUNT = 3;
 
   /** The wait for a deletion attempt, which reopens a bucket that is not empty, to end. */
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -59,6 +63,11 @@ public final class IndexAccess {
         .whenComplete((_, _) -> access.deadline().endWait())
         .exceptionallyCompose(
             failure -> {
+              if (Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_NOT_DURABLE)
+                  && attemptNumber < MAX_REPAIR_ATTEMPT_COUNT) {
+                access.deadline().restart();
+                return attemptCall(access, request, attemptNumber + 1);
+              }
               boolean needsNewMap =
                   Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_STALE_MAP)
                       || Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
