@@ -112,3 +112,37 @@ An AOT cache was not tried, because little is left for it. From a cold start int
 wait was normal after 4 s, and the CPU after 20 s. The heap's soft limit now equals the part that is
 touched at the start: in a profile of an overloaded gateway, committing pages above it took 13% of the
 CPU. That change's gain was not measured.
+
+## Against 0.1.0
+
+`194ec53` and `37f9edb`, which includes changes to other modules, ran alternately on one set of machines,
+with a seventh nearby node that only stored. The phases were `3750 40 --read-region usw`,
+`3000 30 --size 20KB --read-fraction 0` and, for each fault, `3750 20 --read-fraction 0`, with
+`WARM_UP_SECONDS=15`. No upload failed. "+N" is ms over the round trip. The waits are shorter, and the CPU
+is no lower.
+
+| Measure | 0.1.0 | This build |
+|---|---|---|
+| 3,750/s of mean 52 KB: mean nearby wait, ms | 12.9, 12.7, 13.4 | 7.4, 8.0, 6.4 |
+| PUT p50 | +34, +30, +40 | +24, +25, +20 |
+| PUT p99 | +126, +121, +131 | +76, +122, +70 |
+| Nearby echo p99, ms | 38, 40, 21 | 16, 21, 23 |
+| Cores of all nodes | 11.0, 11.1, 11.1 | 11.4, 11.1, 11.0 |
+| 3,000/s of 20 KB: mean nearby wait, ms | 5.1, 8.1, 13.5 | 5.0, 4.2, 4.2 |
+| PUT p50 | +16, +18, +23 | +14, +14, +15 |
+| PUT p99 | +60, +58, +80 | +33, +38, +36 |
+| Nearby echo p99, ms | 15, 7, 19 | 11, 7, 6 |
+| CPU of all nodes per upload, ms | 2.39, 2.50, 2.53 | 2.54, 2.56, 2.56 |
+| 3,750/s: PUT p99 for 10 s after the storage-only node is paused | | +62, +75, +72 |
+| The same after it is killed | | +50, +51, +59 |
+
+Whether copies home delay the journal on one machine's shared disk is still open. With the link throttled
+to 30 Mbps, 13 nodes on one machine had a p99 of +31 and a mean sync of 0.6 ms, against +76 and 0.9 ms with
+the default link. But that machine was loaded, and repetitions differed by more than that.
+
+## A completion beside a paused node
+
+`StorageNodeFailureIT` failed once: a multipart completion got a 503 because a holder of its part had
+just been paused. The shard waits 2.8 s for repair, but the part's extent was still open, and its seal
+alone takes 2 s. In virtual time this failed for six seeds of six. The refusal is logged and shows that
+home is reachable, so the gateway now repeats the write twice, each time with a new deadline.
