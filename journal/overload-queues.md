@@ -44,7 +44,6 @@ take four times that, so a second, faster parser for refusals was not built.
 |---|---|---|
 | Wait up to 2 s before shedding, with a target of 300 ms | Model: 3,225 refusals after a step, 2,817 between stalls | None |
 | A surge is growth relative to the uploads' | Model: 8,910 of 11,250 listings refused | None |
-| Admission before the signature check | 10% of a saturated core in signatures | Not timed by itself |
 | A quota of starts per pass of the loop | One core, 25,000 reads/s: uploads' p99 +599 | +210, and +60 on another host |
 | At most 8 refusals per start | With 64: goodput 331/s of about 5,500 | 1,696/s |
 | Delay the refusals of a storm by 2 s | 1,696/s | 4,977/s, on another host |
@@ -60,6 +59,7 @@ take four times that, so a second, faster parser for refusals was not built.
 | The minimum delay of 300 ms as the signal | Model: p99 +203 in a clean overload, and 71% goodput under jitter |
 | A floor for the limit from the peak rate of 3 s | Model: 3% more goodput under jitter. Removed. |
 | Delay refusals once there are four per admission | The first refusals of any overload triggered it, and the clients' pools ran empty although the gateway had CPU left. The trigger is now a queue that refusing does not shorten. |
+| Admission before the signature check, which takes 10% of a saturated core | Removed: every presigned URL shows an access key's id, and anyone could then have used up that key's share. The gateway's figures below were measured with it, so they are somewhat too high. |
 | Count a brief stall as a small excess for yielding flows | Model: no difference |
 | An eighth of a share for yielding flows that do not shed | Uploads' p99 beside viewers +485, +206, +124 against +194, +194, +285. Beside reads +107, +66, +70, but one run refused 88% of the reads. Removed. |
 | Restore a yielding flow's limit to 8 after a stall | Model: bursts of listings, uploads' p99 +696 |

@@ -80,6 +80,17 @@ class OverloadTest {
   }
 
   @Test
+  void keepsWrongSignatureOutOfTheShareOfItsAccessKey() {
+    server.store.refusedKinds.add(RequestKind.LISTING);
+
+    server
+        .createRequest("GET", "/clips?list-type=2")
+        .setCredentials("ROOT", "wrong")
+        .send()
+        .assertError(403, "SignatureDoesNotMatch");
+  }
+
+  @Test
   void delaysRefusalAndKeepsItsConnection() throws IOException {
     RawConnection connection = server.connect();
     connections.add(connection);

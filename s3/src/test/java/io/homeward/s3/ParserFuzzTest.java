@@ -95,7 +95,7 @@ class ParserFuzzTest {
         body.toString(),
         input -> {
           S3Request request = createRequest("/b/k", formatAuthorization(requestSignature), mode);
-          Caller caller = authenticator.parseIdentity(request).verifySignature().join();
+          Caller caller = authenticator.authenticate(request).join();
           HttpHeaders headers = request.headers().set("x-amz-trailer", "x-amz-checksum-sha256");
           headers.set("x-amz-decoded-content-length", CONTENT.length());
           assertThat(
@@ -133,10 +133,7 @@ class ParserFuzzTest {
     fuzz(
         formatAuthorization(signature),
         input -> {
-          authenticator
-              .parseIdentity(createRequest("/b/k", input, "UNSIGNED-PAYLOAD"))
-              .verifySignature()
-              .join();
+          authenticator.authenticate(createRequest("/b/k", input, "UNSIGNED-PAYLOAD")).join();
           assertThat(input).contains(signature, scope);
         });
   }
@@ -151,7 +148,7 @@ class ParserFuzzTest {
         "/b/k?" + query + "&X-Amz-Signature=" + signRequest(query, "UNSIGNED-PAYLOAD"),
         input -> {
           S3Request request = createRequest(input, null, "UNSIGNED-PAYLOAD");
-          if (authenticator.parseIdentity(request).verifySignature().join().accessKey() != null) {
+          if (authenticator.authenticate(request).join().accessKey() != null) {
             assertThat(request.path()).isEqualTo("/b/k");
             assertThat(request.getParameter("X-Amz-Expires")).isEqualTo("60");
           }

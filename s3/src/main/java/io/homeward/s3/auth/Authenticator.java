@@ -58,8 +58,8 @@ public final class Authenticator {
         operationName);
   }
 
-  /** Parses the credentials, which costs far less than verifying them. */
-  public ClaimedIdentity parseIdentity(S3Request request) {
+  /** Verifies the signature, and adds to the request the headers that its signed query holds. */
+  public CompletableFuture<Caller> authenticate(S3Request request) {
     long nowSeconds = scheduler.getEpochMillis() / 1000;
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
     boolean isPresignedV4 =
@@ -76,11 +76,11 @@ public final class Authenticator {
             "The Authorization header must use %s (signature_version='s3v4')",
             SignatureV4.ALGORITHM);
       }
-      return createV4Identity(
+      return verifyV4(
           request, SignatureV4.parseHeader(authorization, request.headers(), nowSeconds));
     }
     if (isPresignedV4) {
-      return createV4Identity(request, SignatureV4.parseQuery(request, nowSeconds));
+      return verifyV4(request, SignatureV4.parseQuery(request, nowSeconds));
     }
     if (isPresignedV2) {
       SignatureV2.checkExpiry(request, nowSeconds);
@@ -89,14 +89,14 @@ public final class Authenticator {
         // Without its unsigned parameter "attributes", the URL would download the object.
         throw createSignatureV2Refusal("GetObjectAttributes");
       }
-      return createIdentity(
+      return useAccessKey(
           request.getParameter(SignatureV2.ACCESS_KEY_PARAMETER),
           accessKey -> {
             SignatureV2.verifyUrl(request, accessKey);
             return new Caller(accessKey, null);
           });
     }
-    return ClaimedIdentity.ANONYMOUS;
+    return CompletableFuture.completedFuture(Caller.ANONYMOUS);
   }
 
   /** Verifies the signature of a browser form's policy. Field names are in lower case. */
@@ -141,13 +141,8 @@ public final class Authenticator {
     return value;
   }
 
-  private ClaimedIdentity createIdentity(
-      String accessKeyId, Function<AccessKey, Caller> verifySignature) {
-    return new ClaimedIdentity(accessKeyId, () -> useAccessKey(accessKeyId, verifySignature));
-  }
-
-  private ClaimedIdentity createV4Identity(S3Request request, SignatureV4 signature) {
-    return createIdentity(
+  private CompletableFuture<Caller> verifyV4(S3Request request, SignatureV4 signature) {
+    return useAccessKey(
         signature.credential().accessKeyId(),
         accessKey -> {
           ChunkVerifier chunkVerifier =

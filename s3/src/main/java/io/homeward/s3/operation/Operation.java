@@ -119,30 +119,21 @@ enum Operation {
 
   /** Returns the operation. An unknown subresource never becomes a listing or a write. */
   static Operation select(S3Request request) {
-    Operation operation = findRoute(request);
-    if (operation != UNKNOWN) {
-      request.parameters().forEach(parameter -> operation.checkParameter(request, parameter));
-      return operation;
-    }
-    if (!request.parameters().isEmpty()) {
-      throw createUnsupported(request.method(), request.parameters().getFirst());
-    }
-    throw S3Error.METHOD_NOT_ALLOWED.createException(
-        "The method %s is not allowed on this resource", request.method());
-  }
-
-  /** Like {@link #select}, but checks no parameter and returns {@link #UNKNOWN} for no match. */
-  static Operation findRoute(S3Request request) {
     Target target = getTarget(request);
     for (Operation operation : ROUTES) {
       if ((operation.target == target || operation.target == Target.ANY)
           && operation.method.equals(request.method())
           && (operation.selectingParameter.isEmpty()
               || request.hasParameter(operation.selectingParameter))) {
+        request.parameters().forEach(parameter -> operation.checkParameter(request, parameter));
         return operation;
       }
     }
-    return UNKNOWN;
+    if (!request.parameters().isEmpty()) {
+      throw createUnsupported(request.method(), request.parameters().getFirst());
+    }
+    throw S3Error.METHOD_NOT_ALLOWED.createException(
+        "The method %s is not allowed on this resource", request.method());
   }
 
   /** Returns the name that the S3 documentation uses, such as "PutObject". */

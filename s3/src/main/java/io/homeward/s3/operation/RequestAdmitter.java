@@ -2,11 +2,10 @@ package io.homeward.s3.operation;
 
 import com.google.common.primitives.Longs;
 import io.homeward.common.Futures;
-import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.RequestKind;
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.s3.wire.AmzHeaders;
-import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Runs a request between the store's admission of it and its answer. Admission precedes the
- * signature check, which would be a quarter of a refusal's cost.
+ * Runs an operation between the store's admission of it and its answer. Admission follows the
+ * signature check, so that knowing an access key's id is not enough to use its share.
  */
 final class RequestAdmitter {
   /** A DeleteObjects body of about this size names as many keys as a bulk write may cost. */
@@ -25,19 +24,23 @@ final class RequestAdmitter {
   private RequestAdmitter() {}
 
   static CompletableFuture<S3Response> runAdmitted(
-      ObjectStore store,
-      String accessKeyId,
-      Operation operation,
-      S3Request request,
-      RequestBody body,
-      Supplier<CompletableFuture<S3Response>> run) {
-    return store
-        .admitRequest(accessKeyId, request.bucketName(), classifyRequest(operation, request))
+      Operation operation, RequestContext context, Supplier<CompletableFuture<S3Response>> run) {
+    AccessKey accessKey = context.caller().accessKey();
+    return context
+        .store()
+        .admitRequest(
+            accessKey == null ? "" : accessKey.getId(),
+            context.request().bucketName(),
+            classifyRequest(operation, context.request()))
+        .whenComplete((_, _) -> context.deadline().endAdmission())
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ObjectStoreException e
                         && e.getReason() == ObjectStoreException.Reason.SLOW_DOWN_DELAYED
-                    ? body.delayRefusal().thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                    ? context
+                        .body()
+                        .delayRefusal()
+                        .thenCompose(_ -> CompletableFuture.failedFuture(failure))
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(
             permit ->

@@ -5,7 +5,7 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.RequestDeadline;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Authenticator;
-import io.homeward.s3.auth.ClaimedIdentity;
+import io.homeward.s3.auth.Caller;
 import io.homeward.s3.http.RequestHandler;
 import io.homeward.s3.wire.Account;
 import io.homeward.s3.wire.RequestBody;
@@ -56,7 +56,7 @@ public final class RequestDispatcher implements RequestHandler {
     var trace = new RequestTrace(request, scheduler.getNanoTime());
     CompletableFuture<S3Response> outcome;
     try {
-      outcome = admitAndRun(request, body, trace);
+      outcome = authenticateAndRun(request, body, trace);
     } catch (RuntimeException e) {
       outcome = CompletableFuture.failedFuture(e);
     }
@@ -69,42 +69,26 @@ public final class RequestDispatcher implements RequestHandler {
     return finisher.finish(new RequestTrace(null, scheduler.getNanoTime()), null, reason);
   }
 
-  private CompletableFuture<S3Response> admitAndRun(
-      S3Request request, RequestBody body, RequestTrace trace) {
-    // A preflight repeats the query of a presigned URL, whose signature is for another method.
-    ClaimedIdentity identity =
-        request.method().equals(HttpMethod.OPTIONS)
-            ? ClaimedIdentity.ANONYMOUS
-            : authenticator.parseIdentity(request);
-    var deadline = new RequestDeadline(scheduler);
-    trace.setOperation(Operation.findRoute(request));
-    return RequestAdmitter.runAdmitted(
-        store,
-        identity.accessKeyId(),
-        trace.getOperation(),
-        request,
-        body,
-        () -> authenticateAndRun(request, body, identity, deadline));
-  }
-
   private CompletableFuture<S3Response> authenticateAndRun(
-      S3Request request, RequestBody body, ClaimedIdentity identity, RequestDeadline deadline) {
-    deadline.endAdmission();
-    return deadline
-        .limitRead(identity.verifySignature())
-        .thenCompose(
-            caller -> {
-              Operation operation = Operation.select(request);
-
-              if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
-                throw Authenticator.createSignatureV2Refusal(operation.getApiName());
-              }
-              UnsupportedHeaders.check(operation, request.headers());
-              Account.checkExpectedOwner(request.headers());
-              var context =
-                  new RequestContext(request, body, caller, store, accessControl, deadline);
-              return run(operation, context);
-            });
+      S3Request request, RequestBody body, RequestTrace trace) {
+    var deadline = new RequestDeadline(scheduler);
+    // A preflight repeats the query of a presigned URL, whose signature is for another method.
+    CompletableFuture<Caller> authentication =
+        request.method().equals(HttpMethod.OPTIONS)
+            ? CompletableFuture.completedFuture(Caller.ANONYMOUS)
+            : deadline.limitRead(authenticator.authenticate(request));
+    return authentication.thenCompose(
+        caller -> {
+          Operation operation = Operation.select(request);
+          trace.setOperation(operation);
+          if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
+            throw Authenticator.createSignatureV2Refusal(operation.getApiName());
+          }
+          UnsupportedHeaders.check(operation, request.headers());
+          Account.checkExpectedOwner(request.headers());
+          var context = new RequestContext(request, body, caller, store, accessControl, deadline);
+          return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
+        });
   }
 
   private CompletableFuture<S3Response> run(Operation operation, RequestContext context) {
