@@ -15,13 +15,13 @@ import io.homeward.operations.online.NodeOperations;
 import io.homeward.operations.online.RegionOperations;
 import io.homeward.operations.online.RollingRestart;
 import io.homeward.operations.status.LocalState;
-import io.homeward.operations.status.MeterRegistries;
 import io.homeward.operations.status.StatusCollector;
 import io.homeward.operations.status.StatusGauges;
 import io.homeward.protocol.operations.ForceResumeResponse;
 import io.homeward.replication.FsckReport;
 import io.homeward.rpc.RpcServer;
 import io.homeward.s3.http.ReloadingTlsContext;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -109,7 +109,7 @@ public final class OperationsNode {
   }
 
   private HttpReply scrapeClusterMetrics() {
-    var meters = MeterRegistries.createRegistry();
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
       StatusGauges.register(StatusCollector.collectStatus(context), meters);
       return scrapeMetrics(meters);

@@ -88,7 +88,9 @@ public final class S3Server implements AutoCloseable {
     this.eventLoops = eventLoops;
     acceptWait = WaitStage.ACCEPT.register(meters);
     var connectionCount = new AtomicInteger();
-    Gauge.builder("homeward.s3.connections", connectionCount::get).register(meters);
+    Gauge.builder("homeward.s3.connections", connectionCount::get)
+        .description("Open S3 client connections")
+        .register(meters);
     var limits =
         new ConnectionGroup.Limits(
             getMaxConnectionCount(settings), settings.idleTimeout(), settings.stallTimeout());

@@ -20,7 +20,6 @@ import io.homeward.index.client.ShardedIndexClient;
 import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
-import io.homeward.operations.status.MeterRegistries;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.Peer;
@@ -35,6 +34,8 @@ import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -150,7 +151,7 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   private NodeServices joinCluster() throws IOException {
-    var meters = MeterRegistries.createRegistry();
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     int nodeId = config.node().id();
     ClusterMap initialMap = config.cluster().readInitialMap();
     DataDirectory directory =

@@ -5,6 +5,7 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.RecoverExtent;
 import io.homeward.protocol.storage.ByteRange;
+import io.micrometer.core.instrument.Counter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,12 @@ final class SessionRecovery {
             _ -> callAllShards(shardId -> environment.router().fenceSession(shardId, sessionId)))
         .thenCompose(_ -> settleExtents(sessionId))
         .thenCompose(_ -> log.propose(CatalogCommand.newBuilder().setForgetSessionId(sessionId)))
-        .thenRun(() -> environment.registry().counter("homeward.sessions.recovered").increment());
+        .thenRun(
+            () ->
+                Counter.builder("homeward.sessions.recovered")
+                    .description("Expired gateway sessions whose extents were recovered")
+                    .register(environment.registry())
+                    .increment());
   }
 
   private CompletableFuture<Void> settleExtents(long sessionId) {

@@ -20,10 +20,20 @@ public record GatewayMetrics(
         WaitStage.ADMISSION.register(meters),
         WaitStage.NEARBY_SYNC.register(meters),
         WaitStage.COMMIT.register(meters),
-        meters.counter("homeward.gateway.uploaded.bytes"),
-        meters.counter("homeward.gateway.hedges"),
-        meters.counter("homeward.gateway.failed.appends"),
-        meters.counter("homeward.gateway.delayed.uploads"),
-        meters.counter("homeward.gateway.refused.uploads"));
+        Counter.builder("homeward.gateway.uploaded.bytes")
+            .description("Bytes of committed objects and parts")
+            .register(meters),
+        Counter.builder("homeward.gateway.hedges")
+            .description("Late chunks that were also written to another extent")
+            .register(meters),
+        Counter.builder("homeward.gateway.failed.appends")
+            .description("Appends to a storage node that failed")
+            .register(meters),
+        Counter.builder("homeward.gateway.delayed.uploads")
+            .description("Uploads that waited for admission")
+            .register(meters),
+        Counter.builder("homeward.gateway.refused.uploads")
+            .description("Uploads refused with SlowDown")
+            .register(meters));
   }
 }

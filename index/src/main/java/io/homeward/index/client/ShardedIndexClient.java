@@ -60,7 +60,10 @@ public final class ShardedIndexClient implements IndexClient {
   public ShardedIndexClient(IndexRouter router, MeterRegistry meters) {
     this.router = router;
     linkWait = WaitStage.LINK.register(meters);
-    unavailableWriteCounter = meters.counter("homeward.index.writes.unavailable");
+    unavailableWriteCounter =
+        Counter.builder("homeward.index.writes.unavailable")
+            .description("Index writes that ended without an answer from their shard")
+            .register(meters);
     router.getClusterView().addListener(router.getScheduler(), this::openReadConnections);
     router.getScheduler().execute(() -> openReadConnections(getSnapshot()));
   }

@@ -19,10 +19,26 @@ public final class StatusGauges {
 
   public static void register(ClusterStatus status, MeterRegistry meters) {
     var gauges = new StatusGauges(meters);
-    gauges.add("map.version", Tags.empty(), status.mapVersion());
-    gauges.add("under.replicated.extents", Tags.empty(), status.underReplicatedExtentCount());
-    gauges.add("unavailable.extents", Tags.empty(), status.unavailableExtentCount());
-    gauges.add("lost.extents", Tags.empty(), status.lostExtentCount());
+    gauges.add(
+        "map.version",
+        "Version of the cluster map on the node that answered",
+        Tags.empty(),
+        status.mapVersion());
+    gauges.add(
+        "under.replicated.extents",
+        "Extents that would not survive two more node losses",
+        Tags.empty(),
+        status.underReplicatedExtentCount());
+    gauges.add(
+        "unavailable.extents",
+        "Extents that cannot be read until a node returns",
+        Tags.empty(),
+        status.unavailableExtentCount());
+    gauges.add(
+        "lost.extents",
+        "Extents with live bytes that no copy holds",
+        Tags.empty(),
+        status.lostExtentCount());
     status.regions().forEach((name, region) -> gauges.addRegion(Tags.of("region", name), region));
     status
         .nodes()
@@ -30,6 +46,7 @@ public final class StatusGauges {
             node ->
                 gauges.addFlag(
                     "node.alive",
+                    "1 if the node answered",
                     Tags.of("node", node.name(), "region", node.region()),
                     node.health().equals("ALIVE")));
     status.groups().forEach(gauges::addGroup);
@@ -38,32 +55,67 @@ public final class StatusGauges {
 
   private void addLink(LinkStatus link) {
     if (link.isUp() != null) {
-      addFlag("link.up", Tags.of("from", link.from(), "to", link.to()), link.isUp());
+      addFlag(
+          "link.up",
+          "1 if the two regions exchange messages",
+          Tags.of("from", link.from(), "to", link.to()),
+          link.isUp());
     }
   }
 
   private void addRegion(Tags tags, RegionStatus region) {
-    addFlag("region.reachable", tags, region.isReachable());
-    add("region.pending.bytes", tags, region.pendingBytes());
-    add("region.oldest.pending.seconds", tags, region.oldestPendingSeconds());
-    add("region.stored.bytes", tags, region.storedBytes());
-    add("region.free.bytes", tags, region.freeBytes());
-    add("region.capacity.bytes", tags, region.capacityBytes());
+    addFlag("region.reachable", "1 if a node of the region answered", tags, region.isReachable());
+    add(
+        "region.pending.bytes",
+        "Live bytes in the region that are not home, once each",
+        tags,
+        region.pendingBytes());
+    add(
+        "region.oldest.pending.seconds",
+        "Age of the region's oldest write that is not home",
+        tags,
+        region.oldestPendingSeconds());
+    add(
+        "region.stored.bytes",
+        "Extent bytes on the region's disks, with all copies",
+        tags,
+        region.storedBytes());
+    add(
+        "region.free.bytes",
+        "Free disk space of the region's nodes that answered",
+        tags,
+        region.freeBytes());
+    add(
+        "region.capacity.bytes",
+        "Disk capacity of the region's nodes that answered",
+        tags,
+        region.capacityBytes());
   }
 
   private void addGroup(GroupStatus group) {
     Tags tags = Tags.of("group", String.valueOf(group.id()), "region", group.region());
-    addFlag("group.has.leader", tags, group.leader() != null);
-    add("group.unavailable.voters", tags, group.unavailableVoters().size());
+    addFlag(
+        "group.has.leader",
+        "1 if the consensus group has a reachable leader",
+        tags,
+        group.leader() != null);
+    add(
+        "group.unavailable.voters",
+        "Voters of the group that are unreachable or catching up",
+        tags,
+        group.unavailableVoters().size());
   }
 
-  private void addFlag(String name, Tags tags, boolean value) {
-    add(name, tags, value ? 1 : 0);
+  private void addFlag(String name, String description, Tags tags, boolean value) {
+    add(name, description, tags, value ? 1 : 0);
   }
 
-  private void add(String name, Tags tags, @Nullable Number value) {
+  private void add(String name, String description, Tags tags, @Nullable Number value) {
     if (value != null) {
-      Gauge.builder("homeward.cluster." + name, () -> value).tags(tags).register(meters);
+      Gauge.builder("homeward.cluster." + name, () -> value)
+          .description(description)
+          .tags(tags)
+          .register(meters);
     }
   }
 }

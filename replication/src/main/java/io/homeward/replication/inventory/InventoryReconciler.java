@@ -17,6 +17,7 @@ import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.replication.inventory.ReplicaComparison.Findings;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.StorageClient;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
@@ -148,7 +149,10 @@ public final class InventoryReconciler {
             .filter(reference -> !reference.getIsDamaged())
             .map(ReplicaReference::getKey)
             .toList();
-    registry.counter("homeward.inventory.deleted.replicas").increment(retired.size());
+    Counter.builder("homeward.inventory.deleted.replicas")
+        .description("Retired replicas that the inventory deleted")
+        .register(registry)
+        .increment(retired.size());
     CompletableFuture<Void> deleted =
         retired.isEmpty() ? completedFuture(null) : storage.deleteReplicas(nodeId, retired);
     return deleted
@@ -175,7 +179,10 @@ public final class InventoryReconciler {
   private CompletableFuture<Void> reportDamage(List<ReplicaKey> keys) {
     if (!keys.isEmpty()) {
       LOG.warn("Reporting replicaCount={} missing, short or corrupt replicas", keys.size());
-      registry.counter("homeward.inventory.damaged.replicas").increment(keys.size());
+      Counter.builder("homeward.inventory.damaged.replicas")
+          .description("Replicas that the inventory found missing or damaged")
+          .register(registry)
+          .increment(keys.size());
     }
     return catalog.reportDamage(keys);
   }

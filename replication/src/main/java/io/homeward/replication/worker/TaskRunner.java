@@ -18,6 +18,7 @@ import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -220,12 +221,16 @@ final class TaskRunner {
       RelocationTask task, CompletableFuture<CompleteTask> copy, Outcome outcome) {
     String sourceRegion = task.getSource().getRegion();
     String outcomeName = outcome.name().toLowerCase(Locale.ROOT);
-    registry
-        .counter("homeward.relocation.tasks", "source_region", sourceRegion, "outcome", outcomeName)
+    Counter.builder("homeward.relocation.tasks")
+        .description("Finished relocation tasks, by outcome")
+        .tags("source_region", sourceRegion, "outcome", outcomeName)
+        .register(registry)
         .increment();
     if (outcome == Outcome.SWAPPED) {
-      registry
-          .counter("homeward.relocation.bytes", "source_region", sourceRegion)
+      Counter.builder("homeward.relocation.bytes")
+          .description("Bytes that relocation tasks have copied")
+          .tags("source_region", sourceRegion)
+          .register(registry)
           .increment((double) Math.max(getSize(task), copy.join().getPacking().getPackedLength()));
     }
   }

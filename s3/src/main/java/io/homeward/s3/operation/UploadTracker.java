@@ -39,7 +39,10 @@ public final class UploadTracker {
                     .mapToObj(Duration::ofMillis)
                     .toArray(Duration[]::new))
             .register(meters);
-    byteCounter = meters.counter("homeward.s3.upload.bytes");
+    byteCounter =
+        Counter.builder("homeward.s3.upload.bytes")
+            .description("Body bytes of successful puts, parts and forms")
+            .register(meters);
     current = new Window(scheduler.getNanoTime());
     previous = new Window(current.startNanos - WINDOW_NANOS);
   }

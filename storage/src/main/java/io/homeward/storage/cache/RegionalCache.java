@@ -71,8 +71,16 @@ public final class RegionalCache {
   public RegionalCache(PlacementReader reader, CacheFiles files, MeterRegistry meters) {
     this.reader = reader;
     this.files = files;
-    hitBytesCounter = meters.counter("homeward.storage.cache.bytes", "result", "hit");
-    missBytesCounter = meters.counter("homeward.storage.cache.bytes", "result", "miss");
+    hitBytesCounter =
+        Counter.builder("homeward.storage.cache.bytes")
+            .description("Bytes read through the regional cache, by hit or miss")
+            .tags("result", "hit")
+            .register(meters);
+    missBytesCounter =
+        Counter.builder("homeward.storage.cache.bytes")
+            .description("Bytes read through the regional cache, by hit or miss")
+            .tags("result", "miss")
+            .register(meters);
   }
 
   public void runPeriodicTasks() {

@@ -83,8 +83,14 @@ final class Journal {
     this.segmentBytes = segmentBytes;
     syncIntervalNanos = syncInterval.toNanos();
     lastGroupNanos = scheduler.getNanoTime() - syncIntervalNanos;
-    syncCounter = meters.counter("homeward.storage.journal.syncs");
-    entryCounter = meters.counter("homeward.storage.journal.appends");
+    syncCounter =
+        Counter.builder("homeward.storage.journal.syncs")
+            .description("Syncs of the journal")
+            .register(meters);
+    entryCounter =
+        Counter.builder("homeward.storage.journal.appends")
+            .description("Entries written to the journal")
+            .register(meters);
     queueWait = WaitStage.JOURNAL_QUEUE.register(meters);
     syncWait = WaitStage.JOURNAL_SYNC.register(meters);
   }

@@ -48,8 +48,14 @@ final class ReplicaReadService {
     backgroundQueue = new ConcurrencyLimiter(scheduler, MAX_BACKGROUND_READ_COUNT);
     this.store = store;
     this.disk = disk;
-    readBytesCounter = meters.counter("homeward.storage.read.bytes");
-    corruptionCounter = meters.counter("homeward.storage.corrupt.replicas");
+    readBytesCounter =
+        Counter.builder("homeward.storage.read.bytes")
+            .description("Bytes read from replicas")
+            .register(meters);
+    corruptionCounter =
+        Counter.builder("homeward.storage.corrupt.replicas")
+            .description("Replicas in which a checksum failed")
+            .register(meters);
   }
 
   CompletableFuture<Envelope<ReadResponse>> handleRead(ReadRequest request) {

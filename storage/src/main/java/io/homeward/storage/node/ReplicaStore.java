@@ -72,7 +72,10 @@ final class ReplicaStore {
     journal =
         new Journal(
             disk, scheduler, space.getJournalSegmentBytes(), settings.syncInterval(), meters);
-    appendedBytesCounter = meters.counter("homeward.storage.appended.bytes");
+    appendedBytesCounter =
+        Counter.builder("homeward.storage.appended.bytes")
+            .description("Bytes appended to replicas")
+            .register(meters);
     for (StoredReplica replica : replicas.values()) {
       if (replica.writer != null) {
         attachWriter(replica, replica.writer);
@@ -135,7 +138,11 @@ final class ReplicaStore {
             status -> {
               if (status != AppendStatus.APPEND_STATUS_OK) {
                 String reason = status.name().toLowerCase(Locale.ROOT);
-                meters.counter("homeward.storage.refused.appends", "reason", reason).increment();
+                Counter.builder("homeward.storage.refused.appends")
+                    .description("Refused appends, by reason")
+                    .tags("reason", reason)
+                    .register(meters)
+                    .increment();
               }
               // A refusal reads as full even if a smaller append would fit.
               float fillRatio =

@@ -234,11 +234,18 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void registerGauges(MeterRegistry meters) {
-    Gauge.builder("homeward.storage.stored.bytes", () -> diskUsage.storedBytes()).register(meters);
-    Gauge.builder("homeward.storage.free.bytes", () -> diskUsage.freeBytes()).register(meters);
-    Gauge.builder("homeward.storage.capacity.bytes", () -> diskUsage.capacityBytes())
+    Gauge.builder("homeward.storage.stored.bytes", () -> diskUsage.storedBytes())
+        .description("Bytes in this node's replicas")
         .register(meters);
-    Gauge.builder("homeward.storage.replicas", store::getReplicaCount).register(meters);
+    Gauge.builder("homeward.storage.free.bytes", () -> diskUsage.freeBytes())
+        .description("Disk space left for replicas")
+        .register(meters);
+    Gauge.builder("homeward.storage.capacity.bytes", () -> diskUsage.capacityBytes())
+        .description("Disk space that replicas may use")
+        .register(meters);
+    Gauge.builder("homeward.storage.replicas", store::getReplicaCount)
+        .description("Extent replicas on this node")
+        .register(meters);
   }
 
   private void scheduleUsageUpdate() {
