@@ -43,6 +43,36 @@ class RepairBesideCopyTest {
     writer.assertAllReadable();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWithAllBytesInFlightSurvivesTheRemovalOfEverySource(boolean isStreamed) {
+    repairDuringCopy(isStreamed);
+
+    removeAllSources();
+
+    assertThat(cluster.getRow(extentId).getLost()).isFalse();
+    cluster.assertHealthyAfter(60);
+    writer.assertAllReadable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void extentWithoutSourcesIsLostOnceItsCopyEnds(boolean isStreamed) {
+    TaskLease lease = repairDuringCopy(isStreamed);
+    removeAllSources();
+
+    cluster.kill(lease.getWorkerNodeId());
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getRow(extentId).getLost()).isTrue();
+  }
+
+  private void removeAllSources() {
+    List<Integer> nodeIds = cluster.getNodeIds(extentId);
+    cluster.setState(node -> nodeIds.contains(node.getId()), NodeState.NODE_STATE_REMOVED);
+    cluster.runForSeconds(2);
+  }
+
   /** Returns the copy's lease. */
   private TaskLease repairDuringCopy(boolean isStreamed) {
     cluster.network.setExtraDelay(

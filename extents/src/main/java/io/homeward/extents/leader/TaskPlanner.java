@@ -69,7 +69,8 @@ final class TaskPlanner {
     if (ExtentRows.countSpareReplicas(
             ExtentRows.getPlacement(row), replica -> !nodes.isRemoved(replica.getNodeId()))
         < 0) {
-      return createTimedTask(row, Action.MARK_LOST, 0);
+      // A displaced copy may have read all of its bytes already.
+      return row.hasDisplacedLease() ? Optional.empty() : createTimedTask(row, Action.MARK_LOST, 0);
     }
     boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
     boolean isLastCopy = nodes.countSpareReplicas(row) <= 0;
