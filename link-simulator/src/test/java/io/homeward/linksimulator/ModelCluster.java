@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -49,6 +50,7 @@ final class ModelCluster implements PeerDirectory {
   final SplittableRandom random;
   final SimulatedNetwork network;
   final int senderCount;
+  final OptionalLong fixedBitsPerSecond;
 
   /** The mean of a random delay of each message, outside the link's queue. */
   double jitterMillis = 0.1;
@@ -73,6 +75,11 @@ final class ModelCluster implements PeerDirectory {
   private double droppedBytes;
 
   ModelCluster(int senderCount, long seed) {
+    this(senderCount, seed, OptionalLong.empty());
+  }
+
+  ModelCluster(int senderCount, long seed, OptionalLong fixedBitsPerSecond) {
+    this.fixedBitsPerSecond = fixedBitsPerSecond;
     this.senderCount = senderCount;
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(clock, random);

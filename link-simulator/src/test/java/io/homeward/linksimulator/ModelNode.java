@@ -37,7 +37,9 @@ final class ModelNode {
     writerThread = cluster.clock.createProcess(clockOffset);
     SimulatedNetwork.Endpoint endpoint = cluster.network.addNode(nodeId, pacerThread);
     String region = cluster.findPeer(nodeId).orElseThrow().region();
-    var options = new RpcNodeOptions(nodeId, region, null, Optional.empty(), null);
+    var options =
+        new RpcNodeOptions(
+            nodeId, region, null, Optional.empty(), null, cluster.fixedBitsPerSecond);
     pacer = new LinkPacer(options, cluster, endpoint, endpoint, new SimpleMeterRegistry());
     scheduleStall(() -> cluster.threadStalls, List.of(pacerThread));
     scheduleStall(() -> cluster.threadStalls, List.of(writerThread));

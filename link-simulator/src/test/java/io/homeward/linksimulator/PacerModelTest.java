@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,15 @@ class PacerModelTest {
     cluster.runFor(5);
 
     assertThat(cluster.runFor(2).utilization()).isGreaterThan(0.85);
+  }
+
+  @Test
+  void reachesAFixedRateOnBusyCpus() {
+    var cluster = new ModelCluster(SENDER_COUNT, SEED, OptionalLong.of(900_000_000));
+    cluster.threadStalls = new Stalls(8, 0.4);
+    cluster.startBacklog().runFor(5);
+
+    assertThat(cluster.runFor(20).utilization()).isBetween(0.87, 0.91);
   }
 
   @Test

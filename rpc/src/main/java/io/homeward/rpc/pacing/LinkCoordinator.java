@@ -107,12 +107,10 @@ final class LinkCoordinator {
   }
 
   private void updateRate(long nowNanos) {
-    if (fixedBitsPerSecond.isPresent()) {
-      bytesPerSecond = fixedBitsPerSecond.getAsLong() / 8.0;
-      return;
-    }
-    double sentRate =
-        history.getSentRate(nowNanos - 2 * REPORT_DELAY_NANOS, nowNanos - REPORT_DELAY_NANOS);
+    // No queue corrects a fixed rate, so its measurement also waits for the reports of stalled
+    // nodes.
+    long endNanos = nowNanos - REPORT_DELAY_NANOS * (fixedBitsPerSecond.isPresent() ? 4 : 1);
+    double sentRate = history.getSentRate(endNanos - REPORT_DELAY_NANOS, endNanos);
     double demand =
         senders.collect(each -> (double) (each.getReadDemand() + each.getBulkDemand())).sum();
     boolean isBacklogged = demand > bytesPerSecond * overbooking && bytesPerSecond > 0;
@@ -122,6 +120,10 @@ final class LinkCoordinator {
     overbooking = Math.clamp(overbooking + shortfall * seconds, MIN_OVERBOOKING, MAX_OVERBOOKING);
     history.recordAllowance(bytesPerSecond, demand, updatedNanos, nowNanos);
     updatedNanos = nowNanos;
+    if (fixedBitsPerSecond.isPresent()) {
+      bytesPerSecond = fixedBitsPerSecond.getAsLong() / 8.0;
+      return;
+    }
     senders
         .findLinkQueue()
         .ifPresent(
