@@ -26,6 +26,7 @@ common cap of 600 Mbps:
 | Nothing | The one-way delay wanders by 1 to 4 ms for seconds at a time |
 
 The first guess, equal shares behind a token bucket of 20 ms, was wrong on both counts.
+[link-headroom.md](link-headroom.md) adds a limiter that averages over half a second.
 
 ## The controller of 0.1.0
 

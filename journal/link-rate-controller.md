@@ -1,6 +1,6 @@
 # The second rate controller
 
-It replaces the controller of [link-pacer.md](link-pacer.md).
+It replaces the controller of [link-pacer.md](link-pacer.md). [link-headroom.md](link-headroom.md) has its successor.
 
 ## Problem
 
