@@ -40,7 +40,7 @@ class DataLossIT {
   void reportsAnExtentWhoseFilesAreDeleted() throws IOException {
 
     // The journal would restore a smaller object at the next start.
-    CLUSTER.putObject("sin", "erased", createContent(300_000));
+    CLUSTER.putObject("sin", "erased", createContent((1 << 20) + 300_000));
     JsonNode extent = CLUSTER.locate("erased").at("/extents/0");
     String glob =
         "replica-%x-*".formatted(Long.parseUnsignedLong(extent.required("id").asText(), 16));
