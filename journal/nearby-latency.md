@@ -17,7 +17,7 @@ wall clock, five or six times each. A p99 still varies from 15 to 50 ms within o
 | An append waited for the previous batch's response | Median 3.4 ms, p90 9 ms | Batches leave at most once per millisecond: mean 0.4 ms |
 | The journal's interval of 2 ms | 1.2 ms at the median | No interval |
 | Two hand-offs to and from the journal's thread | 0.4 ms | The storage thread writes groups of up to 512 KiB itself, while their mean stays below 2 ms |
-| Appends above 128 KiB, 5% of them, flushed the replica's file | 1 ms for those above 256 KiB; nothing visible for the others | Every upload of up to 1 MiB uses the journal |
+| Appends above 128 KiB, 5% of them, flushed the replica's file | 1 ms for those above 256 KiB; nothing visible for the others | Every upload of up to 1 MiB uses the journal; [later 256 KiB](peer-comparison.md) |
 | Slow nodes kept their share | One gateway's peers averaged 7, 8, 15, 28 and 48 ms, and each got 15 to 23% of its appends | Nodes are ranked against each other |
 | No hedge when all four open extents had a late node | 1.5 to 1.7 s in virtual time | The slowest extent makes room |
 
