@@ -43,11 +43,43 @@ p99 in ms, three alternating rounds:
 | Batch deletes of 1,000 keys, one at a time | 93,000 keys/s |
 | List 1,000 keys behind 500,000 just deleted ones, p50 / p99 | 4.3 / 93 ms in the first 10 s, then 3.7 / 9.5 ms |
 
+## On separate machines
+
+Three virtual machines of 8 cores each loaded both sizes, with ZGC, and ran one round. p99 in ms:
+
+| Operation | 1 million | 100 million | At most 5 ms slower |
+|---|---|---|---|
+| Lookup, 5,000/s | 21.3, 1.7, 4.2 | 6.6, 0.7, 4.5 | 3 of 3 |
+| List 1,000 keys, 100/s | 12.8, 14.5, 4.5 | 10.1, 3.6, 7.4 | 3 of 3 |
+| List 1,000 common prefixes, 10/s | 34, 32, 16 | 401, 423, 396 | 0 of 3 |
+
+The hosts' noise exceeds the differences. In the warm-up, straight after the eviction, 1,000 keys took 14 to
+25 ms, and in two of six warm-ups 13 and 78 of the 100 listings with a delimiter failed. Rows took 87 bytes
+per object, and a restart 2.4 to 4.1 s.
+
+**Commits have no figure at this size.** The benchmark invented its session id, which a shard refuses after a
+restart. Its correction opened a session for every loaded object, so a second attempt never finished loading.
+
+## Rebuilding a replica
+
+For a shard of 3 million objects, the copy took about 2 of 13 s. The rest was the replay of the log since the
+snapshot, which can reach 512 MiB. A leader now takes a snapshot before it admits an empty replica. It also
+counts the log that it found at its start, which it had ignored.
+
+| 25 million objects, three machines | Time | The new replica's log |
+|---|---|---|
+| The existing snapshot | 19.9, 21.8, 25.1 s | 128, 199, 28 MiB |
+| A new one, above 32 MiB of log | 18.5, 17.4, 21.7 s | 1, 1, 28 MiB |
+
+The third machine took no snapshot, so its 3.4 s are noise, and as large as the others' gain. Most of the
+difference from 182 s therefore comes from a quiet machine, and from followers that no longer read a new key's row.
+
+## Prefetching a write's row
+
+A commit read its key's row on the loop, which for a random key is a filter block from disk. Once a shard
+exceeds the block cache, its leader now tries the cache alone, and on a miss reads the row on another thread
+before it proposes the write. A batch delete does the same for all its keys.
+
 ## Open
 
-A commit still reads its key's row on the loop. For a key at a random position that is a filter
-block from disk, which probably explains the commit p99. Reading it in the background while the
-entry replicates would hide it, for one more thread hand-off per commit. Not tried.
-
-The rebuild ran at 13 MB/s, far below the rate of a plain snapshot copy. We did not split it into
-copy and log replay.
+A listing with a delimiter makes its seeks one after another, each a disk read when cold.
