@@ -80,6 +80,11 @@ A commit read its key's row on the loop, which for a random key is a filter bloc
 exceeds the block cache, its leader now tries the cache alone, and on a miss reads the row on another thread
 before it proposes the write. A batch delete does the same for all its keys.
 
+**Its gain is not shown.** With 20 million objects on a shared machine, in the first 10 s after a start and an
+eviction, the commit p99 was 10.1, 5.7 and 5.7 ms with it, and 5.7, 5.3 and 5.6 ms without. The p99.9 was 290, 259
+and 17 ms against 22, 11 and 23 ms, which was not diagnosed. That index's filters fit the cache. The change is
+meant for filters that exceed the memory, and should be removed unless it gains there.
+
 ## Open
 
 A listing with a delimiter makes its seeks one after another, each a disk read when cold.
