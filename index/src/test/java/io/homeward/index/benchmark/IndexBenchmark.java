@@ -81,21 +81,22 @@ final class IndexBenchmark {
   }
 
   private void loadThroughClient(int clientIndex, AtomicLong nextNumber) {
+    long loadSessionId = node.openSession(2 + clientIndex);
     var window = new Semaphore(4000);
     for (long number; (number = nextNumber.getAndIncrement()) < objectCount; ) {
       window.acquireUninterruptibly();
       PutObject put = createPut(createKey(number), number);
-      putUntilAccepted(clientIndex, put).thenRun(window::release);
+      putUntilAccepted(clientIndex, loadSessionId, put).thenRun(window::release);
     }
     window.acquireUninterruptibly(4000);
   }
 
-  private CompletableFuture<Void> putUntilAccepted(int clientIndex, PutObject put) {
-    long loadSessionId = node.openSession(2 + clientIndex);
+  private CompletableFuture<Void> putUntilAccepted(
+      int clientIndex, long loadSessionId, PutObject put) {
     return node.callClient(
             clientIndex, client -> client.putObject(loadSessionId, BUCKET, put).answer())
         .thenAccept(_ -> {})
-        .exceptionallyCompose(_ -> putUntilAccepted(clientIndex, put));
+        .exceptionallyCompose(_ -> putUntilAccepted(clientIndex, loadSessionId, put));
   }
 
   /** Every request goes to a uniformly random position, so caches help as little as possible. */
