@@ -58,7 +58,7 @@ So the gains of [large-uploads.md](large-uploads.md) are smaller than what QUIC,
 
 `b62ed13` journaled every upload of up to 1 MiB. At 750 KB and 250/s, the mean wait in the journal's queue was 2, 54 and
 2,894 ms, and the median upload took 213, 263 and 2,095 ms, against 190 and 192 ms in 0.1.0. The journal has one write in
-flight and doubles the bytes written, so it now takes appends of at most 256 KiB.
+flight and doubles the bytes written, so `411f621` limited its appends to 256 KiB.
 
 That was timed alternately at the same load, on 14 cores of a loaded machine, 14 s after a cold start:
 
@@ -68,4 +68,5 @@ That was timed alternately at the same load, on 14 cores of a loaded machine, 14
 | 256 KiB | 1.7, 1.7, 1.5 | 40.9, 33.6, 33.6 | 387, 200, 551 |
 
 The limit saves half a millisecond, which does not show in the total. Its medians were worse in two of three
-pairs; other work shared the disk, so they neither confirm nor refute the fix. The regression against 0.1.0 remains open.
+pairs; other work shared the disk, so they neither confirm nor refute the fix. It was reverted for lack of a gain: with a
+disk per node, the queue's mean was 0.0 ms in a burst of 23 Gbps, and 2.5 ms at 60,000 uploads/s. The regression against 0.1.0 remains open.

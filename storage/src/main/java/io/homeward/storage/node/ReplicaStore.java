@@ -33,11 +33,6 @@ final class ReplicaStore {
   /** A longer chunk of a large upload goes straight to its file, and so is written only once. */
   private static final int MAX_JOURNALED_BYTES = 128 << 10;
 
-  /**
-   * The journal has one write in flight, so longer appends would build a queue before all others.
-   */
-  private static final int MAX_JOURNALED_SMALL_BYTES = 256 << 10;
-
   private static final int MAX_OPEN_REPLICA_COUNT = 4096;
   private static final int MAX_PAGE_SIZE = 10_000;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
@@ -189,9 +184,8 @@ final class ReplicaStore {
     appendedBytesCounter.increment(byteCount);
     boolean isCopy =
         request.getFinalLength() > 0 || request.getPurpose() != WritePurpose.WRITE_PURPOSE_UPLOAD;
-    int maxJournaledBytes = request.getIsSmall() ? MAX_JOURNALED_SMALL_BYTES : MAX_JOURNALED_BYTES;
     CompletableFuture<AppendStatus> outcome =
-        isCopy || byteCount > maxJournaledBytes
+        isCopy || (byteCount > MAX_JOURNALED_BYTES && !request.getIsSmall())
             ? writer.appendToFile(data)
             : writer.appendToJournal(data, journal);
     if (request.getFinalLength() > 0 && endOffset >= request.getFinalLength()) {

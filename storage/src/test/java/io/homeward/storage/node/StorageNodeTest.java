@@ -83,7 +83,7 @@ class StorageNodeTest {
 
   @Test
   void journalsLongAppendOfSmallUpload() {
-    byte[] data = cluster.createBytes(200_000);
+    byte[] data = cluster.createBytes(300_000);
     var options = new CallOptions(TrafficClass.SMALL_WRITE, Duration.ofSeconds(1));
     var other =
         cluster.client.append(createExtent(), 0, Unpooled.wrappedBuffer(data, 0, 10), options);
