@@ -1,6 +1,8 @@
 # Full-size runs of 0.2.0
 
-One set of 91 shared virtual machines of 8 cores ran everything below, one run after the other: 5 index,
+The first series found the regressions. The [second](#second-series) has the current figures.
+
+One set of 91 shared virtual machines of 8 cores ran the first series, one run after the other: 5 index,
 22 home storage and 48 nearby nodes, and 16 load generators, with a 180 ms link capped at 10 Gbps. The
 build was `84393f2`, which lacks the 10 ms hedge and the last change of the admission target. Each figure
 is from one run. The first 5 s of a phase are not measured. "+N" is ms over the round trip.
@@ -47,7 +49,7 @@ The cause is not isolated. The candidates, none of them tested:
 - Copies and coding moved to one thread of their own, and sockets read in larger, fewer passes.
 - A gateway writes to eight peers, so consecutive extents may share their sources.
 
-The next step is this run at `30e2379` and its parent, which separates streaming from the rest.
+The cause turned out to be [the pull window](copy-window.md), which is not in this list.
 
 The echo lost 5% and 18% in the last phase of the second and third rows. Its server's time limit may have
 ended there, so those figures say nothing.
@@ -72,3 +74,48 @@ So the gains that batched appends and the index showed by themselves do not appe
 10 to 18% by itself at lower rates. Streams now copy home during the measured seconds, on the same disk as
 the journals and the Raft log, while 0.1.0 copies most of a 25 s run after it; that may explain the p99.
 Neither explanation was tested.
+
+## Second series
+
+The build was `ef4634d`. The machines were another set of 91, whose home storage nodes had 4 cores, and one
+nearby gateway got no load. Two clusters ran one after the other, each from a cold start. The first 15 s of
+a phase are not measured, and every phase with uploads has `--read-region usw --threads 4`. Phases at
+60,000/s read 1% of their uploads, the others 5%. **No request failed, and no answer was wrong.**
+
+| Phase | PUT p50 / p99 | Mean nearby wait; commit | Cores: nearby + home storage + index | Link, Gbps | Echo p99: across, from two senders; nearby; home |
+|---|---|---|---|---|---|
+| `15000 30` | +16 / +64 | 5.4; +8.7 | 45 + 11 + 8 | 6.8 | +50, +50, 0.8% lost; 21; 6 |
+| `60000 35 --size 1KB --list-rate 0.5` | +21 / +110 | 5.2; +15 | 44 + 3 + 12 | 0.5 | +9, +9; 7; 14 |
+| `30000 78` | +20 / +93 | 8.2; +11 | 53 + 9 + 11 | 9.6 | +9, +18; 17; 8 |
+| `60000 75` (24.9 Gbps) | +55 / +202 | 30; +22 | 72 + 8 + 14 | 9.3 | +25, +96; 66; 12 |
+| `20000 30` | +20 / +56 | 6.7; +11 | 51 + 14 + 10 | 9.4 | +14, +37; 22; 9 |
+| `4200 50 --size daily` (23.5 Gbps) | +20 / +133 | 11; +9.8 | 44 + 10 + 6 | 9.5 | +9, +16; 59; 9 |
+| `0 16` | | | 13 + 9 + 1 | 9.7 | +4, +6; 6; 6 |
+| `30000 30`, a nearby node killed | +27 / +236 | 13; +18 | 58 + 9 + 10 | 9.5 | +34, +107; 58; 17 |
+| `60000 30 --size 1KB`, a leader killed | +32 / +1,548 | 5.0; +123 | 49 + 9 + 13 | 9.4 | +12, +18; 8; 19 |
+
+"Link" is what the senders paced. The payload synced at home was 9.7, 9.3, 9.7 and 9.6 Gbps in the third,
+fourth, sixth and seventh rows; the two counters differ by up to 2%.
+
+- **At 25 Gbps the machines' network sets most of the wait.** A bare echo between two nearby machines took
+  12 ms at the median, and an upload crosses that network twice before its commit. The event loops' mean
+  delay was 0.3 ms. The journal's queue also appears, with a mean of 2.5 ms and a p99 of up to 50.
+- **At lower rates the echo explains only a quarter of the p99.** The rest is not attributed.
+- **CPU grows with the cluster.** 60,000/s of 1 KB took 44 cores on 48 nearby nodes, and 24 on the 24 nodes
+  below. The first series took 29. Appends, syncs and commits now wait less for their batches, which buys
+  latency with wake-ups; the processors also differ between sets of machines.
+- **After the leader's death, the waits grew for four seconds,** to +1,791. Its successor led two shards and
+  handed one over 0.4 s later. Whether that transfer prolongs the backlog was not tested.
+- **After the nearby node's death,** the slowest uploads came 7 to 9 s later, not at once. The echo was slow
+  in the same phase. The cause is not known.
+
+### Half the size
+
+`7bbf06b` on 5 index, 11 home storage and 24 nearby nodes, with 5 Gbps:
+
+| Phase | Failed | PUT p50 / p99 | Cores | Link | Echo p99: across; nearby; home |
+|---|---|---|---|---|---|
+| `60000 40 --size 1KB` | 0 | +18 / +53 | 24 + 2 + 11 | 10% | +9, +11; 10; 15 |
+| `15000 55` | 0 | +16 / +75 | 22 + 4 + 7 | 95% | +11, +32; 19; 13 |
+| `30000 45` | 8 | +32 / +443 | 30 + 3 + 8 | 94% | +23, +31; 80; 13 |
+| `0 24` | | | 3 + 3 + 1 | 95% | +5, +10; 6; 6 |
