@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +119,9 @@ class IndexCorruptionIT {
   /** Flips one bit in the first block of each table of the shard's latest snapshot. */
   private static void damageTables(String nodeName) {
     Path snapshots = CLUSTER.getDataDirectory(nodeName).resolve("consensus/group-1/snapshots");
+    // Snapshots share tables through hard links, and an attempt fails if its snapshot is replaced.
+    // A second flip would restore the table.
+    Set<Path> damagedNames = new HashSet<>();
     waitUntil(
         "a snapshot on " + nodeName,
         () -> {
@@ -123,17 +130,20 @@ class IndexCorruptionIT {
                 files.filter(file -> file.toString().matches(".*/snapshot_.*sst")).toList();
             assertThat(tables).isNotEmpty();
             for (Path table : tables) {
-              flipBit(table);
+              if (!damagedNames.contains(table.getFileName())) {
+                flipBit(table);
+                damagedNames.add(table.getFileName());
+              }
             }
           }
         });
   }
 
   private static void flipBit(Path file) throws IOException {
-    try (var access = new RandomAccessFile(file.toFile(), "rw")) {
-      int value = access.read();
-      access.seek(0);
-      access.write(value ^ 1);
+    try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      ByteBuffer firstByte = ByteBuffer.allocate(1);
+      channel.read(firstByte, 0);
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) (firstByte.get(0) ^ 1)}), 0);
     }
   }
 }
