@@ -2,7 +2,7 @@
 
 A model that wrote none of the code ran this check on commit `a572e3d`, and wrote this page. The store
 returned no wrong or stale data, and lost none within its promises. One time limit was missed; see
-[findings](#findings).
+[findings](#findings). A [second check](#second-check) covers the later speed work.
 
 ## Promises
 
@@ -109,4 +109,102 @@ the S3, RPC, storage and client tests, it read the removed lines and their repla
 | `BackpressureTest`, `DrainTest`, `ReadAndCopyTest`, `StorageFormatIT`, the harness | Add cases, three event loops and leak detection | Stricter |
 | `NodeOperationsIT`, `UnitsTest`, `FormUploadTest`, `UploadValidationTest`, `boto3_check.py`, `DeploymentIT` | Follow changed behaviour | No fault limit changed |
 | `StorageFaultIT`, the tests of hedging | No change of limits or assertions | As strict |
+| The rest | New signatures and added cases | As strict |
+
+## Second check
+
+A model that wrote none of the code repeated the check on commit `7968ac4`, after the speed work since
+`0b684a1`. The store returned no wrong or stale data, and lost none. Three writes got their 503 after
+more than 5 s.
+
+| Promise | Result |
+|---|---|
+| P1: an acknowledged upload survives the loss of any two nodes, and a power loss | Held, with eight pairs of lost disks |
+| P2, I4: reads and listings are linearizable, including cached first bytes | Held |
+| A condition is evaluated atomically with its write, also for new keys and across elections | Held in 195,188 conditional writes |
+| A completion has the parts that it names; each key of a batch delete has its own outcome | Held for 5,110 completions and 27,271 deleted keys |
+| P3: no write is acknowledged while the home index is unreachable | Held for 7,567 writes during four cuts and three power losses of home |
+| P3: the 503 comes within 5 s of the last byte | **Missed** by 3 of 29,591 refused writes, by up to 2.7 s. Paused gateways are exempt. |
+| P4: a read fails rather than return wrong bytes, older bytes or a 404 | Held, also for the bytes of 37 interrupted downloads |
+| P5: the backlog drains, and the nearby copies are removed | Held: a minute after the load, both distant regions stored 0 bytes. The rate was not measured. |
+| F2, I2, I3: no late copy or refused write overtakes a later write or delete | Held |
+| A write that gets `SlowDown` has had no effect | Held for 821 puts, deletes and completions |
+| I8: a node may return with an empty or old disk; repair makes `fsck` clean | Held |
+| The cluster resumes by itself after a power loss | Held |
+| F3: a hot prefix is no bottleneck | None of 14,000 uploads per second failed for 25 s |
+| F1, sustained overload, clock skew, flipped bits, failed syncs, a lost region, an MTU of 1,500 bytes | Not checked |
+| Objects above 36 MiB, keys, TLS, node operations, forced resume, rolling upgrade | Not checked |
+
+### Method of the second check
+
+Twenty-two virtual machines with 3 or 4 cores ran one node each, with default settings and four shards:
+nine in `sin`, nine in `usw` and four in `fra`. The first two had enough nodes to code large uploads.
+Round trips were 180, 160 and 140 ms, links carried 400 Mbps, and the MTU was 60,000 bytes. Two more
+machines offered load for 17 minutes:
+
+- `homeward bench record` at 50 steps per second, judged by `homeward check` at the end.
+- A new Python client with its own signer, through all gateways. Each second it started 30 races of
+  conditional puts, deletes and completions on new keys, and 125 uploads of up to 1 MiB. It also ran
+  large and multipart uploads, copies, range reads, paged listings beside batch deletes, and overwrites
+  of popular objects. At the end it read all 196,691 keys back, and listed them from each region.
+- `homeward bench` at 900 new keys and 300 overwrites per second, which verified a sample at once.
+
+The Python verifier searches for a linearization of each key's history. In a trial history, it found
+all 30 injected lost objects, stale reads and missing list entries. Of ten 412 answers that were changed
+to 200, it rejected five. A concurrent put or delete can make such a change legal; the other five were
+not examined.
+
+Faults overlapped. Every 9 s, a seeded schedule picked a shard's leader or a random node to kill or
+pause. The other faults were planned. Six pairs of disks were erased during a power loss of their
+region. The other two pairs stayed away for 40 and 50 s, one of them under a backlog.
+
+| Fault | Count |
+|---|---|
+| SIGKILL of a leader; of a random node | 23; 23 |
+| Pause of 1 to 12 s of a leader; of a random node | 29; 28 |
+| Power loss of one node; of a region; of the cluster | 10; 7; 2 |
+| Empty disk; disk rolled back by six minutes | 16; 2 |
+| Partition of regions, both ways; one way | 2; 2 |
+| Partition of nodes | 3 |
+| A link with 2% loss, duplicates and reordering; a link of 50 Mbps; a region's disks at 300 IOPS | 1 each |
+
+### Findings of the second check
+
+| Client | Operations | Acknowledged writes | Wrong answers |
+|---|---|---|---|
+| `bench record` | 65,795 | 27,641 | 0 |
+| Python | 1,015,855 | 334,190, with 12.9 GB | 0 |
+| `bench` | | 1,377,108 | 0 |
+
+The final `fsck --verify` found all 53,274 replicas intact and none leaked. No process exited by itself.
+
+1. **A completion's 503 can take more than 5 s.** One took 7.7 s while `usw` was cut off, and named a
+   pending repair. Since `089d703`, that answer restarts the deadline, up to twice, which the guarantees
+   do not mention. Another took 6.5 s during a partition within `sin`, and named a silent shard. The
+   same restart would explain it.
+2. **One put of 200 bytes got its 503 after 5.3 s**, while spares replaced two lost voters and its
+   gateway was shedding load. Up to 2 s in the admission queue, and then 3.5 s for the index, would
+   explain it. That cause was not verified.
+3. **Restarted gateways now answer in time.** Within 27 s of a restart without a reachable home, they
+   refused 6,873 writes in under 5 s each. Only a gateway that was paused meanwhile took longer.
+4. **A batch delete gets 200 while home is unreachable**, after 3 s, and reports no key as deleted. That
+   is no acknowledgement, but a client that checks only the status would miss the failure.
+5. Reads of unreachable bytes waited up to 22 s for their 503, which P4 allows.
+
+### Tests changed since the first check
+
+The same model read the changes of existing tests from `0b684a1` to `7968ac4`, and `3c71176`, and ran none
+of them. For unit tests, it read the removed lines and their replacements.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DataLossIT` | Erases an object of 1.3 MB in place of 300 KB, which the journal now restores | As strict: the same fault and assertions |
+| `IndexCorruptionIT` | After a failure, flips each table once, and never recreates a deleted one | As strict. A retry could undo the damage; that this caused the failure is not proven. |
+| `SmallAppendTest.sharesOneAppendAmongConcurrentUploads` | 5,000 uploads per second in place of 2,000, with the same bound | **Weaker**: it allows an append every 0.8 ms, from 2 ms. It follows the deliberate change in `300c699`, and is no fault test. |
+| `UploadTest.releasesRangesOfAbortedAndRejectedUploads` | Aborts after one chunk of 1.5 MiB in place of 2 MiB in smaller chunks | Still exact, but narrower: the abort releases only one chunk. |
+| `BackpressureTest`, `ReadAndCopyTest` | Twice the bytes, for the larger chunks | As strict |
+| `ConnectionMoveTest` | Large uploads spread only when they are concurrent | Follows changed behaviour, with exact assertions |
+| `PacerModelTest` | Utilization 0.97 and a queue of 12 ms at 10 Mbps | Stricter: the bounds that the first check found weakened are back. |
+| `RefusalDeadlineTest`, `StorageFaultIT`, `NodeOperationsIT`, `OldBytesSimulationTest`, `RpcNodeTest` | Add cases under the same bounds | Stricter |
+| The simulation's client | Has a deadline for each request, and only locates a copy's source | As strict |
 | The rest | New signatures and added cases | As strict |
