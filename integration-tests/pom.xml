@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.homeward</groupId>
     <artifactId>homeward</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>homeward-integration-tests</artifactId>
   <description>Tests against the multi-process cluster</description>
@@ -28,6 +28,11 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache-client</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

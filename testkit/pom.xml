@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.homeward</groupId>
     <artifactId>homeward</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>homeward-testkit</artifactId>
   <description>Deterministic scheduler and network for tests</description>
@@ -13,6 +13,11 @@
     <dependency>
       <groupId>io.homeward</groupId>
       <artifactId>homeward-rpc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

@@ -14,8 +14,11 @@ public final class FeatureVersion {
   /** Release 0.2.0. */
   public static final int V2 = 2;
 
+  /** Release 0.3.0. */
+  public static final int V3 = 3;
+
   /** The highest version that this build supports, and the version of a new cluster. */
-  public static final int LATEST = V2;
+  public static final int LATEST = V3;
 
   private FeatureVersion() {}
 

@@ -34,19 +34,19 @@ class FeatureUpgradeTest {
     assertVersionStaysAtOne();
 
     cluster.startNode(LAST_NODE);
-    cluster.waitUntil(() -> cluster.getSnapshot(11).featureVersion() == FeatureVersion.V2, 10);
+    cluster.waitUntil(() -> cluster.getSnapshot(11).featureVersion() == FeatureVersion.V3, 10);
 
-    assertThat(cluster.getSnapshot(11).getMap().getFormatVersion()).isEqualTo(2);
-    assertThat(cluster.formatVersions.values()).hasSize(11).containsOnly(2);
+    assertThat(cluster.getSnapshot(11).getMap().getFormatVersion()).isEqualTo(3);
+    assertThat(cluster.formatVersions.values()).hasSize(11).containsOnly(3);
   }
 
   @Test
   void doesNotWaitForARemovedNode() {
     cluster.scheduler.await(cluster.getNode(1).getTopology().removeNode(LAST_NODE.getId()));
 
-    cluster.waitUntil(() -> cluster.getSnapshot(10).featureVersion() == FeatureVersion.V2, 10);
+    cluster.waitUntil(() -> cluster.getSnapshot(10).featureVersion() == FeatureVersion.V3, 10);
 
-    assertThat(cluster.formatVersions.values()).hasSize(10).containsOnly(2);
+    assertThat(cluster.formatVersions.values()).hasSize(10).containsOnly(3);
   }
 
   @Test
@@ -58,12 +58,12 @@ class FeatureUpgradeTest {
         (_, request) ->
             completedFuture(
                 FeatureResponse.newBuilder()
-                    .setSupportedVersion(request.getPreparedVersion() == 0 ? 2 : 1)
+                    .setSupportedVersion(request.getPreparedVersion() == 0 ? 3 : 2)
                     .build()));
 
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.formatVersions).containsEntry(1, 2);
+    assertThat(cluster.formatVersions).containsEntry(1, 3);
     assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V1);
   }
 
