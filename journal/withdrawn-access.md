@@ -28,8 +28,7 @@ only once every node has it.
 
 ## Limits
 
-- An index node that starts from an old disk and reaches no other index node accepts a key that was
-  revoked later, for queries. Requiring it to catch up first would disable `status` after a power loss
-  that leaves two voters.
-- A forced resume can lose the entry that raised a shard's minimum version. A gateway that is still cut
-  off from every newer map could then use the key again.
+- An index node that starts from an old disk and reaches no gateway or index node with a newer map accepts
+  a key that was revoked later, for queries and `force-resume`. Requiring it to catch up first would disable
+  `status` after a power loss that leaves two voters.
+- A forced resume can lose a withdrawal [until a node that knew of it returns](bug-resume-lost-revocations.md).

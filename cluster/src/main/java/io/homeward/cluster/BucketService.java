@@ -97,7 +97,10 @@ final class BucketService implements BucketClient {
     return updater
         .updateMap(
             map -> {
-              changeBucket(map, name, bucket -> bucket.setPolicyJson(policyJson))
+              changeBucket(
+                      map,
+                      name,
+                      bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion())
                   .setRequiredVersion(map.getVersion());
               return map.getBuckets(getBucketIndex(map, name)).getHomeRegion();
             })

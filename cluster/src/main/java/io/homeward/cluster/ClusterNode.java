@@ -86,7 +86,8 @@ public final class ClusterNode implements AutoCloseable {
     bootId = random.nextLong(1, Long.MAX_VALUE);
     view = new MapGroupClient(copy, client);
     updater = new MapUpdater(view, scheduler, random);
-    versionSurvey = new MapVersionSurvey(copy, view, client);
+    var trust = new MapTrust(environment);
+    versionSurvey = new MapVersionSurvey(copy, view, trust, client);
     health = new HealthBoard(self.getRegion());
     gossip = new MapGossip(self, copy, environment, health, client, server);
     topology = new Topology(view, updater, health);
@@ -104,7 +105,7 @@ public final class ClusterNode implements AutoCloseable {
     mapSearch = new MapSearch(copy, gossip, client, random);
     subscriptions.add(mapSearch.start());
     subscriptions.add(
-        new MapService(self.getId(), copy, new MapTrust(environment), groupHost, groups, scheduler)
+        new MapService(self.getId(), copy, trust, versionSurvey, groupHost, groups, scheduler)
             .start(server));
     subscriptions.add(
         new Heartbeats(self, copy, gossip, client, health).start(server, this::createReport));
@@ -161,6 +162,7 @@ public final class ClusterNode implements AutoCloseable {
               if (announcer.isEntryOutdated()) {
                 tasks.startUnlessRunning("announce this node", announcer::announceSelf);
               }
+              tasks.startUnlessRunning("report an abandoned map", view::reportAbandonedMap);
               groups.confirmNewShards();
               groups.reconcileLedGroups();
               balancer.balanceLeaders();

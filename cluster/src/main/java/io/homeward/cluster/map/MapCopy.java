@@ -35,6 +35,7 @@ public final class MapCopy implements PeerDirectory {
   private volatile ClusterSnapshot snapshot;
   private volatile long historyId;
   private volatile @Nullable ClusterMap foundingMap;
+  private @Nullable ClusterMap abandonedMap;
 
   /**
    * Starts from the stored map, or else from {@code initialMap}, without its keys and buckets: they
@@ -75,6 +76,16 @@ public final class MapCopy implements PeerDirectory {
     return isFounded() ? Optional.empty() : Optional.ofNullable(foundingMap);
   }
 
+  /** Returns a former copy whose withdrawals a resume has lost, if the leader can verify it. */
+  synchronized Optional<ClusterMap> findAbandonedMap() {
+    if (abandonedMap != null
+        && MapResumes.findAbandoningResume(snapshot.getMap(), abandonedMap.getVersion())
+            .isEmpty()) {
+      abandonedMap = null;
+    }
+    return Optional.ofNullable(abandonedMap).filter(ClusterMap::hasSignature);
+  }
+
   /** Returns false, and changes nothing, if this node has another history. */
   public synchronized boolean prepareFounding(long newHistoryId, AccessKey adminKey) {
     if (!bindToHistory(newHistoryId)) {
@@ -94,6 +105,9 @@ public final class MapCopy implements PeerDirectory {
       checkCompatibility(map);
       if (!bindToHistory(map.getHistoryId())) {
         return snapshot;
+      }
+      if (MapResumes.findAbandoningResume(map, snapshot.getVersion()).isPresent()) {
+        abandonedMap = snapshot.getMap();
       }
       snapshot = new ClusterSnapshot(map);
       store.saveMap(map);

@@ -63,6 +63,13 @@ public final class MapGroupClient implements ClusterView {
     return targetNodeId;
   }
 
+  /** Sends the leader this node's copy from before a resume, if that had lost commits. */
+  public CompletableFuture<?> reportAbandonedMap() {
+    return copy.findAbandonedMap()
+        .map(map -> sendRequest(MapRequest.newBuilder().setAbandonedMap(map)))
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
+  }
+
   /** Proposes {@code replacement}, and returns a snapshot from after it was applied or rejected. */
   CompletableFuture<ClusterSnapshot> replaceMap(MapReplacement replacement) {
     return sendRequest(MapRequest.newBuilder().setReplacement(replacement));

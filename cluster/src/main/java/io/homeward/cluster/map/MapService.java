@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.GroupRegistry;
 import io.homeward.cluster.InitialMap;
 import io.homeward.cluster.access.MapAccess;
@@ -13,13 +14,16 @@ import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
+import io.homeward.protocol.cluster.MapResume;
 import io.homeward.rpc.RpcServer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,25 +34,31 @@ public final class MapService {
       MapStateMachine stateMachine,
       Cancellable registration) {}
 
+  private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(100);
+
   private final int nodeId;
   private final MapCopy copy;
   private final MapTrust trust;
+  private final MapVersionSurvey survey;
   private final GroupHost host;
   private final GroupRegistry registry;
   private final Scheduler scheduler;
   private @Nullable Replica replica;
   private boolean isDestroying;
+  private boolean isRecovering;
 
   public MapService(
       int nodeId,
       MapCopy copy,
       MapTrust trust,
+      MapVersionSurvey survey,
       GroupHost host,
       GroupRegistry registry,
       Scheduler scheduler) {
     this.nodeId = nodeId;
     this.copy = copy;
     this.trust = trust;
+    this.survey = survey;
     this.host = host;
     this.registry = registry;
     this.scheduler = scheduler;
@@ -70,6 +80,8 @@ public final class MapService {
           host.openGroup(
               GroupRegistry.createOptions(MAP_GROUP_ID, placement), scheduler, stateMachine);
       replica = new Replica(group, stateMachine, registry.register(MAP_GROUP_ID, scheduler, group));
+      Replica opened = replica;
+      group.addLeadershipListener(_ -> recoverFromResume(opened));
     } else if (!isHost && replica != null) {
       Replica former = replica;
       replica = null;
@@ -97,12 +109,80 @@ public final class MapService {
               .setLeaderNodeId(current.group().getLeadership().leaderNodeId())
               .build());
     }
+    if (needsRecovery(current)) {
+      recoverFromResume(current);
+      return completedFuture(MapResponse.newBuilder().setLeaderNodeId(nodeId).build());
+    }
     proposeNewerCopy(current);
     CompletableFuture<ClusterMap> result =
         request.hasReplacement()
             ? replaceIfPermitted(current, sourceNodeId, request.getReplacement())
             : readMap(current);
+    if (request.hasAbandonedMap()) {
+      result =
+          result.thenCompose(
+              map -> repeatWithdrawals(current, map, sourceNodeId, request.getAbandonedMap()));
+    }
     return result.thenApply(map -> createResponse(map, sourceNodeId, request.getKnownVersion()));
+  }
+
+  private boolean needsRecovery(Replica current) {
+    Leadership leadership = current.group().getLeadership();
+    return leadership.isLeader()
+        && copy.isFounded()
+        && copy.getSnapshot().featureVersion() >= FeatureVersion.V3
+        && !MapResumes.followsResume(current.stateMachine().getMap(), leadership.term());
+  }
+
+  /**
+   * Continues from the newest copy on any reachable node, under a version that no copy on the other
+   * nodes can exceed. The leader serves nothing before that.
+   */
+  private void recoverFromResume(Replica current) {
+    if (isRecovering || !needsRecovery(current)) {
+      return;
+    }
+    isRecovering = true;
+    long term = current.group().getLeadership().term();
+    survey
+        .installNewestCopy()
+        .thenCompose(
+            _ -> {
+              if (current.group().getLeadership().term() != term) {
+                return completedFuture(null);
+              }
+              ClusterMap first =
+                  MapResumes.createFirstMap(
+                      current.stateMachine().getMap(),
+                      copy.getSnapshot().getMap(),
+                      term,
+                      scheduler.getEpochMillis());
+              return proposeSigned(current, MapReplacement.newBuilder().setMap(first));
+            })
+        .whenComplete(
+            (_, _) -> {
+              isRecovering = false;
+              scheduler.schedule(RECOVERY_RETRY_DELAY, () -> recoverFromResume(current));
+            });
+  }
+
+  private CompletableFuture<ClusterMap> repeatWithdrawals(
+      Replica current, ClusterMap map, int sourceNodeId, ClusterMap abandoned) {
+    MapResume resume = MapResumes.findAbandoningResume(map, abandoned.getVersion()).orElse(null);
+    if (resume == null) {
+      return completedFuture(map);
+    }
+    checkArgument(
+        abandoned.getHistoryId() == map.getHistoryId()
+            && trust.isAuthentic(
+                new ClusterSnapshot(map), new ClusterSnapshot(abandoned), sourceNodeId),
+        "The abandoned map from nodeId=%s is not authentic",
+        sourceNodeId);
+    return proposeSigned(
+        current,
+        MapReplacement.newBuilder()
+            .setExpectedVersion(map.getVersion())
+            .setMap(MapResumes.repeatWithdrawals(map, resume, abandoned)));
   }
 
   /** Judges the change against the map that it expects, which is the only one it can replace. */
@@ -136,7 +216,7 @@ public final class MapService {
 
   /**
    * This node's copy is ahead of its group only before the founding map is logged, or after a
-   * forced resume has lost changes. Logging the copy handles both.
+   * resume below feature version 3 has lost changes. Logging the copy handles both.
    */
   private void proposeNewerCopy(Replica current) {
     ClusterMap map = copy.findFoundingMap().orElseGet(() -> copy.getSnapshot().getMap());

@@ -1,23 +1,30 @@
 package io.homeward.cluster.map;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Asks nodes for the versions of their map copies, which needs no leader. The withdrawal of an
@@ -27,15 +34,19 @@ import java.util.concurrent.CompletableFuture;
 public final class MapVersionSurvey {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
+  private static final CallOptions COPY_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(5));
 
   /** How long the map's leader has before the index nodes are asked as well. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
 
   private final MapCopy copy;
   private final ClusterView view;
+  private final MapTrust trust;
   private final RpcClient client;
 
-  public MapVersionSurvey(MapCopy copy, ClusterView view, RpcClient client) {
+  public MapVersionSurvey(MapCopy copy, ClusterView view, MapTrust trust, RpcClient client) {
+    this.trust = trust;
     this.copy = copy;
     this.view = view;
     this.client = client;
@@ -81,22 +92,61 @@ public final class MapVersionSurvey {
                     .toList());
   }
 
-  private CompletableFuture<ClusterSnapshot> fetchNewestCopy() {
-    return collectVersions(copy.getSnapshot().getIndexNodes())
-        .thenApply(
-            versions ->
-                versions.entrySet().stream().max(Map.Entry.comparingByValue()).orElseThrow())
+  /**
+   * Installs the newest authentic copy that any node has, since the index nodes may have old disks.
+   * Returns the nodes that answered, except those whose newer copy did not arrive. Never fails.
+   */
+  CompletableFuture<List<Node>> installNewestCopy() {
+    List<Node> nodes = copy.getSnapshot().getNodes();
+    return collectVersions(nodes)
         .thenCompose(
-            newest ->
-                newest.getValue() <= copy.getSnapshot().getVersion()
-                    ? completedFuture(copy.getSnapshot())
-                    : client
-                        .call(
-                            newest.getKey(),
-                            ClusterMethods.GET_MAP_COPY,
-                            MapCopyRequest.getDefaultInstance(),
-                            OPTIONS)
-                        .thenApply(copy::installMap));
+            versions -> {
+              Queue<Integer> nodeIds =
+                  versions.keySet().stream()
+                      .sorted(Comparator.<Integer, Long>comparing(versions::get).reversed())
+                      .collect(Collectors.toCollection(ArrayDeque::new));
+              return fetchNewerCopies(nodeIds, versions)
+                  .thenApply(
+                      _ ->
+                          nodes.stream()
+                              .filter(node -> versions.containsKey(node.getId()))
+                              .toList());
+            });
+  }
+
+  /** Asks {@code nodeIds} in order, and removes from {@code versions} each whose transfer fails. */
+  private CompletableFuture<Void> fetchNewerCopies(
+      Queue<Integer> nodeIds, Map<Integer, Long> versions) {
+    Integer nodeId = nodeIds.poll();
+    if (nodeId == null || versions.getOrDefault(nodeId, 0L) <= copy.getSnapshot().getVersion()) {
+      return completedFuture(null);
+    }
+    return client
+        .call(
+            nodeId, ClusterMethods.GET_MAP_COPY, MapCopyRequest.getDefaultInstance(), COPY_OPTIONS)
+        .thenAccept(
+            map -> {
+              if (trust.isAuthentic(copy.getSnapshot(), new ClusterSnapshot(map), nodeId)) {
+                copy.installMap(map);
+              }
+            })
+        .exceptionally(
+            _ -> {
+              versions.remove(nodeId);
+              return null;
+            })
+        .thenCompose(_ -> fetchNewerCopies(nodeIds, versions));
+  }
+
+  private CompletableFuture<ClusterSnapshot> fetchNewestCopy() {
+    return installNewestCopy()
+        .thenApply(
+            nodes -> {
+              checkState(
+                  nodes.stream().anyMatch(node -> node.getRolesList().contains(Role.ROLE_INDEX)),
+                  "No index node answered");
+              return copy.getSnapshot();
+            });
   }
 
   /** Returns the version of each node that answers, by node id. */

@@ -1,0 +1,164 @@
+package io.homeward.cluster;
+
+import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.ClusterMap;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The map group resumes from old disks, while the other region has a copy with the lost changes.
+ */
+class MapResumeTest {
+  private static final List<Integer> HOME_NODE_IDS = List.of(1, 2, 3, 4, 5);
+  private static final int EDGE_NODE_ID = 10;
+
+  private record Backup(int commitCount, ClusterMap map) {}
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(TestMaps.createMap(5, 2, "sin", "usw"), 1);
+
+  @ParameterizedTest(name = "isForced={0}")
+  @ValueSource(booleans = {true, false})
+  void aReturningCopyUndoesNoChangeFromAfterTheResume(boolean isForced) {
+    String keyId = createKey();
+    Backup backup = createBackup();
+    // The lost commits include a resume from the same state.
+    resumeFrom(backup, isForced);
+    for (int count = 0; count < 30; count++) {
+      createKey();
+    }
+    isolateEdge();
+    resumeFrom(backup, isForced);
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("after", ""));
+    revokeKey(keyId);
+
+    healNetwork();
+
+    for (int nodeId : List.of(1, EDGE_NODE_ID)) {
+      assertThat(cluster.getSnapshot(nodeId).findBucket("after")).isPresent();
+      assertThat(cluster.getSnapshot(nodeId).findAccessKey(keyId)).isEmpty();
+    }
+  }
+
+  @Test
+  void shardsRefuseMapsFromBeforeAForcedResume() {
+    Backup backup = createBackup();
+    createKey();
+    isolateEdge();
+
+    resumeFrom(backup, true);
+
+    assertThat(cluster.shards.minimumVersions.values())
+        .hasSize(2)
+        .allMatch(version -> version > cluster.getSnapshot(EDGE_NODE_ID).getVersion());
+  }
+
+  @Test
+  void aKeyThatOnlyAGatewayKnowsAsRevokedIsNotConfirmed() {
+    String keyId = createKey();
+    Backup backup = createBackup();
+    revokeKey(keyId);
+    isolateEdge();
+    cluster.consensus.setAvailable(MAP_GROUP_ID, false);
+    resumeFrom(backup, true);
+    cluster.network.heal();
+    // Node 5 is no hub, so gossip does not bring it the other region's copy.
+    for (int hubNodeId : List.of(1, 2, 6, 7)) {
+      for (int nodeId = 1; nodeId <= EDGE_NODE_ID; nodeId++) {
+        if (HOME_NODE_IDS.contains(hubNodeId) != HOME_NODE_IDS.contains(nodeId)) {
+          cluster.network.block(hubNodeId, nodeId);
+        }
+      }
+    }
+
+    var confirmed = cluster.getNode(5).getVersionSurvey().confirmSnapshot();
+
+    assertThat(cluster.scheduler.await(confirmed).findAccessKey(keyId)).isEmpty();
+  }
+
+  @Test
+  void continuesFromTheNewestReachableCopy() {
+    Backup backup = createBackup();
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("before", ""));
+    runGossip();
+
+    resumeFrom(backup, true);
+
+    assertThat(cluster.getSnapshot(1).findBucket("before")).isPresent();
+  }
+
+  @ParameterizedTest(name = "setsPolicyAfterResume={0}")
+  @ValueSource(booleans = {true, false})
+  void aReturningCopyRepeatsLostWithdrawals(boolean setsPolicyAfterResume) {
+    String revokedKeyId = createKey();
+    String rotatedKeyId = createKey();
+    setPolicy("public");
+    Backup backup = createBackup();
+    revokeKey(revokedKeyId);
+    cluster.scheduler.await(cluster.getAccessKeys(1).rotateKey(rotatedKeyId, Duration.ofHours(1)));
+    setPolicy("");
+    isolateEdge();
+    resumeFrom(backup, true);
+    String laterKeyId = createKey();
+    if (setsPolicyAfterResume) {
+      setPolicy("public");
+    }
+    resumeFrom(createBackup(), false);
+
+    healNetwork();
+
+    ClusterSnapshot snapshot = cluster.getSnapshot(1);
+    assertThat(snapshot.findAccessKey(revokedKeyId)).isEmpty();
+    assertThat(snapshot.findAccessKey(rotatedKeyId).orElseThrow().getRevokeAtMillis()).isPositive();
+    assertThat(snapshot.findAccessKey(laterKeyId)).isPresent();
+    assertThat(snapshot.findBucket(TestMaps.BUCKET_NAME).orElseThrow().getPolicyJson())
+        .isEqualTo(setsPolicyAfterResume ? "public" : "");
+  }
+
+  private String createKey() {
+    var template = AccessKey.newBuilder().setIsAdmin(true).build();
+    return cluster.scheduler.await(cluster.getAccessKeys(1).createKey(template)).getId();
+  }
+
+  private void revokeKey(String keyId) {
+    cluster.scheduler.await(cluster.getAccessKeys(1).revokeKey(keyId));
+  }
+
+  private void setPolicy(String policyJson) {
+    cluster.scheduler.await(cluster.getBuckets(1).setPolicy(TestMaps.BUCKET_NAME, policyJson));
+  }
+
+  private Backup createBackup() {
+    runGossip();
+    return new Backup(
+        cluster.consensus.getCommitCount(MAP_GROUP_ID), cluster.getSnapshot(1).getMap());
+  }
+
+  private void resumeFrom(Backup backup, boolean isForced) {
+    HOME_NODE_IDS.forEach(cluster::killNode);
+    cluster.consensus.resumeGroup(MAP_GROUP_ID, backup.commitCount(), isForced);
+    HOME_NODE_IDS.forEach(nodeId -> cluster.restartNodeWithMap(nodeId, backup.map()));
+    runGossip();
+  }
+
+  private void isolateEdge() {
+    runGossip();
+    cluster.isolateRegion("usw");
+  }
+
+  private void healNetwork() {
+    cluster.network.heal();
+    runGossip();
+  }
+
+  private void runGossip() {
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+  }
+}
