@@ -4,7 +4,7 @@
 
 export_client_environment() {
   local cluster_file=${cluster_directory:?}/cluster.json
-  PATH=${root:?}/client-tests/.tools/bin:$PATH
+  PATH=${root:?}/client-tests/.tools/bin:$PATH:/usr/sbin
   UPLOAD_ENDPOINT=$(jq --raw-output '.regions.usw.endpoints[0]' "$cluster_file")
   READ_ENDPOINT=$(jq --raw-output '.regions.fra.endpoints[0]' "$cluster_file")
   AWS_ACCESS_KEY_ID=$(jq --raw-output .access_key "$cluster_file")

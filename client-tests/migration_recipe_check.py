@@ -1,0 +1,100 @@
+"""Runs the blocks of docs/migration.md between two buckets. Takes an empty directory."""
+
+import io
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+from recipes import MIB, ROOT, create_client, read_code_blocks
+
+ENDPOINT = os.environ["UPLOAD_ENDPOINT"]
+DIRECTORY = Path(sys.argv[1])
+OLD_BUCKET, NEW_BUCKET = "old-clips", "new-clips"
+SYNC_COMMAND, CHECK_COMMAND = read_code_blocks("migration.md", "console")
+# Keys that a tool for files would merge, skip or rename.
+UNUSUAL_KEYS = ["caf\u00e9", "cafe\u0301", "a/./b", "./c", "d/../e", "f//g", "h/", "i +%\n"]
+HEADERS = {
+    "CacheControl": "no-cache",
+    "ContentDisposition": "inline",
+    "ContentEncoding": "gzip",
+    "ContentLanguage": "en",
+    "ContentType": "text/plain",
+    "Expires": "Tue, 01 Jan 2030 00:00:00 GMT",
+    "Metadata": {"creator": "1"},
+}
+CLIENT = create_client(ENDPOINT)
+
+
+def write_profiles() -> None:
+    (text,) = read_code_blocks("migration.md", "ini")
+    for placeholder, value in {
+        "https://old.example.com": ENDPOINT,
+        "https://sin.example.com": ENDPOINT,
+        "key_id = ...": f"key_id = {os.environ['AWS_ACCESS_KEY_ID']}",
+        "access_key = ...": f"access_key = {os.environ['AWS_SECRET_ACCESS_KEY']}",
+    }.items():
+        assert placeholder in text, placeholder
+        text = text.replace(placeholder, value)
+    (DIRECTORY / "config").write_text(text)
+
+
+def assert_command(command: str, exit_code: int, reported_keys: list[str]) -> None:
+    environment = os.environ | {"AWS_CONFIG_FILE": str(DIRECTORY / "config")}
+    del environment["AWS_ENDPOINT_URL"]
+    result = subprocess.run(
+        command, shell=True, cwd=DIRECTORY, env=environment, stdout=subprocess.PIPE, text=True
+    )
+    assert result.returncode == exit_code, result
+    actual_keys = [line.split(": ")[0] for line in result.stdout.splitlines()[:-1]]
+    assert sorted(actual_keys) == sorted(map(ascii, reported_keys)), result
+
+
+def read_bucket(bucket: str) -> dict[str, Any]:
+    objects = {}
+    for entry in CLIENT.list_objects_v2(Bucket=bucket)["Contents"]:
+        response = CLIENT.get_object(Bucket=bucket, Key=entry["Key"])
+        objects[entry["Key"]] = [response["Body"].read(), *map(response.get, HEADERS)]
+    return objects
+
+
+def put_multipart_object() -> None:
+    CLIENT.upload_fileobj(io.BytesIO(os.urandom(9 * MIB)), OLD_BUCKET, "multipart")
+
+
+def main() -> None:
+    write_profiles()
+    (DIRECTORY / "examples").symlink_to(ROOT / "examples")
+    for bucket in (OLD_BUCKET, NEW_BUCKET):
+        CLIENT.create_bucket(Bucket=bucket)
+    keys = [*UNUSUAL_KEYS, "retyped", "deleted"]
+    for key in keys:
+        CLIENT.put_object(Bucket=OLD_BUCKET, Key=key, Body=os.urandom(1000), **HEADERS)
+    put_multipart_object()
+    assert_command(CHECK_COMMAND, 1, [*keys, "multipart"])
+    assert_command(SYNC_COMMAND, 0, [*keys, "multipart"])
+
+    put_multipart_object()
+    CLIENT.delete_object(Bucket=OLD_BUCKET, Key="deleted")
+    CLIENT.copy_object(
+        Bucket=OLD_BUCKET,
+        Key="retyped",
+        CopySource=f"{OLD_BUCKET}/retyped",
+        MetadataDirective="REPLACE",
+        ContentType="video/mp4",
+    )
+    assert_command(SYNC_COMMAND, 0, ["multipart", "deleted", "retyped"])
+    assert read_bucket(NEW_BUCKET) == read_bucket(OLD_BUCKET)
+    assert_command(CHECK_COMMAND, 0, [])
+
+    content = CLIENT.get_object(Bucket=OLD_BUCKET, Key="retyped")["Body"].read()
+    CLIENT.put_object(Bucket=NEW_BUCKET, Key="retyped", Body=content, ContentType="image/png")
+    for key in ("a/./b", "extra"):
+        CLIENT.put_object(Bucket=NEW_BUCKET, Key=key, Body=os.urandom(1000), **HEADERS)
+    assert_command(CHECK_COMMAND, 1, ["retyped", "a/./b", "extra"])
+    assert_command(SYNC_COMMAND, 1, ["retyped", "a/./b", "extra"])
+    assert_command(CHECK_COMMAND, 1, ["extra"])
+
+
+main()

@@ -1,0 +1,189 @@
+"""Copies a bucket from another S3 store to Homeward, or compares the two. See docs/migration.md.
+
+Keys are opaque strings, never paths. The stores are the AWS profiles "old" and "homeward".
+"""
+
+import argparse
+import hashlib
+import json
+import math
+import sqlite3
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any
+
+import boto3
+from boto3.s3.transfer import TransferConfig
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+THREAD_COUNT = 32
+BATCH_SIZE = 1000
+MIN_PART_SIZE = 8 << 20
+MAX_PART_COUNT = 10_000
+METADATA_FIELDS = (
+    "CacheControl",
+    "ContentDisposition",
+    "ContentEncoding",
+    "ContentLanguage",
+    "ContentType",
+    "Expires",
+    "Metadata",
+)
+
+
+class Bucket:
+    def __init__(self, profile_name: str, name: str) -> None:
+        config = Config(max_pool_connections=THREAD_COUNT, retries={"mode": "standard"})
+        self.client = boto3.Session(profile_name=profile_name).client("s3", config=config)
+        self.name = name
+
+    def list_keys(self) -> Iterator[str]:
+        for page in self.client.get_paginator("list_objects_v2").paginate(Bucket=self.name):
+            yield from (entry["Key"] for entry in page.get("Contents", []))
+
+    def head_object(self, key: str) -> dict[str, Any]:
+        return dict(self.client.head_object(Bucket=self.name, Key=key))
+
+    def digest_object(self, key: str) -> dict[str, Any]:
+        """Returns the object's metadata and the hash of its bytes."""
+        response = self.client.get_object(Bucket=self.name, Key=key)
+        digest = hashlib.sha256()
+        for chunk in response["Body"].iter_chunks(1 << 20):
+            digest.update(chunk)
+        return select_metadata(response) | {"SHA256": digest.hexdigest()}
+
+
+@dataclass(frozen=True)
+class Entry:
+    """A listed key. `fingerprint` identifies both objects as they were at the last copy."""
+
+    key: str
+    is_in_source: bool
+    is_in_target: bool
+    fingerprint: str | None
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """`fingerprint` replaces that of the entry."""
+
+    fingerprint: str | None
+    message: str | None = None
+    is_failure: bool = False
+
+
+Action = Callable[[Bucket, Bucket, Entry], Outcome]
+
+
+def select_metadata(response: dict[str, Any]) -> dict[str, Any]:
+    return {name: response[name] for name in METADATA_FIELDS if response.get(name)}
+
+
+def compute_fingerprint(*responses: dict[str, Any]) -> str:
+    versions = [
+        [each["ETag"], each["ContentLength"], each["LastModified"], select_metadata(each)]
+        for each in responses
+    ]
+    return hashlib.sha256(json.dumps(versions, default=str, sort_keys=True).encode()).hexdigest()
+
+
+def sync_object(source: Bucket, target: Bucket, entry: Entry) -> Outcome:
+    key = entry.key
+    if not entry.is_in_source:
+        if entry.fingerprint is None:
+            return Outcome(None, "only in Homeward, and not a recorded copy", is_failure=True)
+        target.client.delete_object(Bucket=target.name, Key=key)
+        return Outcome(None, "deleted")
+    if entry.is_in_target and entry.fingerprint == compute_fingerprint(
+        source.head_object(key), target.head_object(key)
+    ):
+        return Outcome(entry.fingerprint)
+    response = source.client.get_object(Bucket=source.name, Key=key)
+    part_size = max(MIN_PART_SIZE, math.ceil(response["ContentLength"] / MAX_PART_COUNT))
+    with closing(response["Body"]) as body:
+        target.client.upload_fileobj(
+            body,
+            target.name,
+            key,
+            ExtraArgs=select_metadata(response),
+            Config=TransferConfig(multipart_chunksize=part_size, use_threads=False),
+        )
+    return Outcome(compute_fingerprint(response, target.head_object(key)), "copied")
+
+
+def check_object(source: Bucket, target: Bucket, entry: Entry) -> Outcome:
+    if not (entry.is_in_source and entry.is_in_target):
+        message = "missing in Homeward" if entry.is_in_source else "only in Homeward"
+        return Outcome(entry.fingerprint, message, is_failure=True)
+    expected, actual = source.digest_object(entry.key), target.digest_object(entry.key)
+    if expected == actual:
+        return Outcome(entry.fingerprint)
+    names = [name for name in expected | actual if expected.get(name) != actual.get(name)]
+    # Without a fingerprint, the next sync copies the object.
+    return Outcome(None, f"differs in {', '.join(names)}", is_failure=True)
+
+
+def list_entries(
+    source: Bucket, target: Bucket, database: sqlite3.Connection
+) -> Iterator[list[Entry]]:
+    """Joins the two listings on disk, because they may not fit in memory."""
+    database.execute("CREATE TEMP TABLE listings (key TEXT, is_source INTEGER)")
+    for bucket in (source, target):
+        rows = ((key, bucket is source) for key in bucket.list_keys())
+        database.executemany("INSERT INTO listings VALUES (?, ?)", rows)
+    database.execute(
+        "CREATE TEMP TABLE entries AS SELECT key, max(is_source), max(NOT is_source), fingerprint"
+        " FROM listings LEFT JOIN copies USING (key) GROUP BY key"
+    )
+    cursor = database.execute("SELECT * FROM entries")
+    while batch := cursor.fetchmany(BATCH_SIZE):
+        yield [Entry(*row) for row in batch]
+
+
+def apply_action(
+    action: Action, source: Bucket, target: Bucket, database: sqlite3.Connection
+) -> bool:
+    """Returns whether `action` succeeded for every key of either bucket."""
+
+    def process_entry(entry: Entry) -> Outcome:
+        try:
+            return action(source, target, entry)
+        except (BotoCoreError, ClientError) as error:
+            return Outcome(entry.fingerprint, str(error), is_failure=True)
+
+    database.execute("CREATE TABLE IF NOT EXISTS copies (key TEXT PRIMARY KEY, fingerprint TEXT)")
+    key_count = failure_count = 0
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        for batch in list_entries(source, target, database):
+            for entry, outcome in zip(batch, executor.map(process_entry, batch), strict=True):
+                if outcome.fingerprint != entry.fingerprint:
+                    row = (entry.key, outcome.fingerprint)
+                    database.execute("REPLACE INTO copies VALUES (?, ?)", row)
+                if outcome.message:
+                    print(f"{entry.key!a}: {outcome.message}")
+                key_count += 1
+                failure_count += outcome.is_failure
+            database.commit()
+    print(f"key_count={key_count} failure_count={failure_count}")
+    return failure_count == 0
+
+
+def main() -> int:
+    actions: dict[str, Action] = {"sync": sync_object, "check": check_object}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("action", choices=actions)
+    parser.add_argument("old_bucket")
+    parser.add_argument("homeward_bucket")
+    arguments = parser.parse_args()
+    source = Bucket("old", arguments.old_bucket)
+    target = Bucket("homeward", arguments.homeward_bucket)
+    with closing(sqlite3.connect(f"migration_{source.name}_{target.name}.sqlite")) as database:
+        return 0 if apply_action(actions[arguments.action], source, target, database) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
