@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One gateway in {@code usw}, with real storage nodes and a fake index, in virtual time. Nodes 1 to
@@ -119,10 +120,14 @@ final class GatewayFixture {
   }
 
   BucketAccess getAccess() {
+    return getAccess(() -> true);
+  }
+
+  BucketAccess getAccess(BooleanSupplier isClientConnected) {
     return new BucketAccess(
         view.getSnapshot().getBuckets().getFirst(),
         TestMaps.ADMIN_KEY,
-        new RequestDeadline(processes.get(GATEWAY_NODE_ID)));
+        new RequestDeadline(processes.get(GATEWAY_NODE_ID), isClientConnected));
   }
 
   byte[] createContent(int length) {

@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +147,29 @@ class ReadAndCopyTest {
     assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(expected));
     assertThat(fixture.locateFirstExtent("copy").getRegion()).isEqualTo("sin");
     assertThat(fixture.getObject("copy")).isEqualTo(expected);
+    fixture.assertNoByteIsLeaked();
+  }
+
+  @Test
+  void abortsCopyWhoseClientHasDisconnected() {
+    putObjectAtHome();
+    var isConnected = new AtomicBoolean(true);
+
+    try (ObjectReader source = fixture.openObject("key", new ByteSelection.All())) {
+      var copy =
+          fixture.gateway.copyObject(
+              source,
+              fixture.getAccess(isConnected::get),
+              "copy",
+              ObjectMetadata.getDefaultInstance(),
+              ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE,
+              WriteCondition.getDefaultInstance());
+      fixture.scheduler.runFor(FakeCatalog.ROUND_TRIP_TIME.dividedBy(2));
+      isConnected.set(false);
+
+      assertThat(fixture.awaitFailure(copy)).isEqualTo(Reason.CLIENT_DISCONNECTED);
+    }
+    assertThat(fixture.index.objects).containsOnlyKeys("key");
     fixture.assertNoByteIsLeaked();
   }
 

@@ -8,6 +8,7 @@ import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_PRECONDITION_F
 import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_VERSION_CHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentIds;
 import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.protocol.index.DeleteObject;
@@ -78,6 +79,35 @@ class ObjectOperationsTest {
     cluster.assertStatus(loser.answer(), INDEX_STATUS_PRECONDITION_FAILED);
     assertThat(scheduler.await(winner.resolution())).isEqualTo(Resolution.ACCEPTED);
     assertThat(client.countOwnedBytes()).isEqualTo("winner".length());
+  }
+
+  @Test
+  void requiredVersionDetectsOverwriteWithSameEtag() {
+    var first =
+        WriteCondition.newBuilder().setRequiredVersion(client.put("key", "same").getVersion());
+    var second =
+        WriteCondition.newBuilder().setRequiredVersion(client.put("key", "same").getVersion());
+
+    cluster.assertStatus(
+        client.startPut(client.createPut("key", "x").setCondition(first)).answer(),
+        INDEX_STATUS_PRECONDITION_FAILED);
+    cluster.assertStatus(
+        client.startPut(client.createPut("missing", "x").setCondition(second)).answer(),
+        INDEX_STATUS_NO_SUCH_KEY);
+    scheduler.await(client.startPut(client.createPut("key", "x").setCondition(second)).answer());
+    assertThat(client.getMd5("key")).isEqualTo(hash("x"));
+  }
+
+  @Test
+  void omitsRequiredVersionThatOlderReplicasWouldIgnore() {
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+    var condition =
+        matchEtagOf("same").toBuilder().setRequiredVersion(client.put("key", "same").getVersion());
+    client.put("key", "same");
+
+    scheduler.await(client.startPut(client.createPut("key", "x").setCondition(condition)).answer());
+
+    assertThat(client.getMd5("key")).isEqualTo(hash("x"));
   }
 
   @Test

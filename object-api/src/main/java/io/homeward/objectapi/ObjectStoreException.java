@@ -23,6 +23,8 @@ public final class ObjectStoreException extends RuntimeException {
     INVALID_REQUEST,
     /** The access key was revoked, or the policy changed, after the request was authorized. */
     ACCESS_WITHDRAWN,
+    /** The client closed its connection before the write was sent to the index. */
+    CLIENT_DISCONNECTED,
     /** Disks or buffers are full. Retryable. */
     SLOW_DOWN,
     /** Like {@code SLOW_DOWN}, but refusals take the CPU, so the answer should be delayed. */

@@ -6,6 +6,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The deadline that all of a request's waits for its home region share (P3): for the cluster map, a
@@ -21,6 +22,7 @@ public final class RequestDeadline {
   private static final long MAX_GAP_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Scheduler scheduler;
+  private final BooleanSupplier isClientConnected;
 
   /** The earliest time at which the client may have sent its last byte. */
   private long lastByteNanos;
@@ -30,11 +32,28 @@ public final class RequestDeadline {
   private long deadlineNanos;
   private boolean isRunning;
 
-  /** Call it when the request's headers arrive. */
+  /** Creates the deadline of a request whose client cannot disconnect. */
   public RequestDeadline(Scheduler scheduler) {
+    this(scheduler, () -> true);
+  }
+
+  /** Call it when the request's headers arrive. */
+  public RequestDeadline(Scheduler scheduler, BooleanSupplier isClientConnected) {
     this.scheduler = scheduler;
+    this.isClientConnected = isClientConnected;
     lastByteNanos = scheduler.getNanoTime();
     resumedNanos = lastByteNanos;
+  }
+
+  /**
+   * Throws {@code CLIENT_DISCONNECTED} if the client has closed its connection. A write must not
+   * start then, because it could replace the client's next write.
+   */
+  public void checkClientConnected() {
+    if (!isClientConnected.getAsBoolean()) {
+      throw new ObjectStoreException(
+          Reason.CLIENT_DISCONNECTED, "The client closed the connection.");
+    }
   }
 
   /** Records the start of a wait for home, and returns the time by which it must end. */

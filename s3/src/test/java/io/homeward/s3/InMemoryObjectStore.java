@@ -70,12 +70,15 @@ final class InMemoryObjectStore implements ObjectStore {
   final AtomicLong readByteCount = new AtomicLong();
   volatile CompletableFuture<Void> admission = completedFuture(null);
   volatile CompletableFuture<Void> writeReadiness = completedFuture(null);
+  volatile Function<BucketAccess, CompletableFuture<Void>> beforeCopyCommit =
+      _ -> completedFuture(null);
   volatile long unreadableOffset = Long.MAX_VALUE;
   volatile UploadCompletion lastCompletion;
 
   /** False for an index at feature version 1. */
   volatile boolean appendsUploadIdSuffix = true;
 
+  private final AtomicLong lastVersion = new AtomicLong();
   private final Map<String, UploadInfo> uploads = new ConcurrentHashMap<>();
   private final NavigableMap<Integer, Content> parts = new ConcurrentSkipListMap<>();
 
@@ -188,8 +191,20 @@ final class InMemoryObjectStore implements ObjectStore {
       ObjectMetadata metadata,
       ChecksumAlgorithm checksumAlgorithm,
       WriteCondition condition) {
-    return completedFuture(
-        storeObject(key, digest(((Reader) source).selected, checksumAlgorithm), metadata, 0));
+    return beforeCopyCommit
+        .apply(access)
+        .thenCompose(
+            _ -> {
+              StoredObject current = objects.get(key);
+              long requiredVersion = condition.getRequiredVersion();
+              if (requiredVersion != 0
+                  && (current == null || current.info().getVersion() != requiredVersion)) {
+                return fail(current == null ? Reason.NO_SUCH_KEY : Reason.PRECONDITION_FAILED);
+              }
+              return completedFuture(
+                  storeObject(
+                      key, digest(((Reader) source).selected, checksumAlgorithm), metadata, 0));
+            });
   }
 
   @Override
@@ -296,6 +311,7 @@ final class InMemoryObjectStore implements ObjectStore {
             .setChecksum(content.checksum())
             .setPartCount(partCount)
             .setMetadata(metadata)
+            .setVersion(lastVersion.incrementAndGet())
             .setLastModifiedMillis(System.currentTimeMillis())
             .build();
     objects.put(key, new StoredObject(info, content.bytes()));

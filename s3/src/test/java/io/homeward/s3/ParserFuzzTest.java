@@ -265,6 +265,11 @@ class ParserFuzzTest {
       }
 
       @Override
+      public boolean isConnected() {
+        return true;
+      }
+
+      @Override
       public boolean isEncrypted() {
         return false;
       }

@@ -110,7 +110,8 @@ public final class CopyService {
                         bytes -> {
                           digester.update(bytes);
                           return body.writeBytes(bytes);
-                        }))
+                        })
+                    .thenRun(body.getDeadline()::checkClientConnected))
         .thenApply(_ -> Relay.finishDigests(digester));
   }
 
@@ -125,7 +126,8 @@ public final class CopyService {
     return AsyncLoops.repeatWhile(
             () -> body.getSize() < size && !digests.isCompletedExceptionally(),
             () ->
-                body.writeSource(describeSource(cursor.takeBytes(UploadBody.CHUNK_BYTES), lookup)))
+                body.writeSource(describeSource(cursor.takeBytes(UploadBody.CHUNK_BYTES), lookup))
+                    .thenRun(body.getDeadline()::checkClientConnected))
         .thenCompose(_ -> digests);
   }
 

@@ -139,6 +139,7 @@ public final class Upload<T> implements UploadSink<T> {
       Checksum checksum,
       List<ReplicaInfo> inspectedReplicas,
       long inspectedNanos) {
+    access.deadline().checkClientConnected();
     if (!session.acceptsUploads()) {
       return CompletableFuture.failedFuture(Failures.createSessionEnded());
     }

@@ -112,7 +112,10 @@ public final class UploadService {
                 .awaitWriter(bucket.homeRegion(), access.deadline())
                 .thenApply(ChunkWriter::getSession)
                 .thenCompose(
-                    session -> session.watchForExpiry(write.apply(session.getId(), bucket))));
+                    session -> {
+                      access.deadline().checkClientConnected();
+                      return session.watchForExpiry(write.apply(session.getId(), bucket));
+                    }));
   }
 
   /**

@@ -72,9 +72,12 @@ public final class ShardedIndexClient implements IndexClient {
   public PendingWrite<ObjectInfo> putObject(
       long sessionId, BucketRef bucket, PutObject put, Duration elapsed) {
     checkFragments(put.getFragmentsList(), put.getInfo().getSize());
+    Write.Builder write = createWrite(sessionId, bucket).setPutObject(put);
+    if (put.getCondition().getRequiredVersion() != 0 && !hasFeatureVersion3()) {
+      write.getPutObjectBuilder().getConditionBuilder().clearRequiredVersion();
+    }
     return mapAnswer(
-        submitWrite(
-            bucket, put.getKey(), createWrite(sessionId, bucket).setPutObject(put), elapsed),
+        submitWrite(bucket, put.getKey(), write, elapsed),
         result ->
             put.getInfo().toBuilder()
                 .setVersion(result.getVersion())
@@ -217,6 +220,10 @@ public final class ShardedIndexClient implements IndexClient {
 
   private boolean hasFeatureVersion2() {
     return getSnapshot().featureVersion() >= FeatureVersion.V2;
+  }
+
+  private boolean hasFeatureVersion3() {
+    return getSnapshot().featureVersion() >= FeatureVersion.V3;
   }
 
   /** The shards' leaders take turns at merging. */

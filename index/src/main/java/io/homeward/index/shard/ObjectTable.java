@@ -139,12 +139,17 @@ final class ObjectTable {
 
   private static IndexStatus evaluateCondition(WriteCondition condition, @Nullable ObjectRow row) {
     List<String> etags = condition.getIfMatchEtagsList();
+    long requiredVersion = condition.getRequiredVersion();
     if (row == null) {
-      return etags.isEmpty() ? IndexStatus.INDEX_STATUS_OK : IndexStatus.INDEX_STATUS_NO_SUCH_KEY;
+      return etags.isEmpty() && requiredVersion == 0
+          ? IndexStatus.INDEX_STATUS_OK
+          : IndexStatus.INDEX_STATUS_NO_SUCH_KEY;
     }
     boolean matches =
         etags.isEmpty() || etags.contains("*") || etags.contains(formatEtag(row.getInfo()));
-    return matches && !condition.getIfAbsent()
+    boolean hasRequiredVersion =
+        requiredVersion == 0 || requiredVersion == row.getInfo().getVersion();
+    return matches && hasRequiredVersion && !condition.getIfAbsent()
         ? IndexStatus.INDEX_STATUS_OK
         : IndexStatus.INDEX_STATUS_PRECONDITION_FAILED;
   }

@@ -116,6 +116,11 @@ final class Exchange implements RequestBody {
   }
 
   @Override
+  public boolean isConnected() {
+    return channel.isActive();
+  }
+
+  @Override
   public boolean isEncrypted() {
     return channel.pipeline().get(SslHandler.class) != null;
   }

@@ -38,6 +38,23 @@ final class Conditions {
         .build();
   }
 
+  /**
+   * Returns a condition that only the version {@code info} meets, or throws if that version does
+   * not meet {@code condition}. The ETag is for an index below feature version 3, which ignores
+   * versions.
+   */
+  static WriteCondition requireVersion(WriteCondition condition, ObjectInfo info) {
+    List<String> entityTags = condition.getIfMatchEtagsList();
+    if (condition.getIfAbsent() || !(entityTags.isEmpty() || matches(entityTags, info))) {
+      throw S3Error.PRECONDITION_FAILED.createException(
+          "The key's current version does not meet If-Match or If-None-Match");
+    }
+    return WriteCondition.newBuilder()
+        .addIfMatchEtags(EntityTags.unquote(EntityTags.format(info)))
+        .setRequiredVersion(info.getVersion())
+        .build();
+  }
+
   /** Throws unless If-Match or If-Unmodified-Since holds. */
   static void checkUnchanged(HttpHeaders headers, String prefix, ObjectInfo info) {
     String ifMatch = HeaderValues.findJoined(headers, prefix + "if-match");
@@ -72,7 +89,10 @@ final class Conditions {
   }
 
   private static boolean matches(String header, ObjectInfo info) {
-    List<String> entityTags = EntityTags.parseList(header);
+    return matches(EntityTags.parseList(header), info);
+  }
+
+  private static boolean matches(List<String> entityTags, ObjectInfo info) {
     return entityTags.contains("*")
         || entityTags.contains(EntityTags.unquote(EntityTags.format(info)));
   }

@@ -1,8 +1,10 @@
 package io.homeward.s3.operation;
 
+import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ChecksumAlgorithm;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** CopyObject and UploadPartCopy. The status is sent after the copy, so a 200 holds no error. */
 final class CopyOperations {
   private static final String VERSION_QUERY = "?versionId=";
+  private static final int MAX_SELF_COPY_ATTEMPT_COUNT = 3;
 
   private record Source(String bucketName, String key) {}
 
@@ -37,8 +40,10 @@ final class CopyOperations {
     HttpHeaders headers = context.getHeaders();
     Source source = parseSource(headers);
     ObjectMetadata newMetadata = parseReplacementMetadata(headers);
-    if (newMetadata == null
-        && source.equals(new Source(context.request().bucketName(), context.getKey()))) {
+    WriteCondition condition = Conditions.parseWriteCondition(headers);
+    boolean isSelfCopy =
+        source.equals(new Source(context.request().bucketName(), context.getKey()));
+    if (newMetadata == null && isSelfCopy) {
       throw S3Error.INVALID_REQUEST.createException(
           "A copy of an object to itself needs x-amz-metadata-directive: REPLACE");
     }
@@ -46,11 +51,13 @@ final class CopyOperations {
         .authorize(Action.ACTION_WRITE)
         .thenCompose(
             access ->
-                useSource(
-                    context,
-                    source,
-                    new ByteSelection.All(),
-                    reader -> copyToObject(context, access, reader, newMetadata)))
+                isSelfCopy
+                    ? copyOntoSource(context, access, source, newMetadata, condition, 1)
+                    : useSource(
+                        context,
+                        source,
+                        new ByteSelection.All(),
+                        reader -> copyToObject(context, access, reader, newMetadata, condition)))
         .thenApply(
             info -> {
               XmlWriter document =
@@ -87,12 +94,49 @@ final class CopyOperations {
             });
   }
 
+  /**
+   * Commits only while the version that was read is current, since the copy would otherwise undo a
+   * concurrent write. After a conflict it evaluates all conditions again, on the new version.
+   */
+  private static CompletableFuture<ObjectInfo> copyOntoSource(
+      RequestContext context,
+      BucketAccess access,
+      Source source,
+      @Nullable ObjectMetadata newMetadata,
+      WriteCondition condition,
+      int attemptNumber) {
+    Function<ObjectReader, CompletableFuture<ObjectInfo>> copy =
+        reader ->
+            copyToObject(
+                context,
+                access,
+                reader,
+                newMetadata,
+                Conditions.requireVersion(condition, reader.getInfo()));
+    return useSource(context, source, new ByteSelection.All(), copy)
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Futures.unwrap(failure) instanceof ObjectStoreException e)
+                  || e.getReason() != ObjectStoreException.Reason.PRECONDITION_FAILED) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (attemptNumber == MAX_SELF_COPY_ATTEMPT_COUNT) {
+                throw S3Error.SLOW_DOWN.createException(
+                    "The object was replaced during each of %d attempts to copy it onto itself",
+                    attemptNumber);
+              }
+              context.deadline().restart();
+              return copyOntoSource(
+                  context, access, source, newMetadata, condition, attemptNumber + 1);
+            });
+  }
+
   private static CompletableFuture<ObjectInfo> copyToObject(
       RequestContext context,
       BucketAccess access,
       ObjectReader reader,
-      @Nullable ObjectMetadata newMetadata) {
-    WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
+      @Nullable ObjectMetadata newMetadata,
+      WriteCondition condition) {
     String algorithmName = context.getHeaders().get(AmzHeaders.CHECKSUM_ALGORITHM);
     ChecksumAlgorithm algorithm =
         algorithmName == null

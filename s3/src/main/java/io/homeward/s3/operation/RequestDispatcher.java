@@ -71,7 +71,7 @@ public final class RequestDispatcher implements RequestHandler {
 
   private CompletableFuture<S3Response> authenticateAndRun(
       S3Request request, RequestBody body, RequestTrace trace) {
-    var deadline = new RequestDeadline(scheduler);
+    var deadline = new RequestDeadline(scheduler, body::isConnected);
     // A preflight repeats the query of a presigned URL, whose signature is for another method.
     CompletableFuture<Caller> authentication =
         request.method().equals(HttpMethod.OPTIONS)

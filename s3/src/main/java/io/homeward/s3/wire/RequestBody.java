@@ -29,6 +29,9 @@ public interface RequestBody {
    */
   CompletableFuture<Void> delayRefusal();
 
+  /** Returns whether the client's connection is still open. */
+  boolean isConnected();
+
   /** Returns whether the request arrived over TLS. */
   boolean isEncrypted();
 

@@ -69,6 +69,7 @@ public final class S3Exception extends RuntimeException {
       case CHECKSUM_MISMATCH -> S3Error.BAD_DIGEST;
       case INVALID_REQUEST -> S3Error.INVALID_REQUEST;
       case ACCESS_WITHDRAWN -> S3Error.ACCESS_DENIED;
+      case CLIENT_DISCONNECTED -> S3Error.REQUEST_TIMEOUT;
       case SLOW_DOWN, SLOW_DOWN_DELAYED -> S3Error.SLOW_DOWN;
       case UNAVAILABLE -> S3Error.SERVICE_UNAVAILABLE;
     };

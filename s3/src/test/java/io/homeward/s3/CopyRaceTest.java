@@ -1,0 +1,117 @@
+package io.homeward.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ObjectStoreException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Events between the lookup of a copy's source and its commit. */
+class CopyRaceTest {
+  @RegisterExtension final TestServer server = new TestServer();
+
+  @BeforeEach
+  void storeObject() {
+    putObject("old");
+  }
+
+  @Test
+  void copiesVersionThatReplacedItsSource() {
+    runBeforeCommits(1, () -> putObject("new"));
+
+    createSelfCopy().send().assertStatus(200);
+
+    assertThat(getObject().assertHeader("content-type", "video/mp4").getText()).isEqualTo("new");
+  }
+
+  @Test
+  void evaluatesConditionsOnNewVersion() {
+    for (String header : new String[] {"x-amz-copy-source-if-match", "if-match"}) {
+      runBeforeCommits(1, () -> putObject(header));
+
+      createSelfCopy()
+          .setHeader(header, getObject().headers().get("etag"))
+          .send()
+          .assertStatus(412);
+
+      assertThat(getObject().getText()).isEqualTo(header);
+      createSelfCopy()
+          .setHeader(header, getObject().headers().get("etag"))
+          .send()
+          .assertStatus(200);
+    }
+    createSelfCopy().setHeader("if-none-match", "*").send().assertStatus(412);
+  }
+
+  @Test
+  void leavesDeletedSourceDeleted() {
+    runBeforeCommits(1, server.store.objects::clear);
+
+    createSelfCopy().send().assertError(404, "NoSuchKey");
+
+    getObject().assertStatus(404);
+  }
+
+  @Test
+  void refusesCopyWhoseSourceKeepsChanging() {
+    runBeforeCommits(Integer.MAX_VALUE, () -> putObject("old"));
+
+    createSelfCopy().send().assertError(503, "SlowDown");
+  }
+
+  @Test
+  void reportsDisconnectToStore() throws IOException {
+    var access = new CompletableFuture<BucketAccess>();
+    var commit = new CompletableFuture<Void>();
+    server.store.beforeCopyCommit =
+        started -> {
+          access.complete(started);
+          return commit;
+        };
+    try (RawConnection connection = server.connect()) {
+      connection.write(createSelfCopy().encode());
+      TestServer.waitUntil(() -> assertThat(access).isDone());
+      access.join().deadline().checkClientConnected();
+    }
+
+    TestServer.waitUntil(
+        () ->
+            assertThatThrownBy(access.join().deadline()::checkClientConnected)
+                .isInstanceOf(ObjectStoreException.class));
+    server.runOnLoop(() -> commit.complete(null));
+  }
+
+  private void runBeforeCommits(int commitCount, Runnable write) {
+    var remainingCount = new AtomicInteger(commitCount);
+    server.store.beforeCopyCommit =
+        _ -> {
+          if (remainingCount.getAndDecrement() > 0) {
+            write.run();
+          }
+          return CompletableFuture.completedFuture(null);
+        };
+  }
+
+  private void putObject(String content) {
+    server.store.putObject("k", content.getBytes(UTF_8));
+  }
+
+  private RawResponse getObject() {
+    return server.createRequest("GET", "/clips/k").send();
+  }
+
+  private RawRequest createSelfCopy() {
+    return server
+        .createRequest("PUT", "/clips/k")
+        .setHeader("x-amz-copy-source", "clips/k")
+        .setHeader("x-amz-metadata-directive", "REPLACE")
+        .setHeader("content-type", "video/mp4");
+  }
+}
