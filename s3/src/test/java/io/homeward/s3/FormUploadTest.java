@@ -24,6 +24,7 @@ class FormUploadTest {
 
   @RegisterExtension final TestServer server = new TestServer();
   private final Map<String, String> fields = new LinkedHashMap<>();
+  private String quotedFileName = "é clip.mp4";
 
   @BeforeEach
   void fillForm() {
@@ -45,6 +46,35 @@ class FormUploadTest {
     var stored = server.store.objects.get("ana/é clip.mp4");
     assertThat(stored.bytes().toByteArray()).isEqualTo(file);
     assertThat(stored.info().getMetadata().getContentType()).isEqualTo("video/mp4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/sdcard/DCIM/a.mp4, a.mp4",
+    "C:\\Videos\\a.mp4, a.mp4",
+    "my \\\"cat\\\"; 1.mp4, my \"cat\"; 1.mp4",
+    "12\\\", 12\"",
+    "directory\\, ''"
+  })
+  void expandsFileNameWithoutPathInEveryField(String sentName, String expectedName) {
+    quotedFileName = sentName;
+    fields.put("Content-Type", "video/mp4; name=${filename}");
+
+    createForm(new byte[10]).send().assertStatus(204);
+
+    assertThat(server.store.objects).containsOnlyKeys("ana/" + expectedName);
+    assertThat(
+            server.store.objects.get("ana/" + expectedName).info().getMetadata().getContentType())
+        .isEqualTo("video/mp4; name=" + expectedName);
+  }
+
+  @Test
+  void limitsSizeOfExpandedFields() {
+    quotedFileName = "x".repeat(10_000);
+    fields.put("key", "ana/k");
+    fields.put("x-ignore-names", "${filename}".repeat(3));
+
+    createForm(new byte[10]).send().assertError(400, "MaxPostPreDataLengthExceededError");
   }
 
   @Test
@@ -185,7 +215,10 @@ class FormUploadTest {
     fields.forEach(
         (name, value) -> head.append(partStart + '"' + name + "\"\r\n\r\n" + value + "\r\n"));
     head.append(
-        partStart + "\"file\"; filename=\"é clip.mp4\"\r\nContent-Type: text/plain\r\n\r\n");
+        partStart
+            + "\"file\"; filename=\""
+            + quotedFileName
+            + "\"\r\nContent-Type: text/plain\r\n\r\n");
     return Bytes.concat(head.toString().getBytes(UTF_8), file, "\r\n--b=1--\r\n".getBytes(UTF_8));
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
@@ -12,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +29,8 @@ public final class FormDecoder {
       Pattern.compile("(?i)multipart/form-data\\s*;.*?\\bboundary=\"?([^\";]{1,70})");
   private static final Pattern FIELD_NAME = compileParameter("name");
   private static final Pattern FILE_NAME = compileParameter("filename");
+  private static final String FILE_NAME_VARIABLE = "${filename}";
+  private static final CharMatcher PATH_SEPARATOR = CharMatcher.anyOf("/\\");
   private static final byte[] HEADER_END = {'\r', '\n', '\r', '\n'};
 
   private enum State {
@@ -84,7 +89,7 @@ public final class FormDecoder {
     return state == State.FILE || state == State.EPILOGUE;
   }
 
-  /** Returns the fields, with names in lower case. */
+  /** Returns the fields, with names in lower case and the file name variable expanded. */
   public Map<String, String> getFields() {
     return fields;
   }
@@ -142,7 +147,11 @@ public final class FormDecoder {
       fieldName = Ascii.toLowerCase(name);
       state = fieldName.equals("file") ? State.FILE : State.FIELD_VALUE;
       String partFileName = findParameter(FILE_NAME, text);
-      fileName = partFileName == null ? "" : partFileName;
+      if (state == State.FILE) {
+        String path = partFileName == null ? "" : partFileName;
+        fileName = path.substring(PATH_SEPARATOR.lastIndexIn(path) + 1);
+        expandFileName();
+      }
       return;
     }
     if (state == State.FIELD_VALUE && fields.put(fieldName, text) != null) {
@@ -151,13 +160,33 @@ public final class FormDecoder {
     state = State.PART_HEADERS;
   }
 
+  /** The limit on the fields also applies to their expanded values. */
+  private void expandFileName() {
+    long totalLength = 0;
+    for (Map.Entry<String, String> field : fields.entrySet()) {
+      List<String> literals = Splitter.on(FILE_NAME_VARIABLE).splitToList(field.getValue());
+      totalLength +=
+          field.getValue().length()
+              + (literals.size() - 1L) * (fileName.length() - FILE_NAME_VARIABLE.length());
+      checkFieldBytes(totalLength);
+      field.setValue(String.join(fileName, literals));
+    }
+  }
+
+  /**
+   * A backslash escapes a quotation mark unless the line ends there, because browsers send a final
+   * backslash unescaped.
+   */
   private static Pattern compileParameter(String name) {
-    return Pattern.compile("(?i);[ \\t]{0,8}" + name + "=(?:\"([^\"]*+)\"|([^\";\\s]++))");
+    String quotedValue = "\"((?:\\\\\"(?!\\r|\\z)|[^\"])*+)\"";
+    return Pattern.compile("(?i);[ \\t]{0,8}" + name + "=(?:" + quotedValue + "|([^\";\\s]++))");
   }
 
   private static @Nullable String findParameter(Pattern parameter, String headers) {
     Matcher matcher = parameter.matcher(headers);
-    return matcher.find() ? matcher.group(matcher.group(1) != null ? 1 : 2) : null;
+    return matcher.find()
+        ? matcher.group(matcher.group(1) != null ? 1 : 2).replace("\\\"", "\"")
+        : null;
   }
 
   private static void checkFieldBytes(long byteCount) {

@@ -104,11 +104,10 @@ final class FormUpload {
         .equals(bucketName)) {
       throw S3Error.ACCESS_DENIED.createException("The field bucket must be %s", bucketName);
     }
-    key = S3Request.checkKeyLength(getField("key").replace("${filename}", decoder.getFileName()));
+    key = S3Request.checkKeyLength(getField("key"));
     if (key.isEmpty()) {
       throw S3Error.INVALID_ARGUMENT.createException("The form has no field key before its file");
     }
-    fields.put("key", key);
     FormPolicy policy =
         FormPolicy.evaluate(fields, Instant.ofEpochMilli(scheduler.getEpochMillis()));
     String contentLength = context.getHeaders().get(HttpHeaderNames.CONTENT_LENGTH);
