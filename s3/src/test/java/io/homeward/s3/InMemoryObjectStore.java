@@ -59,6 +59,7 @@ final class InMemoryObjectStore implements ObjectStore {
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
   final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
+  final Map<String, Reason> deleteFailuresByKey = new ConcurrentHashMap<>();
   final AtomicInteger openSinkCount = new AtomicInteger();
   final AtomicInteger openReaderCount = new AtomicInteger();
   volatile CompletableFuture<Void> largeReadReadiness = completedFuture(null);
@@ -179,6 +180,9 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<Void> deleteObject(
       BucketAccess access, String key, WriteCondition condition) {
+    if (deleteFailuresByKey.containsKey(key)) {
+      return fail(deleteFailuresByKey.get(key));
+    }
     objects.remove(key);
     return completedFuture(null);
   }

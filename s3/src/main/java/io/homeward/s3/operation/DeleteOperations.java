@@ -26,7 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class DeleteOperations {
   private static final Set<String> OBJECT_ELEMENTS = Set.of("Key", "VersionId", "ETag");
 
-  private static final int MAX_ENTITY_TAG_LENGTH = 256;
+  private static final Set<S3Error> BATCH_ERRORS =
+      Set.of(
+          S3Error.SERVICE_UNAVAILABLE,
+          S3Error.SLOW_DOWN,
+          S3Error.INTERNAL_ERROR,
+          S3Error.NO_SUCH_BUCKET);
+  private static final int MAX_IDENTIFIER_LENGTH = 256;
 
   private record NamedObject(String key, String versionId, String entityTag) {}
 
@@ -91,18 +97,45 @@ final class DeleteOperations {
                       new Outcome(object, failure == null ? null : S3Exception.from(failure))));
     }
     return Futures.collectAll(outcomes)
-        .thenApply(all -> S3Response.createXml(describeOutcomes(all, isQuiet)));
+        .thenApply(
+            all -> {
+              checkBatchFailure(all);
+              return S3Response.createXml(describeOutcomes(all, isQuiet));
+            });
+  }
+
+  /**
+   * Fails the request if no key was deleted for a reason that does not depend on the key. SDKs
+   * neither raise nor retry the errors inside a 200.
+   */
+  private static void checkBatchFailure(List<Outcome> outcomes) {
+    if (outcomes.stream().anyMatch(outcome -> outcome.failure() == null)) {
+      return;
+    }
+    for (Outcome outcome : outcomes) {
+      S3Exception failure = outcome.failure();
+      if (failure != null && BATCH_ERRORS.contains(failure.getError())) {
+        throw failure;
+      }
+    }
   }
 
   private static NamedObject parseObject(XmlElement element) {
     element.checkChildNames(OBJECT_ELEMENTS);
-    String entityTag = element.getChildText("ETag");
-    if (entityTag.length() > MAX_ENTITY_TAG_LENGTH) {
-      throw S3Error.MALFORMED_XML.createException(
-          "An ETag has more than %d characters", MAX_ENTITY_TAG_LENGTH);
-    }
     return new NamedObject(
-        element.getChildText("Key"), element.getChildText("VersionId"), entityTag);
+        element.getChildText("Key"),
+        getIdentifier(element, "VersionId"),
+        getIdentifier(element, "ETag"));
+  }
+
+  private static String getIdentifier(XmlElement element, String name) {
+    String identifier = element.getChildText(name);
+    if (identifier.length() > MAX_IDENTIFIER_LENGTH) {
+      throw S3Error.MALFORMED_XML.createException(
+          "%s has %d characters; the limit is %d",
+          name, identifier.length(), MAX_IDENTIFIER_LENGTH);
+    }
+    return identifier;
   }
 
   private static Deletion createDeletion(

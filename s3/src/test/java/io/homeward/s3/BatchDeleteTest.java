@@ -1,0 +1,55 @@
+package io.homeward.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchDeleteTest {
+  private static final String TWO_OBJECTS =
+      "<Object><Key>a</Key></Object><Object><Key>b</Key></Object>";
+
+  @RegisterExtension final TestServer server = new TestServer();
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNAVAILABLE, 503, ServiceUnavailable",
+    "SLOW_DOWN, 503, SlowDown",
+    "NO_SUCH_BUCKET, 404, NoSuchBucket"
+  })
+  void failsIfNoKeyReachedTheIndex(Reason reason, int expectedStatus, String expectedCode) {
+    server.store.deleteFailuresByKey.put("a", reason);
+    server.store.deleteFailuresByKey.put("b", reason);
+
+    deleteObjects("<Object><Key></Key></Object>" + TWO_OBJECTS)
+        .assertError(expectedStatus, expectedCode);
+  }
+
+  @Test
+  void reportsEachKeyIfAnyWasDeleted() {
+    server.store.deleteFailuresByKey.put("a", Reason.UNAVAILABLE);
+
+    assertThat(deleteObjects(TWO_OBJECTS).assertStatus(200).getText())
+        .contains("<Error><Key>a</Key><Code>ServiceUnavailable", "<Deleted><Key>b</Key>");
+  }
+
+  @Test
+  void refusesLongVersionIdWithoutEchoingIt() {
+    RawResponse response =
+        deleteObjects(
+            "<Object><Key>a</Key><VersionId>" + "v".repeat(100_000) + "</VersionId></Object>");
+
+    assertThat(response.body().length).isLessThan(1000);
+    response.assertError(400, "MalformedXML");
+  }
+
+  private RawResponse deleteObjects(String elements) {
+    return server
+        .createRequest("POST", "/clips?delete")
+        .setBody("<Delete>" + elements + "</Delete>")
+        .send();
+  }
+}
