@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bad input gets its S3 error code and stores nothing. */
 class UploadValidationTest {
@@ -185,6 +186,17 @@ class UploadValidationTest {
     return server
         .createRequest("POST", "/clips/k?uploads")
         .setHeader("x-amz-checksum-algorithm", algorithm);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7, 8})
+  void refusesChunkOfWrongSize(int declaredChunkSize) {
+    startPut()
+        .setHeader("x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+        .setHeader("x-amz-decoded-content-length", 9)
+        .setBody(declaredChunkSize + "\r\nwxyz\r\n5\r\nvwxyz\r\n0\r\n\r\n")
+        .send()
+        .assertError(400, "IncompleteBody");
   }
 
   private RawResponse sendUnsignedChunks(int declaredSize, String checksum) {

@@ -90,7 +90,7 @@ final class AwsChunkedDecoder {
   private void appendToLine(char character) {
     if (character != '\n') {
       if (line.length() == MAX_LINE_LENGTH) {
-        throw S3Error.INVALID_REQUEST.createException(
+        throw S3Error.INCOMPLETE_BODY.createException(
             "A line of the aws-chunked framing exceeds %d bytes", MAX_LINE_LENGTH);
       }
       line.append(character);
@@ -111,7 +111,7 @@ final class AwsChunkedDecoder {
     Long size =
         Longs.tryParse(extensionIndex < 0 ? header : header.substring(0, extensionIndex), 16);
     if (size == null || size < 0) {
-      throw S3Error.INVALID_REQUEST.createException("An aws-chunked chunk has no valid size");
+      throw S3Error.INCOMPLETE_BODY.createException("An aws-chunked chunk has no valid size");
     }
     chunkSignature =
         extensionIndex < 0 ? "" : header.substring(extensionIndex + SIGNATURE_EXTENSION.length());
@@ -124,7 +124,7 @@ final class AwsChunkedDecoder {
 
   private void endChunk(String text) {
     if (!text.isEmpty()) {
-      throw S3Error.INVALID_REQUEST.createException("An aws-chunked chunk exceeds its size");
+      throw S3Error.INCOMPLETE_BODY.createException("An aws-chunked chunk exceeds its size");
     }
     state = State.CHUNK_HEADER;
   }

@@ -29,6 +29,9 @@ final class Listing {
   /** Includes the exponents and radix prefixes that clients' XML parsers convert to a number. */
   private static final Pattern NUMBER = Pattern.compile("(?i)[0-9][-0-9a-fox]*");
 
+  private static final Pattern MARKER_ESCAPE =
+      Pattern.compile("[%+\\p{Cntrl}\\x{FFFE}\\x{FFFF}]|\\A | \\z");
+
   /** Precedes a token that looks like a number. It is not a character of Base64. */
   private static final char TEXT_MARKER = '~';
 
@@ -57,8 +60,8 @@ final class Listing {
         page -> {
           XmlWriter document = startObjectDocument("ListBucketResult", page);
           document.add("Marker", encode(marker));
-          if (page.getTruncated()) {
-            document.add("NextMarker", encode(page.getNextStartAfter()));
+          if (page.getTruncated() && !delimiter.isEmpty()) {
+            document.add("NextMarker", encodeMarker(page.getNextStartAfter()));
           }
           for (ListedObject object : page.getObjectsList()) {
             describeObject(document.open("Contents"), object).addAccount("Owner").close();
@@ -80,8 +83,10 @@ final class Listing {
           XmlWriter document =
               startObjectDocument("ListBucketResult", page)
                   .add("KeyCount", page.getObjectsCount() + page.getCommonPrefixesCount())
-                  .addIfNotEmpty("ContinuationToken", token)
                   .addIfNotEmpty("StartAfter", encode(startAfter));
+          if (request.hasParameter("continuation-token")) {
+            document.add("ContinuationToken", token);
+          }
           if (page.getTruncated()) {
             document.add("NextContinuationToken", encodeToken(page.getNextStartAfter()));
           }
@@ -107,7 +112,7 @@ final class Listing {
           XmlWriter document = startObjectDocument("ListVersionsResult", page);
           document.add("KeyMarker", encode(marker)).add("VersionIdMarker", versionMarker);
           if (page.getTruncated()) {
-            document.add("NextKeyMarker", encode(page.getNextStartAfter()));
+            document.add("NextKeyMarker", encodeMarker(page.getNextStartAfter()));
             document.add("NextVersionIdMarker", "null");
           }
           for (ListedObject object : page.getObjectsList()) {
@@ -137,7 +142,7 @@ final class Listing {
                   .add("MaxUploads", query.getMaxEntryCount())
                   .add("KeyMarker", encode(marker))
                   .add("UploadIdMarker", uploadMarker)
-                  .add("NextKeyMarker", encode(page.getNextStartAfter()))
+                  .add("NextKeyMarker", encodeMarker(page.getNextStartAfter()))
                   .add("NextUploadIdMarker", page.getNextStartAfterUploadId());
           page.getUploadsList().forEach(upload -> describeUpload(document, upload));
           return document;
@@ -221,6 +226,14 @@ final class Listing {
 
   private String encode(String text) {
     return isUrlEncoded ? UriEncoding.encodePath(text) : text;
+  }
+
+  /**
+   * minio-js sends a marker back without decoding it. So only those characters are escaped that a
+   * URL decoder would change or XML cannot carry, and a space that an XML parser may trim.
+   */
+  private String encodeMarker(String marker) {
+    return MARKER_ESCAPE.matcher(marker).replaceAll(match -> encode(match.group()));
   }
 
   private static String encodeToken(String startAfter) {

@@ -64,9 +64,10 @@ public final class XmlWriter {
     return value.isEmpty() ? this : add(name, value);
   }
 
+  /** Adds a time in whole seconds, so that it equals the same time in an HTTP header. */
   @CanIgnoreReturnValue
   public XmlWriter addTime(String name, long epochMillis) {
-    return add(name, TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis)));
+    return add(name, TIME_FORMAT.format(Instant.ofEpochSecond(epochMillis / 1000)));
   }
 
   /** Adds the cluster's single account as an element such as {@code Owner}. */
