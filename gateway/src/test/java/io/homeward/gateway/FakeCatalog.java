@@ -13,6 +13,7 @@ import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentSeal;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.UpdateExtents;
@@ -41,6 +42,7 @@ final class FakeCatalog implements ShardRouter {
     final RangeSet<Long> owned = TreeRangeSet.create();
     final List<Fragment> released = new ArrayList<>();
     long sealedLength = -1;
+    long discardedTailBytes;
     boolean isSettled;
 
     Row(ExtentLocation location) {
@@ -165,9 +167,11 @@ final class FakeCatalog implements ShardRouter {
         row.released.add(range);
       }
     }
-    update
-        .getSealsList()
-        .forEach(seal -> rows.get(seal.getExtentId()).sealedLength = seal.getLength());
+    for (ExtentSeal seal : update.getSealsList()) {
+      Row row = rows.get(seal.getExtentId());
+      row.sealedLength = seal.getLength();
+      row.discardedTailBytes = seal.getDiscardedTailBytes();
+    }
     update.getSettledExtentIdsList().forEach(extentId -> rows.get(extentId).isSettled = true);
   }
 

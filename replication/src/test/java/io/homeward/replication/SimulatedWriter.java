@@ -105,12 +105,17 @@ final class SimulatedWriter {
     return extentId;
   }
 
+  /** Appended bytes past {@code length} are reported as a discarded tail. */
   void sealExtent(long extentId, int length) {
     storage.seal(cluster.getRow(extentId).getLocation());
     var update =
         UpdateExtents.newBuilder()
             .setSessionId(sessionId)
-            .addSeals(ExtentSeal.newBuilder().setExtentId(extentId).setLength(length))
+            .addSeals(
+                ExtentSeal.newBuilder()
+                    .setExtentId(extentId)
+                    .setLength(length)
+                    .setDiscardedTailBytes(bytesByExtentId.get(extentId).length - length))
             .addSettledExtentIds(extentId);
     await(catalog.updateExtents(SimulatedCluster.HOME, update.build()));
   }

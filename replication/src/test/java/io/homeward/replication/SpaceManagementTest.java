@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SpaceManagementTest {
   private static final int EXTENT_BYTES = 300_000;
@@ -48,6 +50,19 @@ class SpaceManagementTest {
 
     assertThat(cluster.getStoredBytes(HOME)).isBetween(200_000L, 210_000L);
     writer.assertReadable(20, extentIds.get(1), EXTENT_BYTES / 2, EXTENT_BYTES / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40000, 10", "100, 240"})
+  void erasesDiscardedTailOfHomeExtent(int tailBytes, int deadlineSeconds) {
+    int length = 20_000;
+    long extentId = writer.writeOpenExtent(length + tailBytes, 1, 2, 3);
+
+    writer.sealExtent(extentId, length);
+    cluster.assertHealthyAfter(deadlineSeconds);
+
+    assertThat(cluster.getStoredBytes(HOME)).isEqualTo(3L * length);
+    writer.assertReadable(20, extentId, 0, length);
   }
 
   @Test

@@ -117,14 +117,26 @@ final class ReleasedSet {
     scheduleCompaction(range.getEraseAtMillis());
   }
 
+  /** Schedules the rewrite that removes {@code tailBytes} stored past the sealed length. */
+  void scheduleTailErasure(long tailBytes) {
+    scheduleCompaction(
+        exceedsGarbageRatio(tailBytes)
+            ? Math.max(transaction.getNowMillis(), row.getLastDropAfterMillis())
+            : transaction.getEraseAtMillis());
+  }
+
   private void scheduleEarlyCompaction() {
-    long storedBytes = ExtentRows.getStoredBytes(row);
-    long garbageBytes = storedBytes - ExtentRows.getLiveBytes(row);
-    if (row.getSealed()
-        && garbageBytes > 0
-        && garbageBytes >= storedBytes / GARBAGE_RATIO_DIVISOR) {
+    if (exceedsGarbageRatio(0)) {
       scheduleCompaction(row.getLastDropAfterMillis());
     }
+  }
+
+  private boolean exceedsGarbageRatio(long tailBytes) {
+    long storedBytes = ExtentRows.getStoredBytes(row) + tailBytes;
+    long garbageBytes = storedBytes - ExtentRows.getLiveBytes(row);
+    return row.getSealed()
+        && garbageBytes > 0
+        && garbageBytes >= storedBytes / GARBAGE_RATIO_DIVISOR;
   }
 
   /** Moves the next compaction to {@code dueMillis}, unless it is due earlier. */

@@ -117,7 +117,7 @@ final class WriterCommands {
                     extentId,
                     row -> release(row, fragments, transaction.getNowMillis())));
     for (ExtentSeal seal : update.getSealsList()) {
-      updateOwnExtent(sessionId, seal.getExtentId(), row -> seal(row, seal.getLength()));
+      updateOwnExtent(sessionId, seal.getExtentId(), row -> applyWriterSeal(row, seal));
     }
     for (long extentId : update.getSettledExtentIdsList()) {
       updateOwnExtent(
@@ -160,10 +160,18 @@ final class WriterCommands {
     row.clearSessionId();
   }
 
-  private void seal(ExtentRow.Builder row, long length) {
+  private void applyWriterSeal(ExtentRow.Builder row, ExtentSeal seal) {
     if (row.getSealed()) {
       return;
     }
+    seal(row, seal.getLength());
+    // Outside the home region, the copy home omits the tail.
+    if (seal.getDiscardedTailBytes() > 0 && transaction.isHome(row)) {
+      new ReleasedSet(transaction, row).scheduleTailErasure(seal.getDiscardedTailBytes());
+    }
+  }
+
+  private void seal(ExtentRow.Builder row, long length) {
     row.setSealed(true).setLength(length).setSealedAtMillis(transaction.getNowMillis());
     row.setNeedsCoding(transaction.needsCoding(row));
     if (row.getLease().getKind() != TaskKind.TASK_KIND_STREAM) {

@@ -189,7 +189,7 @@ public final class OpenExtent {
       }
     }
     unusedRanges.clear();
-    session.sealExtent(location.getExtentId(), acknowledgedLength);
+    session.sealExtent(location.getExtentId(), acknowledgedLength, nextOffset - acknowledgedLength);
     storage.seal(location);
     settleIfResolved();
   }

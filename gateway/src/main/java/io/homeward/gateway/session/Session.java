@@ -104,9 +104,13 @@ public final class Session {
     return lastRegistration.isDone() ? 0 : nowNanos - registrationStartNanos;
   }
 
-  void sealExtent(long extentId, long length) {
-    addChange(
-        update -> update.addSeals(ExtentSeal.newBuilder().setExtentId(extentId).setLength(length)));
+  /** The replicas may hold up to {@code discardedTailBytes} past {@code length}. */
+  void sealExtent(long extentId, long length, long discardedTailBytes) {
+    var seal = ExtentSeal.newBuilder().setExtentId(extentId).setLength(length);
+    if (context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V3) {
+      seal.setDiscardedTailBytes(discardedTailBytes);
+    }
+    addChange(update -> update.addSeals(seal));
   }
 
   /** Lets the copy home start before the seal. A report that fails is replaced by the next. */

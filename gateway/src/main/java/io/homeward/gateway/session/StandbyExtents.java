@@ -129,7 +129,8 @@ final class StandbyExtents {
   private void dropMatching(Predicate<Standby> condition) {
     for (Standby standby : standbys.stream().filter(condition).toList()) {
       standbys.remove(standby);
-      session.sealExtent(standby.location().getExtentId(), 0);
+      session.sealExtent(
+          standby.location().getExtentId(), /* length= */ 0, /* discardedTailBytes= */ 0);
     }
   }
 

@@ -1,0 +1,19 @@
+# A hedged append outlived the erase deadline
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** An object was uploaded through a home gateway while one node was paused, and then deleted.
+Three erase deadlines later, six replica files still held its bytes.
+
+**Cause.** The append that lost the race was the last of its extent, so it lay past the sealed length.
+Releases are clipped to that length, and the seal scheduled no rewrite. Nearby extents were not
+affected, because the copy home rewrites them.
+
+**Fix.** `ExtentSeal.discarded_tail_bytes` reports what the gateway allocated past the sealed length. At
+home the shard counts it as garbage: it compacts the extent at once if a quarter is garbage, and
+otherwise after half of `erase_deadline`. Failed and cancelled appends take the same path.
+
+**Tests.** `DiscardedTailTest` and `SpaceManagementTest.erasesDiscardedTailOfHomeExtent`.
+
+**Cost.** One more rewrite of each such extent, and a field that needs feature version 3. A tail that
+was sealed before that version stays until its extent is rewritten for another reason.
