@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -81,6 +82,32 @@ class ReadAndCopyTest {
     try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
       assertThat(fixture.awaitFailure(reader.read())).isEqualTo(Reason.UNAVAILABLE);
     }
+  }
+
+  @Test
+  void authorizesPublicReadByCurrentPolicy() {
+    fixture.putObject("key", fixture.createContent(1000));
+    fixture.view.update(map -> map.getBucketsBuilder(0).setPolicyJson("key"));
+    BucketAccess signed = fixture.getAccess();
+    var access =
+        new BucketAccess(
+            signed.bucket(),
+            null,
+            signed.deadline(),
+            bucket -> bucket.getPolicyJson().contains("key"));
+
+    fixture.view.update(map -> map.getBucketsBuilder(0).setPolicyJson("key, other"));
+    assertThat(
+            fixture
+                .scheduler
+                .await(fixture.gateway.findObjectParts(access, "key", 0, 0))
+                .info()
+                .getSize())
+        .isEqualTo(1000);
+
+    fixture.view.update(map -> map.getBucketsBuilder(0).setPolicyJson("other"));
+    assertThat(fixture.awaitFailure(fixture.gateway.findObjectParts(access, "key", 0, 0)))
+        .isEqualTo(Reason.ACCESS_WITHDRAWN);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.homeward.objectapi;
 
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +10,19 @@ import org.jspecify.annotations.Nullable;
  * public read, which the bucket's policy authorized.
  *
  * <p>If the index refuses the store's cluster map as outdated, the store may repeat the request
- * with a newer map only if that map holds an equal key (or, without a key, an equal policy).
- * Otherwise it fails the request with {@code ACCESS_WITHDRAWN}.
+ * with a newer map only if that map holds an equal key (or, without a key, a bucket for which
+ * {@code allowsPublicRead} holds). Otherwise it fails the request with {@code ACCESS_WITHDRAWN}.
  */
-public record BucketAccess(Bucket bucket, @Nullable AccessKey accessKey, RequestDeadline deadline) {
+public record BucketAccess(
+    Bucket bucket,
+    @Nullable AccessKey accessKey,
+    RequestDeadline deadline,
+    Predicate<Bucket> allowsPublicRead) {
+  /** Creates the access that {@code accessKey} grants. */
+  public BucketAccess(Bucket bucket, @Nullable AccessKey accessKey, RequestDeadline deadline) {
+    this(bucket, accessKey, deadline, _ -> false);
+  }
+
   /** Omits the secret. */
   @Override
   public String toString() {

@@ -98,7 +98,7 @@ public final class IndexAccess {
     AccessKey key = access.accessKey();
     boolean isGranted =
         key == null
-            ? bucket.getPolicyJson().equals(access.bucket().getPolicyJson())
+            ? access.allowsPublicRead().test(bucket)
             : snapshot
                 .findValidAccessKey(key.getId(), context.getScheduler().getEpochMillis())
                 .filter(now -> grantsSame(now, key))

@@ -20,6 +20,7 @@ import io.homeward.s3.wire.S3Exception;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /** Authorizes requests by the caller's grants and the bucket's policy, on one event loop. */
 public final class AccessControl {
@@ -53,14 +54,16 @@ public final class AccessControl {
     if (action != Action.ACTION_READ) {
       throw createDenial(caller, action, bucketName, keyOrPrefix);
     }
+    Predicate<Bucket> allowsPublicRead =
+        bucket -> !bucket.getPolicyJson().isEmpty() && getPolicy(bucket).allowsRead(keyOrPrefix);
     return deadline
         .limitRead(store.findBucket(bucketName))
         .thenApply(
             bucket -> {
-              if (bucket.getPolicyJson().isEmpty() || !getPolicy(bucket).allowsRead(keyOrPrefix)) {
+              if (!allowsPublicRead.test(bucket)) {
                 throw createDenial(caller, action, bucketName, keyOrPrefix);
               }
-              return new BucketAccess(bucket, null, deadline);
+              return new BucketAccess(bucket, null, deadline, allowsPublicRead);
             });
   }
 
