@@ -3,6 +3,7 @@ package io.homeward.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.s3.wire.HttpDates;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,22 @@ class ReadTest {
         .setHeader("if-modified-since", modified)
         .send()
         .assertStatus(200);
+  }
+
+  @Test
+  void treatsAmbiguousDateAsModified() {
+    var stored = server.store.objects.get("k");
+    server.store.objects.put(
+        "k",
+        new InMemoryObjectStore.StoredObject(
+            stored.info().toBuilder().setIsDateAmbiguous(true).build(), stored.bytes()));
+    String sameSecond = HttpDates.format(stored.info().getLastModifiedMillis());
+    String nextSecond = HttpDates.format(stored.info().getLastModifiedMillis() + 1000);
+
+    startGet().setHeader("if-modified-since", sameSecond).send().assertStatus(200);
+    startGet().setHeader("if-unmodified-since", sameSecond).send().assertStatus(412);
+    startGet().setHeader("if-modified-since", nextSecond).send().assertStatus(304);
+    startGet().setHeader("if-unmodified-since", nextSecond).send().assertStatus(200);
   }
 
   @Test

@@ -81,6 +81,7 @@ public final class ShardedIndexClient implements IndexClient {
         result ->
             put.getInfo().toBuilder()
                 .setVersion(result.getVersion())
+                .setIsDateAmbiguous(result.getIsDateAmbiguous())
                 .setLastModifiedMillis(result.getModifiedMillis())
                 .build());
   }
@@ -272,9 +273,10 @@ public final class ShardedIndexClient implements IndexClient {
     return router.getClusterView().getSnapshot();
   }
 
-  private static Write.Builder createWrite(long sessionId, BucketRef bucket) {
+  private Write.Builder createWrite(long sessionId, BucketRef bucket) {
     return Write.newBuilder()
         .setSessionId(sessionId)
+        .setTracksDates(hasFeatureVersion3())
         .setBucketId(bucket.bucketId())
         .setMapVersion(bucket.mapVersion());
   }

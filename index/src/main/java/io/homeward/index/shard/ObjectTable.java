@@ -27,14 +27,16 @@ final class ObjectTable {
 
   private final NumberAllocator numbers;
   private final RangeOwnership ownership;
+  private final ModificationDates dates;
 
-  ObjectTable(NumberAllocator numbers, RangeOwnership ownership) {
+  ObjectTable(NumberAllocator numbers, RangeOwnership ownership, ModificationDates dates) {
+    this.dates = dates;
     this.numbers = numbers;
     this.ownership = ownership;
   }
 
   CommandResult putObject(
-      KeyValueBatch batch, long nowMillis, long bucketId, PutObject put, boolean isNewKey) {
+      KeyValueBatch batch, WriteTime time, long bucketId, PutObject put, boolean isNewKey) {
     var row = ObjectRow.newBuilder().setInfo(put.getInfo());
     List<SegmentRow> segments = new ArrayList<>();
     if (put.getFragmentsCount() <= MAX_INLINE_FRAGMENT_COUNT) {
@@ -47,10 +49,11 @@ final class ObjectTable {
     byte[] rowKey = RowKeys.createObjectKey(bucketId, put.getKey());
     ObjectRow previous = isNewKey ? null : Rows.findRow(batch, ObjectRow.parser(), rowKey);
     ObjectInfo info =
-        replaceVersion(batch, nowMillis, rowKey, put.getCondition(), row, segments, previous);
+        replaceVersion(batch, time, rowKey, put.getCondition(), row, segments, previous);
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder()
         .setVersion(info.getVersion())
+        .setIsDateAmbiguous(info.getIsDateAmbiguous())
         .setModifiedMillis(info.getLastModifiedMillis())
         .build();
   }
@@ -58,18 +61,18 @@ final class ObjectTable {
   /** Stores {@code row} with a new version. The caller is responsible for its owner rows. */
   ObjectInfo replaceVersion(
       KeyValueBatch batch,
-      long nowMillis,
+      WriteTime time,
       byte[] rowKey,
       WriteCondition condition,
       ObjectRow.Builder row,
       List<SegmentRow> segments) {
     ObjectRow previous = Rows.findRow(batch, ObjectRow.parser(), rowKey);
-    return replaceVersion(batch, nowMillis, rowKey, condition, row, segments, previous);
+    return replaceVersion(batch, time, rowKey, condition, row, segments, previous);
   }
 
   private ObjectInfo replaceVersion(
       KeyValueBatch batch,
-      long nowMillis,
+      WriteTime time,
       byte[] rowKey,
       WriteCondition condition,
       ObjectRow.Builder row,
@@ -83,11 +86,8 @@ final class ObjectTable {
               ? "The key of an If-Match write does not exist"
               : "The key's current version does not meet If-Match or If-None-Match");
     }
-    long modifiedMillis = nowMillis;
     if (previous != null) {
       releaseVersion(batch, previous);
-      // A new leader's wall clock may be behind, and If-Modified-Since relies on the order.
-      modifiedMillis = Math.max(nowMillis, previous.getInfo().getLastModifiedMillis());
     }
     long version = numbers.allocateNumber(batch);
     long offset = 0;
@@ -96,12 +96,13 @@ final class ObjectTable {
       batch.put(RowKeys.createKey(RowKeys.SEGMENT, version, index), segment.toByteArray());
       offset += segment.getFragmentsList().stream().mapToLong(Fragment::getLength).sum();
     }
-    row.getInfoBuilder().setVersion(version).setLastModifiedMillis(modifiedMillis);
+    dates.assignDate(batch, time, rowKey, previous, row.getInfoBuilder().setVersion(version));
     batch.put(rowKey, row.setSegmentCount(segments.size()).build().toByteArray());
     return row.getInfo();
   }
 
-  CommandResult deleteObjects(KeyValueBatch batch, long bucketId, DeleteObjects deletes) {
+  CommandResult deleteObjects(
+      KeyValueBatch batch, WriteTime time, long bucketId, DeleteObjects deletes) {
     var result = CommandResult.newBuilder();
     for (DeleteObject delete : deletes.getObjectsList()) {
       byte[] rowKey = RowKeys.createObjectKey(bucketId, delete.getKey());
@@ -110,6 +111,7 @@ final class ObjectTable {
       if (row != null && status == IndexStatus.INDEX_STATUS_OK) {
         releaseVersion(batch, row);
         batch.delete(rowKey);
+        dates.recordDeletion(batch, time, rowKey, row.getInfo());
       }
       result.addDeleteStatuses(status);
     }

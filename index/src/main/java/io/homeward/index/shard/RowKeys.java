@@ -47,6 +47,12 @@ final class RowKeys {
   /** Catalog shard id and sequence, to a ReleaseRow. */
   static final byte RELEASE = 0x0C;
 
+  /**
+   * A 16-bit hash of an object's row key, to the latest modification time of the deleted objects
+   * with that hash. The table byte alone, to the latest of all.
+   */
+  static final byte DELETED_DATE = 0x0D;
+
   /** The size of a table byte and one number. */
   static final int PREFIX_SIZE = 1 + Long.BYTES;
 

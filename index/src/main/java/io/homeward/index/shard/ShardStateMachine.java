@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One index shard's rows as a function of its log. */
 public final class ShardStateMachine implements StateMachine<Command, CommandResult> {
   private final NumberAllocator numbers = new NumberAllocator();
+  private final ModificationDates dates = new ModificationDates();
   private final Fences fences = new Fences();
   private final WriteResults results = new WriteResults();
   private final ExtentCatalog catalog;
@@ -32,7 +33,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
     this.catalog = catalog;
     var ownership = new RangeOwnership(numbers, onReleaseQueued);
-    objects = new ObjectTable(numbers, ownership);
+    objects = new ObjectTable(numbers, ownership, dates);
     uploads = new UploadTable(numbers, ownership, objects);
   }
 
@@ -45,6 +46,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   public void reloadState(KeyValueReader store) {
     fences.reloadState(store);
     numbers.reloadState(store);
+    dates.reloadState(store);
     results.clearCache();
     lastEntry = null;
   }
@@ -131,16 +133,16 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     }
     long bucketId = write.getBucketId();
     long nowMillis = context.epochMillis();
+    var time = new WriteTime(nowMillis, write.getTracksDates());
     fences.checkAccess(bucketId, write.getMapVersion());
     return switch (write.getMutationCase()) {
-      case PUT_OBJECT ->
-          objects.putObject(batch, nowMillis, bucketId, write.getPutObject(), isNewKey);
-      case DELETE_OBJECTS -> objects.deleteObjects(batch, bucketId, write.getDeleteObjects());
+      case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
+      case DELETE_OBJECTS -> objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
       case CREATE_UPLOAD ->
           uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());
       case PUT_PART -> uploads.putPart(batch, nowMillis, bucketId, write.getPutPart());
       case COMPLETE_UPLOAD ->
-          uploads.completeUpload(batch, nowMillis, bucketId, write.getCompleteUpload());
+          uploads.completeUpload(batch, time, bucketId, write.getCompleteUpload());
       case ABORT_UPLOAD -> uploads.abortUpload(batch, bucketId, write.getAbortUpload());
       case IS_NOT_DURABLE, MUTATION_NOT_SET ->
           throw new IndexException(

@@ -73,7 +73,7 @@ public final class UploadTable {
 
   /** The named parts' ranges pass to the new version with their owner rows unchanged. */
   CommandResult completeUpload(
-      KeyValueBatch batch, long nowMillis, long bucketId, CompleteUpload complete) {
+      KeyValueBatch batch, WriteTime time, long bucketId, CompleteUpload complete) {
     UploadCompletion completion = complete.getCompletion();
     UploadRow upload = getUpload(batch, bucketId, complete.getKey(), completion.getUploadId());
     ByteString partsDigest = PartAssembly.digestPartList(completion);
@@ -92,7 +92,7 @@ public final class UploadTable {
     ObjectInfo stored =
         objects.replaceVersion(
             batch,
-            nowMillis,
+            time,
             RowKeys.createObjectKey(bucketId, complete.getKey()),
             completion.getCondition(),
             ObjectRow.newBuilder().setInfo(info),

@@ -61,7 +61,7 @@ final class Conditions {
     OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-unmodified-since"));
     if (ifMatch != null
         ? !matches(ifMatch, info)
-        : getSeconds(info) > since.orElse(Long.MAX_VALUE)) {
+        : isModifiedSince(info, since.orElse(Long.MAX_VALUE))) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "The condition %s%s does not hold",
           prefix, ifMatch != null ? "if-match" : "if-unmodified-since");
@@ -76,7 +76,7 @@ final class Conditions {
       return !matches(ifNoneMatch.replace("W/", ""), info);
     }
     OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-modified-since"));
-    return getSeconds(info) > since.orElse(Long.MIN_VALUE);
+    return isModifiedSince(info, since.orElse(Long.MIN_VALUE));
   }
 
   /**
@@ -97,7 +97,10 @@ final class Conditions {
         || entityTags.contains(EntityTags.unquote(EntityTags.format(info)));
   }
 
-  private static long getSeconds(ObjectInfo info) {
-    return info.getLastModifiedMillis() / 1000;
+  /** A client that sends an ambiguous date may hold an earlier version with the same date. */
+  private static boolean isModifiedSince(ObjectInfo info, long sinceSeconds) {
+    long modifiedSeconds = info.getLastModifiedMillis() / 1000;
+    return modifiedSeconds > sinceSeconds
+        || (modifiedSeconds == sinceSeconds && info.getIsDateAmbiguous());
   }
 }
