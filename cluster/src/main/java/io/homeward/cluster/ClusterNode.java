@@ -27,6 +27,7 @@ import io.homeward.rpc.RpcServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
@@ -113,7 +114,8 @@ public final class ClusterNode implements AutoCloseable {
 
   /**
    * Completes once the map has this node: at once unless the node is new, and otherwise as soon as
-   * the map group is reachable. Fails if the node has been removed, or conflicts with another.
+   * the map group is reachable. Fails if the node has been removed, has other roles in the map, or
+   * conflicts with another.
    *
    * @param peerNodeIds nodes to ask for the map, in case none of the initial map's are left
    */
@@ -127,7 +129,7 @@ public final class ClusterNode implements AutoCloseable {
                   Reason.INVALID_ARGUMENT,
                   "node=%s has been removed from the cluster; add the machine as a new node"
                       .formatted(self.getName())))
-          : completedFuture(null);
+          : CompletableFuture.runAsync(() -> requireUnchangedRoles(entry.get()), Runnable::run);
     }
     return announcer
         .announceSelf()
@@ -145,6 +147,15 @@ public final class ClusterNode implements AutoCloseable {
               return CompletableFuture.failedFuture(failure);
             })
         .thenCompose(_ -> join(peerNodeIds));
+  }
+
+  /** The cluster sends a node the work of its roles in the map, and counts on its replicas. */
+  private void requireUnchangedRoles(Node entry) {
+    MapEntries.require(
+        Set.copyOf(entry.getRolesList()).equals(Set.copyOf(self.getRolesList())),
+        Reason.INVALID_ARGUMENT,
+        "node=%s is configured with roles=%s, but joined with roles=%s; restore those, or decommission it and add the machine under a new name"
+            .formatted(self.getName(), self.getRolesList(), entry.getRolesList()));
   }
 
   /** Reports this node as alive from now on, and starts its periodic work. */

@@ -7,6 +7,7 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +105,19 @@ class TopologyTest {
             cluster.awaitFailure(
                 cluster.startNode(TestMaps.createNode(15, "usw", 1, false)).join(List.of())))
         .isEqualTo(Reason.ALREADY_EXISTS);
+  }
+
+  @Test
+  void refusesARestartWithOtherRoles() {
+    Node changed =
+        cluster.getSnapshot(OBSERVER).getNode(8).toBuilder()
+            .clearRoles()
+            .addRoles(Role.ROLE_GATEWAY)
+            .build();
+    cluster.killNode(8);
+
+    assertThat(cluster.awaitFailure(cluster.startNode(changed).join(List.of())))
+        .isEqualTo(Reason.INVALID_ARGUMENT);
   }
 
   @Test

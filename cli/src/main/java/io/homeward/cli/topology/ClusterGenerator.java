@@ -10,6 +10,7 @@ import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.server.config.NetworkSettings;
 import io.homeward.server.config.NodeConfig;
@@ -24,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -79,6 +82,9 @@ public final class ClusterGenerator {
             ? createInitialMap(bundles)
             : ClusterMap.parseFrom(Files.readAllBytes(mapFile));
     checkFixedSettings(initialMap);
+    for (NodeBundle bundle : bundles) {
+      checkUnchangedRoles(bundle.config().toMapEntry(), initialMap);
+    }
 
     registry.write(directory);
     if (isNewCluster) {
@@ -159,6 +165,26 @@ public final class ClusterGenerator {
                     "shard_count=%s, but the cluster was created with shard_count=%s",
                     requested,
                     shardCount));
+  }
+
+  private void checkUnchangedRoles(Node node, ClusterMap initialMap) throws IOException {
+    Optional<Node> initialEntry =
+        initialMap.getNodesList().stream().filter(entry -> entry.getId() == node.getId()).findAny();
+    Path configFile = getConfigFile(directory, node.getName());
+    if (initialEntry.isEmpty() && !Files.exists(configFile)) {
+      return;
+    }
+    Node previous =
+        initialEntry.isPresent() ? initialEntry.get() : NodeConfig.read(configFile).toMapEntry();
+    checkArgument(
+        Set.copyOf(previous.getRolesList()).equals(Set.copyOf(node.getRolesList())),
+        "node %s cannot change from roles=%s to roles=%s; decommission it and give it a new name%s",
+        node.getName(),
+        previous.getRolesList(),
+        node.getRolesList(),
+        initialEntry.isPresent()
+            ? ""
+            : ", or delete " + configFile + " if it never joined with the former roles");
   }
 
   private ClusterMap createInitialMap(List<NodeBundle> bundles) {

@@ -103,6 +103,17 @@ class ClusterGeneratorTest {
         .hasMessageContaining("usw-1 cannot move from region=usw");
   }
 
+  @ParameterizedTest
+  @CsvSource({"usw-1", "usw-2"})
+  void refusesToChangeTheRolesOfAnInitialOrAddedNode(String name) throws IOException {
+    String extended = TOPOLOGY + "  - {name: usw-2, region: usw, host: 127.0.2.2}\n";
+    generate(TOPOLOGY);
+    generate(extended);
+
+    assertThatThrownBy(() -> generate(extended.replace(name, name + ", roles: [gateway]")))
+        .hasMessageContaining(name + " cannot change from roles=");
+  }
+
   @Test
   void refusesTwoSpellingsOfAFailureDomain() throws IOException {
     String topology =
