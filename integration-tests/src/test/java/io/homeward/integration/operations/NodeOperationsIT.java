@@ -61,6 +61,28 @@ class NodeOperationsIT {
 
   @Test
   @Order(2)
+  void anUnfinishedRestartOfOneRegionDoesNotStandInForAnother() {
+    assertThat(runFailingRestart("usw")).contains("--command failed for node=usw-1");
+
+    assertThat(runFailingRestart("sin")).contains("An unfinished rolling restart awaits");
+    int nodeCount = operator.getStatus().nodes().size();
+    assertThat(runFailingRestart("")).contains("usw-1 (%d left)".formatted(nodeCount));
+    operator.runOperation("rolling-restart", "--cancel");
+  }
+
+  private static String runFailingRestart(String region) {
+    var result =
+        CLUSTER.run(
+            "rolling-restart",
+            "--region=" + region,
+            "--drain-time=0",
+            "--command=false",
+            "--timeout=3min");
+    return result.output() + result.errors();
+  }
+
+  @Test
+  @Order(2)
   void resumesARollingRestart() {
     List<String> names = CLUSTER.listNodeNames("sin");
     List<Long> oldPids = names.stream().map(name -> CLUSTER.getNode(name).pid()).toList();

@@ -2,6 +2,7 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.Step;
@@ -15,7 +16,9 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The steps of a rolling restart. They block. The map holds the progress: a node is pending while
@@ -23,6 +26,9 @@ import java.util.function.UnaryOperator;
  * The checkpoint is 0 until the restart has begun, and then a map version that all nodes must have.
  */
 public final class RollingRestart {
+  /** The checkpoint of a run that has seen its last node restart. */
+  private static final long ALL_RESTARTED = -1;
+
   private final OperationsContext context;
 
   public RollingRestart(OperationsContext context) {
@@ -43,12 +49,24 @@ public final class RollingRestart {
     NodeSurvey survey = NodeSurvey.collect(context);
     List<Node> pending =
         survey.snapshot().getNodes().stream().filter(node -> node.getRestartBootId() != 0).toList();
-    if (pending.isEmpty()) {
+    if (survey.snapshot().getVersion() < step.checkpoint()) {
+      return Progress.createRunning("Waiting for the cluster map.", step.checkpoint());
+    }
+    if (pending.isEmpty() || step.checkpoint() == ALL_RESTARTED) {
       return step.checkpoint() == 0
-          ? beginRestart(survey, step.name())
-          : findObstacle(survey)
-              .map(obstacle -> Progress.createRunning(obstacle, step.checkpoint()))
-              .orElse(Progress.createDone("The rolling restart is complete."));
+          ? beginRestart(survey, step.name(), Set.of())
+          : finishRestart(survey, step.checkpoint());
+    }
+    Set<String> pendingRegions = pending.stream().map(Node::getRegion).collect(Collectors.toSet());
+    checkArgument(
+        step.name().isEmpty() || pendingRegions.equals(Set.of(step.name())),
+        "An unfinished rolling restart awaits nodes=%s, not all of which are in region=%s; resume it with its own options, or end it with --cancel",
+        pending.stream().map(Node::getName).toList(),
+        step.name());
+    boolean isClusterWide =
+        pendingRegions.size() > 1 || pending.getFirst().getIsRestartClusterWide();
+    if (step.checkpoint() == 0 && step.name().isEmpty() && !isClusterWide) {
+      return beginRestart(survey, step.name(), pendingRegions);
     }
     Node node =
         pending.stream().filter(Node::getIsRestartImminent).findAny().orElse(pending.getFirst());
@@ -56,8 +74,15 @@ public final class RollingRestart {
     long version = step.checkpoint() == 0 ? survey.snapshot().getVersion() : step.checkpoint();
     Optional<NodeStateResponse> state = survey.findState(node.getId());
     if (state.isPresent() && state.get().getBootId() != node.getRestartBootId()) {
+      if (!node.getIsRestartImminent()) {
+        // The operator's command, which may also upgrade the node, has not run yet.
+        return Progress.createRunning(
+            prefix + "It has rebooted before its turn.",
+            changeNode(node, entry -> entry.setRestartBootId(state.get().getBootId())));
+      }
+      version = changeNode(node, RollingRestart::clearMarks);
       return Progress.createRunning(
-          prefix + "Restarted.", changeNode(node, RollingRestart::clearMarks));
+          prefix + "Restarted.", pending.size() == 1 ? ALL_RESTARTED : version);
     }
     Optional<String> obstacle = findObstacle(survey);
     if (state.isEmpty() || obstacle.isPresent()) {
@@ -76,7 +101,18 @@ public final class RollingRestart {
         new RestartTarget(node.getName(), node.getHost(), node.getRestartBootId()));
   }
 
-  private Progress beginRestart(NodeSurvey survey, String region) {
+  private Progress finishRestart(NodeSurvey survey, long checkpoint) {
+    // A node of an earlier release may have served the last step, and never sets ALL_RESTARTED.
+    checkArgument(
+        checkpoint == ALL_RESTARTED || survey.snapshot().featureVersion() < FeatureVersion.V3,
+        "The rolling restart has ended before this command saw its last node restart; it may have been cancelled");
+    return findObstacle(survey)
+        .map(obstacle -> Progress.createRunning(obstacle, ALL_RESTARTED))
+        .orElse(Progress.createDone("The rolling restart is complete."));
+  }
+
+  /** Keeps the progress of {@code resumedRegions}. */
+  private Progress beginRestart(NodeSurvey survey, String region, Set<String> resumedRegions) {
     checkArgument(
         region.isEmpty() || survey.snapshot().getRegionNames().contains(region),
         "region=%s does not exist",
@@ -85,12 +121,20 @@ public final class RollingRestart {
     if (obstacle.isPresent()) {
       return Progress.createRunning(obstacle.get());
     }
+    boolean isClusterWide =
+        region.isEmpty() && survey.snapshot().featureVersion() >= FeatureVersion.V3;
     long version =
         changeNodes(
             node ->
                 region.isEmpty() || node.getRegion().equals(region)
-                    ? node.setRestartBootId(
-                        survey.findState(node.getId()).map(NodeStateResponse::getBootId).orElse(0L))
+                    ? node.setIsRestartClusterWide(isClusterWide)
+                        .setRestartBootId(
+                            resumedRegions.contains(node.getRegion())
+                                ? node.getRestartBootId()
+                                : survey
+                                    .findState(node.getId())
+                                    .map(NodeStateResponse::getBootId)
+                                    .orElse(0L))
                     : node);
     return Progress.createRunning("Started a rolling restart.", version);
   }
@@ -133,6 +177,6 @@ public final class RollingRestart {
   }
 
   private static Node.Builder clearMarks(Node.Builder node) {
-    return node.clearRestartBootId().clearIsRestartImminent();
+    return node.clearRestartBootId().clearIsRestartImminent().clearIsRestartClusterWide();
   }
 }
