@@ -20,6 +20,11 @@ public interface ClusterHealth {
   /** Returns whether reports from {@code region} arrive. This node's region is reachable. */
   boolean isRegionReachable(String region);
 
+  /** Returns whether this node hears no other node of its region, and cannot tell who is down. */
+  default boolean isIsolated() {
+    return false;
+  }
+
   /** Returns the last measured round trip from this node's region to {@code region}. */
   Optional<Duration> findRoundTripTime(String region);
 

@@ -97,6 +97,40 @@ class HealthTest {
   }
 
   @Test
+  void declaresThePeersOfASoleSurvivorDown() {
+    List<String> survivorChanges = recordChanges(5, 6);
+    IntStream.rangeClosed(7, 10).forEach(cluster::killNode);
+    cluster.scheduler.runFor(Duration.ofSeconds(40));
+
+    for (int observer : List.of(1, 5, 6, 15)) {
+      for (int nodeId = 7; nodeId <= 10; nodeId++) {
+        assertThat(getHealth(observer, nodeId).isDownFor(Duration.ofSeconds(30))).isTrue();
+      }
+    }
+    assertThat(survivorChanges).isEmpty();
+
+    cluster.restartNode(9);
+    cluster.waitUntil(() -> getHealth(5, 9).isAlive() && getHealth(6, 9).isAlive(), 5);
+  }
+
+  @Test
+  void blamesNoPeerWhileOnlyOtherRegionsAreReachable() {
+    List<String> changes = recordChanges(6, 9);
+    List<String> remoteChanges = recordChanges(1, 9);
+    for (int nodeId = 7; nodeId <= 10; nodeId++) {
+      cluster.network.block(6, nodeId);
+      cluster.network.block(nodeId, 6);
+    }
+    cluster.scheduler.runFor(Duration.ofSeconds(40));
+
+    assertThat(changes).containsExactly("9 UNKNOWN");
+    assertThat(remoteChanges).doesNotContain("9 DOWN");
+    assertThat(cluster.getNode(6).getHealth().isIsolated()).isTrue();
+    assertThat(getHealth(1, 9).isAlive()).isTrue();
+    assertThat(getHealth(1, 6).liveness()).isEqualTo(Liveness.DOWN);
+  }
+
+  @Test
   void reportsARestartWithoutDowntime() {
     cluster.restartNode(9);
 

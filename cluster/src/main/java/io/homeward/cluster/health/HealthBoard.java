@@ -59,6 +59,12 @@ public final class HealthBoard implements ClusterHealth {
   }
 
   @Override
+  public boolean isIsolated() {
+    RegionReport report = reports.get(ownRegion);
+    return report != null && report.getIsIsolated();
+  }
+
+  @Override
   public Optional<Duration> findRoundTripTime(String region) {
     return Optional.ofNullable(reports.get(region))
         .map(report -> Duration.ofNanos(report.getRoundTripMicros() * 1000));
@@ -115,9 +121,13 @@ public final class HealthBoard implements ClusterHealth {
     }
   }
 
+  static boolean isSilent(NodeReport node) {
+    return node.getSilentRoundCount() >= DOWN_ROUND_COUNT;
+  }
+
   /** The author's own entry is the only one without silence in an isolated report. */
   private static Liveness getLiveness(NodeReport node, boolean isIsolated) {
-    if (node.getSilentRoundCount() >= DOWN_ROUND_COUNT) {
+    if (isSilent(node)) {
       return isIsolated ? Liveness.UNKNOWN : Liveness.DOWN;
     }
     boolean isCurrent = !isIsolated || node.getSilentRoundCount() == 0;

@@ -2,6 +2,7 @@ package io.homeward.cluster.health;
 
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapGossip;
 import io.homeward.common.Cancellable;
@@ -168,25 +169,46 @@ public final class Heartbeats {
         continue;
       }
       RemoteRegion region = getRemoteRegion(name);
-      if (round % 2 == 0 || region.isSourceFailing()) {
-        int sourceNodeId = region.chooseSource(snapshot.getNodes(name));
-        long startNanos = scheduler.getNanoTime();
-        client
-            .call(sourceNodeId, ClusterMethods.HEARTBEAT, request, OPTIONS)
-            .thenAccept(
-                response -> {
-                  long elapsedMicros = (scheduler.getNanoTime() - startNanos) / 1000;
-                  board.publishReport(
-                      region.acceptFetchedReport(response.getOwnRegion(), elapsedMicros));
-                  gossip.observeVersion(sourceNodeId, response.getMapVersion());
-                })
-            .exceptionally(
-                failure -> {
-                  gossip.observeFailure(sourceNodeId, failure);
-                  return null;
-                });
+      if (round % 2 == 0 || region.isSourceFailing() || region.isSourceAlone()) {
+        List<Node> nodes = snapshot.getNodes(name);
+        int sourceNodeId = region.chooseSource(nodes);
+        boolean isSoleSurvivor =
+            region.isSourceSoleSurvivor() && snapshot.featureVersion() >= FeatureVersion.V3;
+        fetchReport(
+            region,
+            sourceNodeId,
+            request.toBuilder().setIsReceiverSoleSurvivor(isSoleSurvivor).build());
+        if (region.isSourceAlone()) {
+          for (Node node : nodes) {
+            if (node.getId() != sourceNodeId && awaitedNodeIds.add(node.getId())) {
+              fetchReport(region, node.getId(), request)
+                  .thenRun(() -> awaitedNodeIds.remove(node.getId()));
+            }
+          }
+        }
       }
     }
+  }
+
+  /** Never fails. */
+  private CompletableFuture<Void> fetchReport(
+      RemoteRegion region, int sourceNodeId, HeartbeatRequest request) {
+    long startNanos = scheduler.getNanoTime();
+    return client
+        .call(sourceNodeId, ClusterMethods.HEARTBEAT, request, OPTIONS)
+        .thenAccept(
+            response -> {
+              long elapsedMicros = (scheduler.getNanoTime() - startNanos) / 1000;
+              region
+                  .acceptFetchedReport(sourceNodeId, response.getOwnRegion(), elapsedMicros)
+                  .ifPresent(board::publishReport);
+              gossip.observeVersion(sourceNodeId, response.getMapVersion());
+            })
+        .exceptionally(
+            failure -> {
+              gossip.observeFailure(sourceNodeId, failure);
+              return null;
+            });
   }
 
   private CompletableFuture<HeartbeatResponse> handleHeartbeat(
@@ -194,6 +216,9 @@ public final class Heartbeats {
     gossip.observeVersion(sourceNodeId, request.getMapVersion());
     if (request.hasSender()) {
       mergeReport(request.getSender());
+    }
+    if (request.getIsReceiverSoleSurvivor()) {
+      table.confirmSoleSurvivor(self.getId());
     }
     long mapVersion = copy.getSnapshot().getVersion();
     // With another map, the sender would take a node that this one lacks for healthy. Remote

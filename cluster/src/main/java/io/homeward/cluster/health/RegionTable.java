@@ -11,13 +11,17 @@ import java.util.stream.Collectors;
 
 /**
  * The latest report of every node in this node's region. Silence is counted in rounds in which this
- * node heard from the region, not in time, so its own pause or isolation marks nobody as down.
+ * node heard from the region, not in time, so its own pause or isolation marks nobody as down. A
+ * node that hears no peer marks them as down only while another region confirms their silence.
  */
 final class RegionTable {
+  private static final int CONFIRMATION_LIFETIME_ROUND_COUNT = 10;
+
   private final String region;
   private final Map<Integer, NodeReport> reports = new TreeMap<>();
   private boolean hasContactInRound;
   private int roundsWithoutContact;
+  private int remainingConfirmedRoundCount;
 
   RegionTable(String region) {
     this.region = region;
@@ -30,7 +34,9 @@ final class RegionTable {
     for (int nodeId : nodeIds) {
       reports.computeIfAbsent(nodeId, _ -> NodeReport.newBuilder().setNodeId(nodeId).build());
     }
-    if (hasContactInRound) {
+    remainingConfirmedRoundCount =
+        hasContactInRound ? 0 : Math.max(0, remainingConfirmedRoundCount - 1);
+    if (hasContactInRound || remainingConfirmedRoundCount > 0) {
       reports.replaceAll(
           (_, report) ->
               report.toBuilder().setSilentRoundCount(report.getSilentRoundCount() + 1).build());
@@ -69,11 +75,28 @@ final class RegionTable {
                 : report.toBuilder().setSilentRoundCount(silentRoundCount).build());
   }
 
+  /** Records that another region reaches no node of this one but {@code ownNodeId}. */
+  void confirmSoleSurvivor(int ownNodeId) {
+    if (hasContactInRound || !hasLostContact()) {
+      return;
+    }
+    remainingConfirmedRoundCount = CONFIRMATION_LIFETIME_ROUND_COUNT;
+    reports.replaceAll(
+        (nodeId, report) ->
+            nodeId == ownNodeId || HealthBoard.isSilent(report)
+                ? report
+                : report.toBuilder().setSilentRoundCount(HealthBoard.DOWN_ROUND_COUNT).build());
+  }
+
+  private boolean hasLostContact() {
+    return roundsWithoutContact >= HealthBoard.DOWN_ROUND_COUNT;
+  }
+
   RegionReport createReport() {
     return RegionReport.newBuilder()
         .setRegion(region)
         .addAllNodes(reports.values())
-        .setIsIsolated(roundsWithoutContact >= HealthBoard.DOWN_ROUND_COUNT)
+        .setIsIsolated(hasLostContact() && remainingConfirmedRoundCount == 0)
         .build();
   }
 }

@@ -19,7 +19,11 @@ final class RemoteRegion {
 
   private final Queue<Long> roundTripMicros = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
   private int ageRoundCount = UNREACHABLE_ROUND_COUNT;
-  private int sourceIndex;
+  private int sourceNodeId;
+
+  /** The consecutive reports of the source without a live peer, since another node answered. */
+  private int soleReportCount;
+
   private @Nullable RegionReport fetchedReport;
   private int fetchedAgeRoundCount = UNREACHABLE_ROUND_COUNT;
 
@@ -38,22 +42,49 @@ final class RemoteRegion {
   }
 
   int chooseSource(List<Node> nodes) {
-    if (isSourceFailing()) {
-      sourceIndex++;
+    int sourceIndex = nodes.stream().map(Node::getId).toList().indexOf(sourceNodeId);
+    if (isSourceFailing() || sourceIndex < 0) {
+      sourceNodeId = nodes.get((Math.max(0, sourceIndex) + 1) % nodes.size()).getId();
+      soleReportCount = 0;
     }
-    return nodes.get(Math.floorMod(sourceIndex, nodes.size())).getId();
+    return sourceNodeId;
   }
 
-  /** Records a report that this node fetched itself, and adds the round trip to it. */
-  RegionReport acceptFetchedReport(RegionReport report, long elapsedMicros) {
+  /** Returns whether the source hears none of its peers, so that every round probes them all. */
+  boolean isSourceAlone() {
+    return soleReportCount > 0;
+  }
+
+  /** Returns whether those probes have been unanswered for long enough to mark a node as down. */
+  boolean isSourceSoleSurvivor() {
+    return soleReportCount >= HealthBoard.DOWN_ROUND_COUNT;
+  }
+
+  /**
+   * Records a report that this node fetched itself, and adds the round trip to it. Returns nothing
+   * if {@code authorNodeId} hears no peer and another source answers.
+   */
+  Optional<RegionReport> acceptFetchedReport(
+      int authorNodeId, RegionReport report, long elapsedMicros) {
+    boolean isAuthorAlone = hasOnlySilentPeers(report);
+    if (isAuthorAlone && authorNodeId != sourceNodeId && !isSourceFailing()) {
+      soleReportCount = Math.min(soleReportCount, 1);
+      return Optional.empty();
+    }
+    soleReportCount = isAuthorAlone ? soleReportCount + 1 : 0;
+    sourceNodeId = authorNodeId;
     roundTripMicros.add(elapsedMicros);
     ageRoundCount = 0;
     fetchedAgeRoundCount = 0;
-    if (report.getIsIsolated()) {
-      sourceIndex++;
-    }
     fetchedReport = report.toBuilder().setRoundTripMicros(Collections.min(roundTripMicros)).build();
-    return fetchedReport;
+    return Optional.of(fetchedReport);
+  }
+
+  private static boolean hasOnlySilentPeers(RegionReport report) {
+    int peerCount = report.getNodesCount() - 1;
+    return peerCount > 0
+        && (report.getIsIsolated()
+            || report.getNodesList().stream().filter(HealthBoard::isSilent).count() == peerCount);
   }
 
   /** Returns whether a report that a hub relayed is newer than the known one. */

@@ -97,7 +97,8 @@ public final class RegionStatus {
     for (Node node : snapshot.getNodes(name)) {
       NodeHealth health = context.health().getHealth(node.getId());
       // Just after the start no report has arrived, which must not send uploads to another region.
-      boolean isLive = isLocal() ? health.liveness() != Liveness.DOWN : health.isAlive();
+      boolean trustsUnknownNodes = isLocal() && !context.health().isIsolated();
+      boolean isLive = trustsUnknownNodes ? health.liveness() != Liveness.DOWN : health.isAlive();
       if (isActive && isLive && node.getState() == NodeState.NODE_STATE_ACTIVE) {
         NodeStatus status = getNode(node.getId());
         status.markLive(node, health.disk(), nowNanos);
