@@ -41,10 +41,3 @@ silently. Copying what is readable costs one read of the log, and marks only the
 entry.
 
 Rows that are damaged while the snapshot and the log verify are rebuilt locally, without a download.
-
-## A test that damaged nothing
-
-`IndexCorruptionIT` once failed because the leader never reported its damage. Every answer was right, `fsck --verify`
-passed, and two replicas later copied and verified that leader's snapshot, so its tables were probably intact. The test
-retried its bit flips when a snapshot was replaced under it, and snapshots share tables through hard links, so a retry
-could flip the same bits back. That race was found by reading, and not reproduced. The test now flips each table once.

@@ -43,6 +43,7 @@ class IndexCorruptionIT {
     putNewKeys();
     String leader = findLeader();
     long startCount = countStarts(leader);
+    writeUntilSnapshotSharesTables(leader);
 
     damageTables(leader);
 
@@ -90,6 +91,26 @@ class IndexCorruptionIT {
     CLUSTER.waitForDrain();
   }
 
+  /**
+   * RocksDB rewrites a store's oldest table at any time. The snapshot then has the only link to the
+   * original, which no request reads and the next snapshot deletes. A second table stays in use.
+   */
+  private static void writeUntilSnapshotSharesTables(String nodeName) {
+    waitUntil(
+        "the snapshot on " + nodeName + " to share two tables with its rows",
+        () -> {
+          KEYS.parallelStream().forEach(IndexCorruptionIT::putKey);
+          Set<Path> sharedNames = new HashSet<>();
+          for (Path table : listSnapshotTables(nodeName)) {
+            if ((int) Files.getAttribute(table, "unix:nlink") > 1) {
+              sharedNames.add(table.getFileName());
+            }
+          }
+          // Eight tables start a compaction of all of them.
+          assertThat(sharedNames).hasSizeBetween(2, 5);
+        });
+  }
+
   private static void putKey(String key) {
     CLUSTER.putObject("sin", key, key.getBytes(UTF_8));
   }
@@ -118,25 +139,28 @@ class IndexCorruptionIT {
 
   /** Flips one bit in the first block of each table of the shard's latest snapshot. */
   private static void damageTables(String nodeName) {
-    Path snapshots = CLUSTER.getDataDirectory(nodeName).resolve("consensus/group-1/snapshots");
     // Snapshots share tables through hard links, and an attempt fails if its snapshot is replaced.
     // A second flip would restore the table.
     Set<Path> damagedNames = new HashSet<>();
     waitUntil(
         "a snapshot on " + nodeName,
         () -> {
-          try (Stream<Path> files = Files.walk(snapshots)) {
-            List<Path> tables =
-                files.filter(file -> file.toString().matches(".*/snapshot_.*sst")).toList();
-            assertThat(tables).isNotEmpty();
-            for (Path table : tables) {
-              if (!damagedNames.contains(table.getFileName())) {
-                flipBit(table);
-                damagedNames.add(table.getFileName());
-              }
+          List<Path> tables = listSnapshotTables(nodeName);
+          assertThat(tables).isNotEmpty();
+          for (Path table : tables) {
+            if (!damagedNames.contains(table.getFileName())) {
+              flipBit(table);
+              damagedNames.add(table.getFileName());
             }
           }
         });
+  }
+
+  private static List<Path> listSnapshotTables(String nodeName) throws IOException {
+    Path snapshots = CLUSTER.getDataDirectory(nodeName).resolve("consensus/group-1/snapshots");
+    try (Stream<Path> files = Files.walk(snapshots)) {
+      return files.filter(file -> file.toString().matches(".*/snapshot_.*sst")).toList();
+    }
   }
 
   private static void flipBit(Path file) throws IOException {
