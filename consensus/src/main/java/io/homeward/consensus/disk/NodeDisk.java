@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,6 +100,12 @@ public final class NodeDisk implements AutoCloseable {
         .map(device -> measureDevice(device, logReserveBytes))
         .filter(DiskSpace::isFull)
         .orElse(space);
+  }
+
+  /** Returns for how long the shared log has completed none of its pending writes. Never blocks. */
+  public Duration getWriteStall() {
+    SharedLog sharedLog = log;
+    return sharedLog == null ? Duration.ZERO : sharedLog.getWriteStall();
   }
 
   private static DiskSpace measureDevice(Path path, long neededBytes) {

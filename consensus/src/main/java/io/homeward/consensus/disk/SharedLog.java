@@ -4,10 +4,12 @@ import io.homeward.common.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -47,6 +49,8 @@ final class SharedLog implements AutoCloseable {
   /** Held for reading during every use of {@link #database}. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
+  private final AtomicInteger pendingWriteCount = new AtomicInteger();
+  private volatile long lastProgressNanos;
   private boolean isClosed;
 
   /** Opens or creates {@code directory}. Only a newer format is no {@link DiskException}. */
@@ -102,11 +106,27 @@ final class SharedLog implements AutoCloseable {
   }
 
   void writeSynced(WriteBatch batch) {
-    call(
-        opened -> {
-          opened.write(syncedWrite, batch);
-          return batch;
-        });
+    if (pendingWriteCount.get() == 0) {
+      lastProgressNanos = System.nanoTime();
+    }
+    pendingWriteCount.incrementAndGet();
+    try {
+      call(
+          opened -> {
+            opened.write(syncedWrite, batch);
+            return batch;
+          });
+    } finally {
+      lastProgressNanos = System.nanoTime();
+      pendingWriteCount.decrementAndGet();
+    }
+  }
+
+  /** Returns for how long writes have been pending without one completing. Never blocks. */
+  Duration getWriteStall() {
+    return pendingWriteCount.get() == 0
+        ? Duration.ZERO
+        : Duration.ofNanos(System.nanoTime() - lastProgressNanos);
   }
 
   /** Returns the live tables that match {@code filter}, or none after {@link #close}. */

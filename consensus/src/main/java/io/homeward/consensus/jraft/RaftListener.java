@@ -32,6 +32,12 @@ public interface RaftListener {
   /** Any thread may call it. */
   boolean isApplyQueueFull();
 
+  /**
+   * Returns whether the node must neither send nor answer requests, so that its group goes on as if
+   * it were cut off. Any thread may call it.
+   */
+  boolean isStalled();
+
   /** Any thread may call it. */
   void onFailure(Throwable failure);
 }

@@ -41,6 +41,7 @@ public final class RaftNode {
   private final JraftRuntime runtime;
   private final Member member;
   private final GroupDisk disk;
+  private final RaftListener listener;
   private final NodeImpl node;
   private final NodeOptions options;
   private final RaftReceiver receiver;
@@ -62,6 +63,7 @@ public final class RaftNode {
     this.runtime = runtime;
     this.member = member;
     this.disk = disk;
+    this.listener = listener;
     node = new NodeImpl(runtime.getGroupName(groupId), Members.toPeerId(member));
     receiver = new RaftReceiver(node, disk, listener::isApplyQueueFull);
     readIndexRequest =
@@ -69,7 +71,7 @@ public final class RaftNode {
             .setGroupId(node.getGroupId())
             .setServerId(node.getServerId().toString())
             .build();
-    options = new RaftSender.RoutedNodeOptions(runtime, groupId);
+    options = new RaftSender.RoutedNodeOptions(runtime, groupId, listener::isStalled);
     options.setFsm(new ListenerStateMachine(member.getNodeId(), listener));
     options.setServiceFactory(new SharedLogServices(disk.getLog(), listener::onFailure, meters));
     options.setSnapshotUri(disk.getSnapshotDirectory().toString());
@@ -147,7 +149,10 @@ public final class RaftNode {
   /** Call it on the network scheduler, which keeps appends in order. */
   public CompletableFuture<RaftResponse> handleRequest(RaftRequest request) {
     var response = new CompletableFuture<RaftResponse>();
-    if (request.getKind() == RaftRequest.Kind.KIND_APPEND_ENTRIES) {
+    if (listener.isStalled()) {
+      response.completeExceptionally(
+          new ConsensusException(ConsensusException.Reason.REFUSED, "The replica is stalled"));
+    } else if (request.getKind() == RaftRequest.Kind.KIND_APPEND_ENTRIES) {
       receiver.handleRequest(request, response);
     } else {
       runtime

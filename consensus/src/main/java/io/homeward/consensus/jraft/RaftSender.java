@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one JRaft node's requests. It never blocks, because JRaft calls it under its locks. */
@@ -30,10 +31,12 @@ final class RaftSender implements RpcClient {
   static final class RoutedNodeOptions extends NodeOptions {
     private final JraftRuntime runtime;
     private final int groupId;
+    private final BooleanSupplier isStalled;
 
-    RoutedNodeOptions(JraftRuntime runtime, int groupId) {
+    RoutedNodeOptions(JraftRuntime runtime, int groupId, BooleanSupplier isStalled) {
       this.runtime = runtime;
       this.groupId = groupId;
+      this.isStalled = isStalled;
     }
   }
 
@@ -75,6 +78,13 @@ final class RaftSender implements RpcClient {
     // Only the responses to appends are frequent, and only the others wait for the disk.
     Executor executor =
         type.kind() == Kind.KIND_APPEND_ENTRIES ? Runnable::run : runtime.getBlockingExecutor();
+    if (options.isStalled.getAsBoolean()) {
+      var failure = new RemotingException("The replica is stalled");
+      runtime
+          .getNetworkScheduler()
+          .execute(() -> executor.execute(() -> callback.complete(null, failure)));
+      return;
+    }
     // Always queued, so that requests from different threads keep their order.
     runtime
         .getNetworkScheduler()

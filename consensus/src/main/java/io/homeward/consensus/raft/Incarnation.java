@@ -38,6 +38,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
       LeadershipTracker tracker,
       LogApplier<C, R> applier,
       ElectionBackoff backoff,
+      StallDetector stallDetector,
       Consumer<Throwable> onFailure) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
@@ -237,6 +238,11 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   @Override
   public boolean isApplyQueueFull() {
     return context.applier().isQueueFull();
+  }
+
+  @Override
+  public boolean isStalled() {
+    return context.stallDetector().findStall().isPresent();
   }
 
   @Override

@@ -122,6 +122,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   private void runMaintenance() {
+    supervisor.checkForStall();
     exceedsCache = supervisor.getApplier().getStoreSizeBytes() > host.settings().blockCacheBytes();
     Incarnation<C, R> incarnation = getLifecycle().findRunning();
     if (incarnation != null) {

@@ -38,7 +38,7 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
       lifecycle =
           new ReplicaLifecycle<>(
               new Incarnation.Context<>(
-                  host, groupId, scheduler, tracker, applier, backoff, onFailure),
+                  host, groupId, scheduler, tracker, applier, backoff, stallDetector, onFailure),
               predecessorClosed,
               shouldDiagnose);
     }
@@ -50,6 +50,7 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
   private final LeadershipTracker tracker;
   private final StateMachine<C, R> stateMachine;
   private final ElectionBackoff backoff;
+  private final StallDetector stallDetector;
   private final Consumer<Throwable> onFatalError;
   private final Counter faultCounter;
   private volatile Attempt current;
@@ -58,6 +59,7 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
   private @Nullable DiskException lastFailure;
 
   private int failureCount;
+  private boolean wasStalled;
   private boolean isClosed;
 
   /** {@code onFatalError} receives every failure that is not the disk's. */
@@ -76,9 +78,11 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
     this.stateMachine = stateMachine;
     this.onFatalError = onFatalError;
     backoff = new ElectionBackoff(host.settings().electionTimeout(), scheduler.getNanoTime());
+    stallDetector = new StallDetector(host);
     faultCounter =
         Counter.builder("homeward.consensus.disk.faults")
-            .description("Times that the replica stopped on damage or a disk error")
+            .description(
+                "Times that the replica stopped on damage, a disk error or a stalled write")
             .tag("group", "" + groupId)
             .register(host.meters());
     current = new Attempt(predecessorClosed, false);
@@ -97,7 +101,23 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
     return current.applier;
   }
 
+  /** Call it about once a second. */
+  void checkForStall() {
+    Optional<String> stall = stallDetector.findStall();
+    stallDetector.recordTick();
+    if (stall.isPresent() && !wasStalled) {
+      LOG.warn("The replica of group {} exchanges no Raft messages: {}", groupId, stall.get());
+      // After the tick, only the disk can be the cause.
+      stallDetector.findStall().ifPresent(_ -> faultCounter.increment());
+    }
+    wasStalled = stall.isPresent();
+  }
+
   Optional<String> findFault() {
+    return findFailure().or(stallDetector::findStall);
+  }
+
+  private Optional<String> findFailure() {
     return findUnrepairedDamage()
         .or(() -> Optional.ofNullable(lastFailure).map(Throwable::getMessage));
   }
@@ -118,7 +138,7 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
 
   /** Call it while the replica is a voter with the leader's whole history. */
   void finishRecovery() {
-    if (findFault().isPresent()) {
+    if (findFailure().isPresent()) {
       LOG.info("The replica of group {} has recovered from its disk fault", groupId);
       lastFailure = null;
       failureCount = 0;

@@ -1,0 +1,40 @@
+package io.homeward.consensus.raft;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Future;
+
+/**
+ * Detects that a replica's log or scheduler makes no progress. Heartbeats need neither, so they
+ * alone would keep such a replica the leader. Any thread may call it.
+ */
+final class StallDetector {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SCHEDULER_TIMEOUT = Duration.ofSeconds(8);
+
+  private final HostContext host;
+  private volatile long lastTickNanos = System.nanoTime();
+
+  StallDetector(HostContext host) {
+    this.host = host;
+  }
+
+  /** Call it about once a second on the replica's scheduler. */
+  void recordTick() {
+    lastTickNanos = System.nanoTime();
+  }
+
+  /** Describes the stall, while it lasts. */
+  Optional<String> findStall() {
+    if (host.disk().state() == Future.State.SUCCESS
+        && host.disk().resultNow().getWriteStall().compareTo(WRITE_TIMEOUT) > 0) {
+      return Optional.of(
+          "No write of the Raft log has completed for " + WRITE_TIMEOUT.toSeconds() + " s or more");
+    }
+    if (System.nanoTime() - lastTickNanos > SCHEDULER_TIMEOUT.toNanos()) {
+      return Optional.of(
+          "The event loop has been blocked for " + SCHEDULER_TIMEOUT.toSeconds() + " s or more");
+    }
+    return Optional.empty();
+  }
+}
