@@ -135,6 +135,12 @@ public final class ClusterSnapshot implements PeerDirectory {
     return nodesByRegion.get(region);
   }
 
+  /** Returns whether one of {@code witnesses} is outside {@code region}, or no node is. */
+  public boolean areWitnessesSufficient(String region, List<Node> witnesses) {
+    return getNodes(region).size() == nodes.size()
+        || witnesses.stream().anyMatch(node -> !node.getRegion().equals(region));
+  }
+
   /** Returns the nodes of all regions that have the index role and are not removed. */
   public List<Node> getIndexNodes() {
     return nodes.stream().filter(node -> node.getRolesList().contains(Role.ROLE_INDEX)).toList();

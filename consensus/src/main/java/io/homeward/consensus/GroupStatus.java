@@ -36,6 +36,11 @@ public record GroupStatus(
      * {@link ReplicatedGroup#forceResume} resumes the group.
      */
     AWAITING_CONSENT,
+    /**
+     * Every voter has answered, but no witness of another region. The group resumes by itself when
+     * one does, or else by {@link ReplicatedGroup#forceResume}.
+     */
+    AWAITING_WITNESS,
     /** Stopped by a state machine exception. */
     FAILED
   }

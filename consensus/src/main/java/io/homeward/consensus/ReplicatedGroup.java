@@ -3,7 +3,6 @@ package io.homeward.consensus;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.store.KeyValueReader;
-import io.homeward.protocol.consensus.LogPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -85,9 +84,10 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
 
   /**
    * Sets how the replica learns of the last commit that anyone outside the group has seen. The
-   * group does not resume by itself from logs that end before it. The future must not fail.
+   * group does not resume by itself from logs that end before it, or on an insufficient report. The
+   * future must not fail.
    */
-  void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit);
+  void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses);
 
   /** Asks the voter on {@code nodeId} to take over. Completes once the leader has asked. */
   CompletableFuture<Void> transferLeadership(int nodeId);

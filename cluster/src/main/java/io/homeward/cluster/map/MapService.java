@@ -16,12 +16,14 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
 import io.homeward.protocol.cluster.MapResume;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.rpc.RpcServer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +83,7 @@ public final class MapService {
               GroupRegistry.createOptions(MAP_GROUP_ID, placement), scheduler, stateMachine);
       replica = new Replica(group, stateMachine, registry.register(MAP_GROUP_ID, scheduler, group));
       Replica opened = replica;
+      group.setCommitWitness(this::askWitnesses);
       group.addLeadershipListener(_ -> recoverFromResume(opened));
     } else if (!isHost && replica != null) {
       Replica former = replica;
@@ -124,6 +127,19 @@ public final class MapService {
               map -> repeatWithdrawals(current, map, sourceNodeId, request.getAbandonedMap()));
     }
     return result.thenApply(map -> createResponse(map, sourceNodeId, request.getKnownVersion()));
+  }
+
+  /** A witness has a whole copy of the map, which restores the lost commits that it has seen. */
+  private CompletableFuture<WitnessReport> askWitnesses() {
+    ClusterSnapshot snapshot = copy.getSnapshot();
+    String region = snapshot.getNode(nodeId).getRegion();
+    return survey
+        .installNewestCopy()
+        .thenApply(
+            nodes ->
+                new WitnessReport(
+                    LogPosition.getDefaultInstance(),
+                    snapshot.areWitnessesSufficient(region, nodes)));
   }
 
   private boolean needsRecovery(Replica current) {

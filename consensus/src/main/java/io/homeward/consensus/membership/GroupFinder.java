@@ -8,8 +8,8 @@ import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.JoinRequest;
-import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.time.Duration;
 import java.util.List;
@@ -38,8 +38,6 @@ public final class GroupFinder {
   /** A resume is always safe, so it also ends a series of elections that should succeed. */
   private static final Duration MAX_ELECTION_DURATION = Duration.ofSeconds(30);
 
-  private static final LogPosition NO_COMMIT = LogPosition.getDefaultInstance();
-
   private final int nodeId;
   private final LocalReplica replica;
   private final GroupPeers peers;
@@ -51,9 +49,9 @@ public final class GroupFinder {
 
   private @Nullable ReplicaReport leaderReport;
   private @Nullable List<Integer> awaitedNodeIds;
-  private Supplier<CompletableFuture<LogPosition>> findWitnessedCommit =
-      () -> completedFuture(NO_COMMIT);
-  private LogPosition witnessedCommit = NO_COMMIT;
+  private Supplier<CompletableFuture<WitnessReport>> askWitnesses =
+      () -> completedFuture(WitnessReport.NOT_NEEDED);
+  private WitnessReport witnesses = WitnessReport.NOT_NEEDED;
   private long lastLeaderNanos;
   private boolean isConsentNeeded;
   private boolean isClosed;
@@ -92,24 +90,32 @@ public final class GroupFinder {
 
   /** Returns the state of a group for which {@link #findAwaitedNodeIds} is present. */
   public GroupStatus.State getAwaitingState() {
-    return isConsentNeeded ? GroupStatus.State.AWAITING_CONSENT : GroupStatus.State.AWAITING_VOTERS;
+    if (isConsentNeeded) {
+      return GroupStatus.State.AWAITING_CONSENT;
+    }
+    return List.of().equals(awaitedNodeIds) && !witnesses.isSufficient()
+        ? GroupStatus.State.AWAITING_WITNESS
+        : GroupStatus.State.AWAITING_VOTERS;
   }
 
   public CompletableFuture<Void> forceResume() {
     return surveyGroup().thenCompose(survey -> resumeGroup(survey, true));
   }
 
-  public void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit) {
-    this.findWitnessedCommit = findWitnessedCommit;
+  public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
+    this.askWitnesses = askWitnesses;
   }
 
   /** Asks the witnesses before the voters, whose logs must then hold what the witnesses saw. */
   private CompletableFuture<Void> resumeGroup(Survey earlier, boolean isForced) {
-    boolean needsWitnesses = earlier.isLossless() && !earlier.isEveryLogEmpty();
-    return (needsWitnesses ? findWitnessedCommit.get() : completedFuture(NO_COMMIT))
+    boolean needsWitnesses = !earlier.isEveryLogEmpty() && !earlier.isBeingCreated();
+    return (needsWitnesses ? askWitnesses.get() : completedFuture(WitnessReport.NOT_NEEDED))
         .thenCompose(
-            position -> {
-              witnessedCommit = LogPositions.getLater(witnessedCommit, position);
+            report -> {
+              witnesses =
+                  new WitnessReport(
+                      LogPositions.getLater(witnesses.lastCommit(), report.lastCommit()),
+                      report.isSufficient());
               return surveyGroup();
             })
         .thenCompose(survey -> coordinator.resumeGroup(survey, isForced));
@@ -135,7 +141,7 @@ public final class GroupFinder {
   private void noteLeader(@Nullable ReplicaReport report) {
     leaderReport = report;
     awaitedNodeIds = null;
-    witnessedCommit = NO_COMMIT;
+    witnesses = WitnessReport.NOT_NEEDED;
     lastLeaderNanos = scheduler.getNanoTime();
   }
 
@@ -188,7 +194,7 @@ public final class GroupFinder {
                 throw new ConsensusException(
                     ConsensusException.Reason.REFUSED, "None of nodeIds=" + nodeIds + " answers");
               }
-              var survey = new Survey(reports, initialNodeIds, witnessedCommit);
+              var survey = new Survey(reports, initialNodeIds, witnesses);
               reportedNodeIds.clear();
               reportedNodeIds.addAll(survey.getVoterNodeIds());
               reports.values().forEach(report -> reportedNodeIds.add(report.getLeaderNodeId()));

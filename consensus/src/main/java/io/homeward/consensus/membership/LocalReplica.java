@@ -23,7 +23,7 @@ public interface LocalReplica {
 
   /**
    * Makes the replica run in the history that has {@code leaderTerm}, and returns its identity. A
-   * stopped replica starts under a new one. One from before a forced resume is erased first.
+   * stopped replica starts under a new one. One that missed a resume is erased first.
    */
   CompletableFuture<Member> prepareToJoin(long leaderTerm);
 }

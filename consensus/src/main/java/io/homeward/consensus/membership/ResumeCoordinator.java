@@ -48,7 +48,7 @@ final class ResumeCoordinator {
               if (reports.size() < nodeIds.size()) {
                 throw createRefusal("not all of nodeIds=" + nodeIds + " stopped");
               }
-              var frozen = new Survey(reports, survey.initialNodeIds(), survey.witnessedCommit());
+              var frozen = new Survey(reports, survey.initialNodeIds(), survey.witnesses());
               requireResumable(frozen, isForced);
               return startReplicas(frozen);
             });
@@ -58,7 +58,7 @@ final class ResumeCoordinator {
     if (survey.findLeader().isPresent()) {
       throw createRefusal("it has a leader");
     }
-    if (survey.isLossless() || (isForced && survey.hasMajority())) {
+    if (survey.mayResumeUnaided() || (isForced && survey.hasMajority())) {
       return;
     }
     if (survey.isComplete()) {

@@ -2,6 +2,7 @@ package io.homeward.consensus.membership;
 
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
@@ -18,12 +19,10 @@ import java.util.stream.Stream;
  *
  * @param reports by node id; not empty
  * @param initialNodeIds the voters of the group if it has never existed
- * @param witnessedCommit the last commit that a node outside the group has seen, or the default
+ * @param witnesses what the nodes outside the group have seen
  */
 record Survey(
-    Map<Integer, ReplicaReport> reports,
-    List<Integer> initialNodeIds,
-    LogPosition witnessedCommit) {
+    Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds, WitnessReport witnesses) {
   /** A group has at least four voters, so every commit is on this many disks. */
   private static final int MIN_COMMIT_DISK_COUNT = 3;
 
@@ -77,8 +76,11 @@ record Survey(
 
   /** Returns whether the best log is known to hold every commit that any disk still has. */
   boolean isComplete() {
-    return listAbsentNodeIds().isEmpty()
-        && (!isEveryLogEmpty() || reports.values().stream().allMatch(ReplicaReport::getMayCreate));
+    return listAbsentNodeIds().isEmpty() && (!isEveryLogEmpty() || isBeingCreated());
+  }
+
+  boolean isBeingCreated() {
+    return reports.values().stream().allMatch(ReplicaReport::getMayCreate);
   }
 
   /** Returns the voters that answered with an empty log. */
@@ -95,16 +97,21 @@ record Survey(
   boolean hasLostQuorum() {
     return !isEveryLogEmpty()
         && listEmptyNodeIds().size() >= MIN_COMMIT_DISK_COUNT
-        && !reports.values().stream().allMatch(ReplicaReport::getMayCreate);
+        && !isBeingCreated();
   }
 
   private boolean lacksWitnessedCommit() {
     ReplicaReport best = getBestReport();
     LogPosition end = LogPositions.create(best.getLastLogTerm(), best.getLastLogIndex());
-    return LogPositions.ORDER.compare(end, witnessedCommit) < 0;
+    return LogPositions.ORDER.compare(end, witnesses.lastCommit()) < 0;
   }
 
   /** Returns whether the group may resume without an operator's consent. */
+  boolean mayResumeUnaided() {
+    return isLossless() && witnesses.isSufficient();
+  }
+
+  /** Returns whether no voter and no witness that answered shows a loss. */
   boolean isLossless() {
     return isComplete() && !hasLostQuorum() && !lacksWitnessedCommit();
   }
@@ -114,7 +121,7 @@ record Survey(
     if (isEveryLogEmpty()) {
       return getHighestTerm() + 1;
     }
-    return isLossless()
+    return mayResumeUnaided()
         ? Terms.getTermAfterResume(getHighestTerm())
         : Terms.getTermAfterForcedResume(Math.max(getHighestTerm(), getWitnessedTerm()));
   }
@@ -123,7 +130,7 @@ record Survey(
    * The lost commits may include forced resumes. The limit keeps a false witness from using up ids.
    */
   private long getWitnessedTerm() {
-    return Math.min(witnessedCommit.getTerm(), getHighestTerm() + MAX_WITNESSED_TERM_LEAD);
+    return Math.min(witnesses.lastCommit().getTerm(), getHighestTerm() + MAX_WITNESSED_TERM_LEAD);
   }
 
   /** Returns whether the voters that answered are enough to commit, and to stop the others. */

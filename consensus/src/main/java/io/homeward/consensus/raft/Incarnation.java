@@ -47,6 +47,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   private final Scheduler scheduler;
   private final GroupDisk disk;
   private final int forcedResumeCount;
+  private final long resumeNumber;
   private final RaftNode node;
   private final ProposalQueue<C, R> proposals;
   private final ReadBarrier readBarrier;
@@ -65,6 +66,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     snapshotNanos = scheduler.getNanoTime();
     snapshotPolicy = new SnapshotPolicy(context.host().settings().snapshotIntervalBytes());
     forcedResumeCount = Terms.getForcedResumeCount(term);
+    resumeNumber = Terms.getResumeNumber(term);
     node =
         new RaftNode(
             context.host().runtime(),
@@ -89,8 +91,8 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     return readBarrier;
   }
 
-  int getForcedResumeCount() {
-    return forcedResumeCount;
+  long getResumeNumber() {
+    return resumeNumber;
   }
 
   /** Returns null unless this replica leads. */

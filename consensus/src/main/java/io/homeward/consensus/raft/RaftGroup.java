@@ -16,6 +16,7 @@ import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.membership.GroupFinder;
@@ -26,7 +27,6 @@ import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.consensus.AppliedState;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
-import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
@@ -332,8 +332,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   @Override
-  public void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit) {
-    finder.setCommitWitness(findWitnessedCommit);
+  public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
+    finder.setCommitWitness(askWitnesses);
   }
 
   @Override

@@ -145,8 +145,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     return enqueue(
         disk -> {
           Incarnation<C, R> current = running;
-          if (current != null
-              && current.getForcedResumeCount() >= Terms.getForcedResumeCount(leaderTerm)) {
+          if (current != null && current.getResumeNumber() >= Terms.getResumeNumber(leaderTerm)) {
             return completedFuture(member);
           }
           if (disk.isDamaged() && leaderTerm < disk.getLastEntryTerm()) {
@@ -247,16 +246,21 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
         .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 
-  /** A replica that missed a forced resume may have applied commits that the group has lost. */
+  /**
+   * A disk that missed a resume may have applied commits that the group has lost. Each disk that
+   * took part has recorded its term.
+   */
   private CompletableFuture<Void> eraseIfSuperseded(GroupDisk disk, long currentTerm) {
     return Futures.completeOn(scheduler, host.callBlocking(disk::readSummary))
         .thenCompose(
             summary -> {
-              if (Terms.getForcedResumeCount(summary.lastId().getTerm())
-                  >= Terms.getForcedResumeCount(currentTerm)) {
+              long storedTerm = Math.max(disk.getLog().getTerm(), summary.lastId().getTerm());
+              if (Terms.getResumeNumber(storedTerm) >= Terms.getResumeNumber(currentTerm)
+                  && Terms.getForcedResumeCount(summary.lastId().getTerm())
+                      >= Terms.getForcedResumeCount(currentTerm)) {
                 return completedFuture(null);
               }
-              LOG.warn("Group {} erases its data from before a forced resume", context.groupId());
+              LOG.warn("Group {} erases its data from before a resume", context.groupId());
               return Futures.completeOn(scheduler, context.applier().closeRows())
                   .thenCompose(
                       _ ->

@@ -18,10 +18,10 @@ import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
-import io.homeward.protocol.consensus.LogPosition;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -227,7 +227,7 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   }
 
   @Override
-  public void setCommitWitness(Supplier<CompletableFuture<LogPosition>> findWitnessedCommit) {
+  public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
     // The log loses commits only when a test says so, which stands for the consent.
   }
 

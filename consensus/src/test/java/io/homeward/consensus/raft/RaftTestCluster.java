@@ -12,6 +12,7 @@ import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,7 @@ final class RaftTestCluster implements AutoCloseable {
   private final List<String> acknowledgedValues = new ArrayList<>();
   private final Set<String> concurrentValues = ConcurrentHashMap.newKeySet();
   private volatile LogPosition witnessedCommit = LogPosition.getDefaultInstance();
+  private volatile boolean isWitnessReachable = true;
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -87,12 +89,20 @@ final class RaftTestCluster implements AutoCloseable {
         .loops()
         .getScheduler(nodeId)
         .execute(
-            () -> group.setCommitWitness(() -> CompletableFuture.completedFuture(witnessedCommit)));
+            () ->
+                group.setCommitWitness(
+                    () ->
+                        CompletableFuture.completedFuture(
+                            new WitnessReport(witnessedCommit, isWitnessReachable))));
     nodes.put(nodeId, new Node(process, group));
   }
 
   void witnessCommit(EntryContext entry) {
     witnessedCommit = LogPositions.create(entry.term(), entry.index());
+  }
+
+  void setWitnessReachable(boolean isReachable) {
+    isWitnessReachable = isReachable;
   }
 
   void stopNode(int nodeId) {

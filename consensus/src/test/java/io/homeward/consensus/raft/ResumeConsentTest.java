@@ -10,6 +10,7 @@ import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +69,60 @@ class ResumeConsentTest {
   }
 
   @Test
+  void waitsUntilAWitnessAnswers() {
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.setWitnessReachable(false);
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    awaitLastingState(GroupStatus.State.AWAITING_WITNESS);
+
+    cluster.setWitnessReachable(true);
+
+    assertThat(proposeValue().getForcedResumeCount()).isZero();
+  }
+
+  @Test
+  void resumesWithoutAWitnessOnlyByConsent() {
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.setWitnessReachable(false);
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    awaitLastingState(GroupStatus.State.AWAITING_WITNESS);
+
+    cluster.callAsync(2, ReplicatedGroup::forceResume).join();
+
+    assertThat(proposeValue().getForcedResumeCount()).isPositive();
+  }
+
+  @Test
+  void aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge(@TempDir Path directory)
+      throws IOException {
+    for (int nodeId : FIVE_NODES) {
+      cluster.stopNode(nodeId);
+      cluster.backUpDisk(nodeId);
+      cluster.startNode(nodeId, false);
+      cluster.awaitVoters(FIVE_NODES);
+    }
+    cluster.writeValues(20);
+    cluster.assertConsistent(FIVE_NODES);
+    cluster.forgetWrites(21);
+    FIVE_NODES.forEach(cluster::stopNode);
+    Path currentDisk = Files.move(cluster.getDirectory(5), directory.resolve("current"));
+    Files.createDirectory(cluster.getDirectory(5));
+    for (int nodeId : FIVE_NODES) {
+      cluster.restoreDisk(nodeId);
+      cluster.startNode(nodeId, false);
+    }
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.stopNode(5);
+    cluster.deleteDisk(5);
+    Files.move(currentDisk, cluster.getDirectory(5));
+
+    cluster.startNode(5, false);
+
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  @Test
   void losslessResumeNeedsNoConsentButChangesTheResumeNumber() {
     EntryContext before = proposeValue();
     cluster.witnessCommit(before);
@@ -81,11 +136,15 @@ class ResumeConsentTest {
     assertThat(context.getForcedResumeCount()).isZero();
   }
 
-  private void awaitConsentAndForceResume() {
+  private void awaitLastingState(GroupStatus.State state) {
     awaitWithTimeout()
         .during(Duration.ofSeconds(2))
         .failFast(() -> !cluster.listLeaders().isEmpty())
-        .until(() -> cluster.getStatus(1).state() == GroupStatus.State.AWAITING_CONSENT);
+        .until(() -> cluster.getStatus(1).state() == state);
+  }
+
+  private void awaitConsentAndForceResume() {
+    awaitLastingState(GroupStatus.State.AWAITING_CONSENT);
 
     cluster.callAsync(2, ReplicatedGroup::forceResume).join();
 

@@ -3,6 +3,7 @@ package io.homeward.index.client;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.consensus.LogPositions;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
@@ -11,47 +12,40 @@ import io.homeward.protocol.index.GetWitnessedCommitsRequest;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the {@link CommitWitness} of other nodes for the last commit of one shard. */
 public final class WitnessSurvey {
   private static final int MAX_WITNESSES_PER_REGION = 16;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
-  /** The home region's witnesses may be rolled back too, and the others may still be starting. */
-  private static final Duration REMOTE_WITNESS_TIMEOUT = Duration.ofSeconds(8);
-
   private final IndexRouter router;
   private final Shard shard;
-  private final long deadlineNanos;
+  private final List<Node> answeredNodes = new ArrayList<>();
   private LogPosition lastCommit = LogPosition.getDefaultInstance();
-  private boolean hasRemoteAnswer;
 
   public WitnessSurvey(IndexRouter router, Shard shard) {
     this.router = router;
     this.shard = shard;
-    deadlineNanos = router.getScheduler().getNanoTime() + REMOTE_WITNESS_TIMEOUT.toNanos();
   }
 
-  /** Returns the last commit that the nodes which answer have seen, or the default. Never fails. */
-  public CompletableFuture<LogPosition> findLastCommit() {
+  /** Asks each witness once. Never fails. */
+  public CompletableFuture<WitnessReport> askWitnesses() {
     ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
-    List<Node> witnesses =
-        snapshot.getRegionNames().stream()
-            .flatMap(region -> snapshot.getNodes(region).stream().limit(MAX_WITNESSES_PER_REGION))
-            .toList();
-    return Futures.collectAll(witnesses.stream().map(this::askWitness).toList())
-        .thenCompose(
+    return Futures.collectAll(
+            snapshot.getRegionNames().stream()
+                .flatMap(
+                    region -> snapshot.getNodes(region).stream().limit(MAX_WITNESSES_PER_REGION))
+                .map(this::askWitness)
+                .toList())
+        .thenApply(
             _ ->
-                hasRemoteAnswer
-                        || witnesses.stream().noneMatch(this::isRemote)
-                        || router.getScheduler().getNanoTime() - deadlineNanos >= 0
-                    ? CompletableFuture.completedFuture(lastCommit)
-                    : Futures.sleep(router.getScheduler(), RETRY_DELAY)
-                        .thenCompose(_ -> findLastCommit()));
+                new WitnessReport(
+                    lastCommit,
+                    snapshot.areWitnessesSufficient(shard.getHomeRegion(), answeredNodes)));
   }
 
   private CompletableFuture<Void> askWitness(Node node) {
@@ -61,15 +55,11 @@ public final class WitnessSurvey {
         .call(node.getId(), IndexMethods.GET_WITNESSED_COMMITS, request, OPTIONS)
         .thenAccept(
             commits -> {
-              hasRemoteAnswer |= isRemote(node);
+              answeredNodes.add(node);
               LogPosition witnessed =
                   commits.getPositionsByShardIdOrDefault(shard.getId(), lastCommit);
               lastCommit = LogPositions.getLater(lastCommit, witnessed);
             })
         .exceptionally(_ -> null);
-  }
-
-  private boolean isRemote(Node node) {
-    return !node.getRegion().equals(shard.getHomeRegion());
   }
 }

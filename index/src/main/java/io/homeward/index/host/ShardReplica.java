@@ -57,7 +57,7 @@ final class ShardReplica {
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
             scheduler,
             stateMachine);
-    group.setCommitWitness(() -> new WitnessSurvey(loop.router(), shard).findLastCommit());
+    group.setCommitWitness(() -> new WitnessSurvey(loop.router(), shard).askWitnesses());
     newKeys = new NewKeyMarker(group, loop.router().getClusterView());
     relay =
         new LeaderRelay(

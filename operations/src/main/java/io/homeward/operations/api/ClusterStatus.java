@@ -76,7 +76,8 @@ public record ClusterStatus(
   /**
    * One consensus group.
    *
-   * @param state HEALTHY, DEGRADED, MOVING, NO_LEADER, AWAITING_VOTERS or AWAITING_CONSENT
+   * @param state HEALTHY, DEGRADED, MOVING, NO_LEADER, AWAITING_VOTERS, AWAITING_WITNESS or
+   *     AWAITING_CONSENT
    * @param voters the intended voters
    * @param unavailableVoters those of them that are unreachable or not yet voting
    * @param leavingNodes former voters whose removal is not complete

@@ -74,7 +74,7 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
 
   /** Returns a replica that has found that its group cannot elect a leader. */
   public Optional<Map.Entry<Integer, GroupState>> findAwaitingReplica(int groupId) {
-    return Stream.of(State.AWAITING_CONSENT, State.AWAITING_VOTERS)
+    return Stream.of(State.AWAITING_CONSENT, State.AWAITING_WITNESS, State.AWAITING_VOTERS)
         .flatMap(
             state ->
                 getReplicas(groupId).entrySet().stream()

@@ -1,0 +1,21 @@
+# Rolled-back shards resumed without a witness
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** With all five index disks rolled back and the other region cut off, the shards resumed without
+consent and served an overwritten version. `status` stayed clean after the link returned.
+
+**Cause.** The survey of witnesses gave up after 10 s, and a witness that returned later only wrote to its log.
+
+**Fix.** In a cluster with other regions, a group waits in `AWAITING_WITNESS` until a node there answers or an
+operator consents. `docs/consensus.md` lists the rollbacks that remain undetectable.
+
+After such a rollback, a current disk that was mounted again kept rows from the lost commits and skipped the new
+entries with the same indexes, because only a forced resume erased a replica. Now a disk is erased whenever its
+stored term shows that it missed a resume. A disk whose lost commits include as many resumes is not recognized.
+
+**Test.** `ResumeConsentTest`: `waitsUntilAWitnessAnswers`, `resumesWithoutAWitnessOnlyByConsent` and
+`aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`.
+
+**Cost.** A home that loses power while all other regions are unreachable stays down until one returns, or until
+`force-resume`. A replica restored from before a resume is copied whole.
