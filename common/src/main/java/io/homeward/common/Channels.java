@@ -1,6 +1,8 @@
 package io.homeward.common;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 
 /** Operations on Netty channels. */
@@ -13,10 +15,14 @@ public final class Channels {
    *
    * @param onDeparture runs on the old loop, after its last event for the channel
    * @param onArrival runs on {@code target}, before its first event for the channel. Neither
-   *     callback runs if the channel closes before it departs.
+   *     callback runs if the channel closes before it departs; its handlers then get {@code
+   *     channelInactive} on the old loop.
    */
   public static void moveChannel(
       Channel channel, EventLoop target, Runnable onDeparture, Runnable onArrival) {
+    if (channel.pipeline().get(InactiveEventHandler.class) == null) {
+      channel.pipeline().addFirst(new InactiveEventHandler());
+    }
     channel
         .deregister()
         .addListener(
@@ -26,5 +32,26 @@ public final class Channels {
                 target.register(channel).addListener(_ -> onArrival.run());
               }
             });
+  }
+
+  /** Netty omits {@code channelInactive} if a channel closes while its deregistration is queued. */
+  private static final class InactiveEventHandler extends ChannelInboundHandlerAdapter {
+    private boolean hasFiredInactive;
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (!hasFiredInactive) {
+        hasFiredInactive = true;
+        context.fireChannelInactive();
+      }
+    }
+
+    @Override
+    public void channelUnregistered(ChannelHandlerContext context) {
+      if (!context.channel().isActive()) {
+        channelInactive(context);
+      }
+      context.fireChannelUnregistered();
+    }
   }
 }
