@@ -2,6 +2,7 @@ package io.homeward.operations.http;
 
 import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
+import io.homeward.s3.http.BoundedHeadersFactory;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -18,9 +19,9 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
@@ -49,6 +50,11 @@ public final class AdminServer implements AutoCloseable {
   private static final int MAX_RUNNING_REQUEST_COUNT = 64;
   private static final byte TLS_HANDSHAKE_RECORD_TYPE = 22;
   private static final int MAX_BODY_BYTES = 64 << 10;
+  private static final int MAX_HEADER_COUNT = 100;
+  private static final HttpDecoderConfig DECODER_CONFIG =
+      new HttpDecoderConfig()
+          .setHeadersFactory(new BoundedHeadersFactory(MAX_HEADER_COUNT))
+          .setTrailersFactory(new BoundedHeadersFactory(MAX_HEADER_COUNT));
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
   /** The console's demo uploads to and plays from the gateways, which are other origins. */
@@ -103,8 +109,8 @@ public final class AdminServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(),
-            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new HttpServerCodec(DECODER_CONFIG),
+            new SingleRequestAggregator(MAX_BODY_BYTES),
             new RequestHandler(waitForClient(channel), tls.isPresent()));
   }
 

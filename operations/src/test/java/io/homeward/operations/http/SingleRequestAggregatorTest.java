@@ -1,0 +1,49 @@
+package io.homeward.operations.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SingleRequestAggregatorTest {
+  private final EmbeddedChannel channel =
+      new EmbeddedChannel(new HttpServerCodec(), new SingleRequestAggregator(4));
+
+  @AfterEach
+  void closeChannel() {
+    channel.finishAndReleaseAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Expect: x, '', 417", "Content-Length: 5, 12345, 413"})
+  void refusesOnceAndCloses(String header, String body, int expectedStatus) {
+    sendRequests("POST / HTTP/1.1\r\n" + header + "\r\n\r\n" + body);
+
+    assertThat(channel.outboundMessages().size()).isEqualTo(1);
+    assertThat(((ByteBuf) channel.outboundMessages().element()).toString(US_ASCII))
+        .startsWith("HTTP/1.1 " + expectedStatus);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void continuesAndDeliversOnlyTheFirstRequest() {
+    for (int i = 0; i < 2; i++) {
+      sendRequests("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx");
+    }
+
+    assertThat(channel.outboundMessages().size()).isEqualTo(1);
+    assertThat(channel.inboundMessages().size()).isEqualTo(1);
+    assertThat(channel.isOpen()).isTrue();
+  }
+
+  private void sendRequests(String request) {
+    channel.writeInbound(Unpooled.copiedBuffer(request.repeat(100), US_ASCII));
+  }
+}
