@@ -69,6 +69,9 @@ public final class S3Server implements AutoCloseable {
   /** Otherwise the kernel takes up to 4 MB for each slow viewer, and hides its progress. */
   private static final long MAX_UNSENT_SOCKET_BYTES = 256 * 1024;
 
+  /** Twice what a connection may hold outside the budgets: its pipeline and an ordinary head. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 20 * 1024;
+
   private final EventLoops eventLoops;
   private final Timer acceptWait;
   private final Map<EventLoop, ConnectionGroup> groupsByLoop = new LinkedHashMap<>();
@@ -108,7 +111,12 @@ public final class S3Server implements AutoCloseable {
       groupsByLoop.put(
           scheduler.eventLoop(),
           new ConnectionGroup(
-              scheduler, limits, connectionCount, maxBufferedBytes / loopCount, dispatcher));
+              scheduler,
+              limits,
+              connectionCount,
+              maxBufferedBytes / loopCount,
+              Runtime.getRuntime().maxMemory() / 8 / loopCount,
+              dispatcher));
     }
     balancer = new LoopBalancer(List.copyOf(groupsByLoop.values()));
   }
@@ -127,6 +135,13 @@ public final class S3Server implements AutoCloseable {
   /** Returns the uploads of the last few seconds. Any thread may call it. */
   public UploadActivity getUploadActivity() {
     return UploadActivities.merge(uploadTrackers.stream().map(UploadTracker::getActivity).toList());
+  }
+
+  /** Returns the memory that all budgets count for clients. It blocks. */
+  long countBufferedBytes() {
+    return groupsByLoop.values().stream()
+        .mapToLong(group -> group.countBufferedBytes().join())
+        .sum();
   }
 
   /** Stops accepting, lets running requests finish for at most {@code timeout}, and closes. */
@@ -149,9 +164,14 @@ public final class S3Server implements AutoCloseable {
 
   /** Leaves a quarter of the file descriptors to extents, the index and internal connections. */
   private static int getMaxConnectionCount(S3Settings settings) {
+    int maxCount =
+        (int)
+            Math.min(
+                settings.maxConnectionCount(),
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? (int) Math.min(settings.maxConnectionCount(), system.getMaxFileDescriptorCount() / 4 * 3)
-        : settings.maxConnectionCount();
+        ? (int) Math.min(maxCount, system.getMaxFileDescriptorCount() / 4 * 3)
+        : maxCount;
   }
 
   private void closeListeners() {

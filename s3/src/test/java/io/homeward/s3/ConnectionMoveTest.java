@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,46 @@ class ConnectionMoveTest {
     }
 
     waitForConnectionCount(0);
+  }
+
+  @Test
+  void returnsAllMemoryOfClientsThatLeaveAtAnyStage() throws IOException {
+    backend.store.putObject("large", new byte[2 << 20]);
+    String padding = " ".repeat(20_000);
+    List<RawRequest> requests =
+        List.of(
+            createPut().setBody(padding),
+            createPut().setBody(new byte[300_000]),
+            createPut().setHeader("x-amz-copy-source", "clips/large"),
+            new RawRequest("PUT", "/clips/k?partNumber=1&uploadId=upload-0", port).setBody(padding),
+            new RawRequest("POST", "/clips/k?uploadId=upload-0", port).setBody(padding),
+            new RawRequest("POST", "/clips?delete", port).setChunkedBody(padding.substring(0, 500)),
+            new RawRequest("POST", "/clips", port)
+                .omitSignature()
+                .setHeader("content-type", "multipart/form-data; boundary=b")
+                .setBody(padding),
+            new RawRequest("DELETE", "/clips/k", port),
+            new RawRequest("GET", "/clips?list-type=2", port),
+            new RawRequest("GET", "/clips/large", port));
+    new RawRequest("POST", "/clips/k?uploads", port).send().assertStatus(200);
+
+    for (RawRequest request : requests) {
+      byte[] pipelined = Bytes.concat(request.encode(), request.encode());
+      for (int percent = 2; percent <= 100; percent += 2) {
+        try (var connection = new RawConnection(port)) {
+          connection.write(Arrays.copyOf(pipelined, pipelined.length * percent / 100));
+        }
+      }
+    }
+
+    // Connections are accepted in order, so none is left in the backlog after this answer.
+    new RawRequest("GET", "/", port).send().assertStatus(200);
+    waitForConnectionCount(0);
+    TestServer.waitUntil(
+        () -> {
+          assertThat(server.countBufferedBytes()).isZero();
+          assertThat(backend.store.permitCount).hasValue(0);
+        });
   }
 
   @Test

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,6 +181,35 @@ class FormUploadTest {
 
     TestServer.waitUntil(() -> assertThat(server.store.openSinkCount).hasValue(0));
     assertThat(server.store.objects).isEmpty();
+  }
+
+  @Test
+  void evictsIdleAnonymousFormsButNoAdmittedOne() throws IOException {
+    var timeout = Duration.ofMinutes(10);
+    byte[] request = createForm(new byte[1000]).encode();
+    List<RawConnection> idleConnections = new ArrayList<>();
+    try (var strict = new TestServer(new S3Settings(List.of(), 2000, 1 << 20, timeout, timeout));
+        RawConnection upload = strict.connect()) {
+      upload.write(Arrays.copyOf(request, request.length - 500));
+      TestServer.waitUntil(() -> assertThat(strict.store.writtenByteCount).hasPositiveValue());
+      while (idleConnections.size() < 100) {
+        idleConnections.add(strict.connect());
+        idleConnections
+            .getLast()
+            .write(createForm(new byte[10]).setHeader("expect", "100-continue").encodeHead());
+        idleConnections.getLast().readResponse().assertStatus(100);
+      }
+
+      idleConnections.getFirst().readResponse().assertError(503, "SlowDown");
+      upload.write(Arrays.copyOfRange(request, request.length - 500, request.length));
+      upload.readResponse().assertStatus(204);
+      upload.write(request);
+      upload.readResponse().assertStatus(204);
+    } finally {
+      for (RawConnection connection : idleConnections) {
+        connection.close();
+      }
+    }
   }
 
   private void signPolicy(Instant expiration) {

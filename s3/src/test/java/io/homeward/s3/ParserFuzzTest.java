@@ -100,7 +100,7 @@ class ParserFuzzTest {
           headers.set("x-amz-decoded-content-length", CONTENT.length());
           assertThat(
                   new PayloadReader(headers, caller.chunkVerifier())
-                      .readText(createBody(input), 1000)
+                      .readText(createBody(input), "", 1000)
                       .join())
               .isEqualTo(CONTENT);
           assertThat(input).contains(body.substring(19, 83));
@@ -275,7 +275,10 @@ class ParserFuzzTest {
       }
 
       @Override
-      public void reserveMemory(long byteCount) {}
+      public void reserveMemory(String accessKeyId, long totalBytes) {}
+
+      @Override
+      public void pinMemory() {}
 
       @Override
       public void admitDownload() {}

@@ -42,6 +42,11 @@ public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chun
                 .anyMatch(grant -> coversBucket(grant, bucketName)));
   }
 
+  /** Returns the id of the access key, or an empty string for an anonymous request. */
+  public String getAccessKeyId() {
+    return accessKey == null ? "" : accessKey.getId();
+  }
+
   /** Omits the secret. */
   @Override
   public String toString() {

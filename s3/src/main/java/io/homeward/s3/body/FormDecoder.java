@@ -31,6 +31,7 @@ public final class FormDecoder {
   private static final Pattern FILE_NAME = compileParameter("filename");
   private static final String FILE_NAME_VARIABLE = "${filename}";
   private static final CharMatcher PATH_SEPARATOR = CharMatcher.anyOf("/\\");
+  private static final int FIELD_OVERHEAD_BYTES = 256;
   private static final byte[] HEADER_END = {'\r', '\n', '\r', '\n'};
 
   private enum State {
@@ -96,6 +97,18 @@ public final class FormDecoder {
 
   public String getFileName() {
     return fileName;
+  }
+
+  /**
+   * Estimates the heap that the buffer and the fields take, including the caller's copy of them.
+   */
+  public long estimateRetainedBytes() {
+    long byteCount = buffer.capacity() + 2L * fileName.length();
+    for (Map.Entry<String, String> field : fields.entrySet()) {
+      byteCount +=
+          FIELD_OVERHEAD_BYTES + 2L * (field.getKey().length() + field.getValue().length());
+    }
+    return byteCount;
   }
 
   /** Removes and returns the bytes that are known to belong to the file. They may be empty. */

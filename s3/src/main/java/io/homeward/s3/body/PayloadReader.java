@@ -90,15 +90,17 @@ public final class PayloadReader {
     return body.read(this::accept).thenApply(_ -> finish());
   }
 
-  /** Reads a payload of at most {@code maxSize} bytes of UTF-8. */
-  public CompletableFuture<String> readText(RequestBody body, int maxSize) {
+  /**
+   * Reads a payload of at most {@code maxSize} bytes of UTF-8, and reserves memory as they arrive.
+   */
+  public CompletableFuture<String> readText(RequestBody body, String accessKeyId, int maxSize) {
     checkTextSize(declaredSize, maxSize);
-    body.reserveMemory(declaredSize < 0 ? maxSize : declaredSize);
     ByteBuf text = Unpooled.buffer();
     Consumer collector =
         bytes -> {
           checkTextSize(verifier.getSize(), maxSize);
           text.writeBytes(bytes);
+          body.reserveMemory(accessKeyId, text.capacity());
           return Consumer.READY;
         };
     return read(body, collector).thenApply(_ -> decodeText(ByteBufUtil.getBytes(text)));

@@ -24,6 +24,10 @@ final class BufferBudget {
     return usedBytes < maxBytes / 4 * 3;
   }
 
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
   double getUsedRatio() {
     return (double) usedBytes / maxBytes;
   }

@@ -2,10 +2,7 @@ package io.homeward.s3.http;
 
 import io.homeward.common.Cancellable;
 import io.homeward.common.EventLoopScheduler;
-import io.homeward.s3.wire.S3Limits;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -22,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionGroup {
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
-  private static final HttpDecoderConfig DECODER_CONFIG =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(S3Limits.MAX_REQUEST_LINE_BYTES)
-          .setMaxHeaderSize(S3Limits.MAX_HEADER_BYTES)
-          .setMaxChunkSize(Integer.MAX_VALUE);
 
   /** This many connections above the limit get an answer. Further ones are closed at once. */
   private static final int MAX_REFUSING_CONNECTION_COUNT = 1024;
@@ -47,6 +39,8 @@ public final class ConnectionGroup {
   // Separate, so that slow viewers cannot make the gateway refuse uploads.
   private final BufferBudget requestBudget;
   private final BufferBudget responseBudget;
+  private final EvictingBudget headBudget;
+  private final EvictingBudget documentBudget;
 
   private final AtomicLong reservedUploadBytes = new AtomicLong();
   private final AtomicInteger largeBodyCount = new AtomicInteger();
@@ -58,17 +52,21 @@ public final class ConnectionGroup {
   private boolean isDraining;
   private boolean isClosed;
 
+  /** {@code maxHeapBytes} limits request heads, and separately XML bodies and form fields. */
   public ConnectionGroup(
       EventLoopScheduler scheduler,
       Limits limits,
       AtomicInteger totalConnectionCount,
       long maxBufferedBytes,
+      long maxHeapBytes,
       RequestHandler handler) {
     this.scheduler = scheduler;
     this.limits = limits;
     this.totalConnectionCount = totalConnectionCount;
     requestBudget = new BufferBudget(maxBufferedBytes);
     responseBudget = new BufferBudget(maxBufferedBytes);
+    headBudget = new EvictingBudget(Math.min(maxHeapBytes, maxBufferedBytes));
+    documentBudget = new EvictingBudget(Math.min(maxHeapBytes, maxBufferedBytes));
     this.handler = handler;
   }
 
@@ -81,14 +79,10 @@ public final class ConnectionGroup {
       return;
     }
     var watermark = new BodyWatermarkHandler(channel);
-    var connection = new HttpConnection(channel, this, balancer, watermark, excessCount > 0);
-    channel
-        .pipeline()
-        .addLast(
-            new HttpRequestDecoder(DECODER_CONFIG),
-            new HttpResponseEncoder(),
-            watermark,
-            connection);
+    var decoder = new MeteredRequestDecoder();
+    var connection =
+        new HttpConnection(channel, this, balancer, decoder, watermark, excessCount > 0);
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), watermark, connection);
     channel.closeFuture().addListener(_ -> connection.leaveGroup());
     addConnection(connection);
   }
@@ -114,6 +108,17 @@ public final class ConnectionGroup {
           reportIfDrained();
         });
     return drained;
+  }
+
+  /** Returns the sum of this loop's budgets. Any thread may call it. */
+  public CompletableFuture<Long> countBufferedBytes() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            requestBudget.getUsedBytes()
+                + responseBudget.getUsedBytes()
+                + headBudget.getUsedBytes()
+                + documentBudget.getUsedBytes(),
+        scheduler);
   }
 
   /** Closes all connections. Any thread may call it. */
@@ -168,6 +173,14 @@ public final class ConnectionGroup {
 
   BufferBudget getResponseBudget() {
     return responseBudget;
+  }
+
+  EvictingBudget getHeadBudget() {
+    return headBudget;
+  }
+
+  EvictingBudget getDocumentBudget() {
+    return documentBudget;
   }
 
   RequestHandler getHandler() {

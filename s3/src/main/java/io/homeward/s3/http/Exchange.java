@@ -50,6 +50,7 @@ final class Exchange implements RequestBody {
   private final HttpConnection connection;
   private final ConnectionGroup group;
   private final HttpRequest request;
+  private final EvictingBudget.Reservation reservation;
 
   /** Once it is done, the rest of the body is discarded. */
   private final CompletableFuture<Void> bodyOutcome = new CompletableFuture<>();
@@ -62,7 +63,6 @@ final class Exchange implements RequestBody {
   private boolean isResponseSent;
   private boolean isKeepAlive;
   private boolean isDownloadAdmitted;
-  private long reservedBytes;
 
   /** The time since the client last made the progress that the exchange waits for. */
   private int waitedSeconds;
@@ -72,6 +72,8 @@ final class Exchange implements RequestBody {
     this.connection = connection;
     this.group = group;
     this.request = request;
+    reservation =
+        group.getDocumentBudget().createReservation(() -> failBody(createMemoryRefusal()));
     isContinueExpected = HttpUtil.is100ContinueExpected(request);
     isKeepAlive =
         request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
@@ -126,12 +128,16 @@ final class Exchange implements RequestBody {
   }
 
   @Override
-  public void reserveMemory(long byteCount) {
-    if (!group.getRequestBudget().canAdmit()) {
+  public void reserveMemory(String accessKeyId, long totalBytes) {
+    reservation.resize(accessKeyId, totalBytes);
+    if (reservation.isReleased()) {
       throw createMemoryRefusal();
     }
-    group.getRequestBudget().add(byteCount);
-    reservedBytes += byteCount;
+  }
+
+  @Override
+  public void pinMemory() {
+    reservation.pin();
   }
 
   @Override
@@ -164,6 +170,7 @@ final class Exchange implements RequestBody {
     }
     if (message instanceof LastHttpContent) {
       isRequestEnded = true;
+      pinMemory();
       endIfComplete();
       resumeBody();
     }
@@ -240,7 +247,8 @@ final class Exchange implements RequestBody {
   }
 
   private void respond(@Nullable S3Response handlerResponse, @Nullable Throwable failure) {
-    group.getRequestBudget().remove(reservedBytes);
+    reservation.release();
+    consumer = null;
     group.getResponseBudget().remove(isDownloadAdmitted ? FIRST_READ_BYTES : 0);
     S3Response response =
         handlerResponse != null

@@ -5,6 +5,7 @@ import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Limits;
+import io.homeward.s3.wire.S3Response;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -41,12 +42,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static final int MAX_SMALL_UPLOAD_BYTES = 256 << 10;
 
+  /** An ordinary request's head stays below this, so that its connection is never evicted. */
+  private static final int MAX_UNCOUNTED_HEAD_BYTES = 8 << 10;
+
+  /** A longer queue is counted at once, instead of at the end of the read. */
+  private static final int MAX_UNCOUNTED_QUEUE_BYTES = 256 << 10;
+
   private static final Pattern MANY_KEYS_PARAMETER =
       Pattern.compile("[?&](list-type|prefix|delimiter|marker|max-keys|encoding-type|delete)\\b");
 
   private final Channel channel;
   private final ConnectionGroup acceptingGroup;
   private final LoopBalancer balancer;
+  private final MeteredRequestDecoder decoder;
   private final BodyWatermarkHandler watermark;
   private final int slot;
   private final boolean isOverLimit;
@@ -57,6 +65,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The group of the request that runs, or is next in the queue. */
   private @Nullable ConnectionGroup requestGroup;
 
+  private EvictingBudget.Reservation headReservation;
+  private long queueHeapBytes;
+  private long exchangeHeapBytes;
   private long reservedUploadBytes;
   private boolean isLargeUploadCounted;
   private boolean isLargeBodyCounted;
@@ -68,12 +79,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Channel channel,
       ConnectionGroup group,
       LoopBalancer balancer,
+      MeteredRequestDecoder decoder,
       BodyWatermarkHandler watermark,
       boolean isOverLimit) {
     this.channel = channel;
     this.group = group;
     this.balancer = balancer;
+    this.decoder = decoder;
     this.watermark = watermark;
+    headReservation = group.getHeadBudget().createReservation(this::evictConnection);
     acceptingGroup = group;
     slot = balancer.allocateSlot();
     this.isOverLimit = isOverLimit;
@@ -83,11 +97,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     var object = (HttpObject) message;
     group.getRequestBudget().add(getSize(object));
+    queueHeapBytes += MeteredRequestDecoder.estimateHeapBytes(object);
     queue.add(object);
     processQueue();
     if (!queue.isEmpty() && exchange != null && group.getRequestBudget().isExceeded()) {
       exchange.failBody(Exchange.createMemoryRefusal());
     }
+    if (queueHeapBytes > MAX_UNCOUNTED_QUEUE_BYTES) {
+      updateHeadReservation();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    updateHeadReservation();
   }
 
   @Override
@@ -115,12 +138,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Called once, when the channel has closed. */
   void leaveGroup() {
     clearRequestGroup();
+    headReservation.release();
     group.removeClosed(this);
   }
 
   /** Called once per second. */
   void countSecond() {
     watermark.requestRead();
+    updateHeadReservation();
     if (exchange != null) {
       exchange.countSecond();
       return;
@@ -137,6 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Goes on to the next request. */
   void endExchange() {
     exchange = null;
+    exchangeHeapBytes = 0;
     idleSeconds = 0;
     clearRequestGroup();
     processQueue();
@@ -162,6 +188,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (channel.config().isAutoRead() != isReading && channel.isActive()) {
       channel.config().setAutoRead(isReading);
     }
+  }
+
+  /**
+   * A head's sender is not authenticated yet, so connections of similar size share an account. The
+   * size of a flood's connections is then the one that is evicted.
+   */
+  private void updateHeadReservation() {
+    long byteCount = decoder.estimateRetainedBytes() + queueHeapBytes + exchangeHeapBytes;
+    headReservation.resize(
+        Long.numberOfLeadingZeros(byteCount), Math.max(0, byteCount - MAX_UNCOUNTED_HEAD_BYTES));
+  }
+
+  private void evictConnection() {
+    if (exchange == null) {
+      S3Response refusal = group.getHandler().refuse(Exchange.createMemoryRefusal());
+      new ResponseSender(channel, group.getResponseBudget(), refusal, () -> {})
+          .start(/* isHeadRequest= */ false, /* isKeepAlive= */ false);
+    }
+    close();
+    decoder.discardIncompleteHead();
+    processQueue();
   }
 
   private boolean canDeliver(HttpObject message) {
@@ -235,6 +282,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         target.getScheduler().eventLoop(),
         () -> {
           group.getRequestBudget().remove(getQueuedSize());
+          headReservation.release();
           group.removeConnection(this);
           isMoving = true;
           group = target;
@@ -242,8 +290,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         () -> {
           target.getRequestBudget().add(getQueuedSize());
           isMoving = false;
-          target.addConnection(this);
+          if (channel.isOpen()) {
+            headReservation = target.getHeadBudget().createReservation(this::evictConnection);
+            target.addConnection(this);
+          }
           processQueue();
+          updateHeadReservation();
         });
   }
 
@@ -253,6 +305,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void deliver(HttpObject message) {
     group.getRequestBudget().remove(getSize(message));
+    long heapBytes = MeteredRequestDecoder.estimateHeapBytes(message);
+    queueHeapBytes -= heapBytes;
     if (message instanceof LastHttpContent) {
       endLargeBody();
     }
@@ -263,6 +317,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (exchange != null) {
         exchange.accept(message);
       } else if (message instanceof HttpRequest request) {
+        exchangeHeapBytes = heapBytes;
         exchange = new Exchange(channel, this, group, request);
         exchange.start(findRefusal(request));
       }
@@ -275,8 +330,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Throwable failure = request.decoderResult().cause();
     if (failure instanceof TooLongFrameException) {
       return S3Error.REQUEST_HEADER_SECTION_TOO_LARGE.createException(
-          "The request line is limited to %d bytes, and the headers to %d",
-          S3Limits.MAX_REQUEST_LINE_BYTES, S3Limits.MAX_HEADER_BYTES);
+          "The request line is limited to %d bytes, and the headers to %d bytes in %d lines",
+          S3Limits.MAX_REQUEST_LINE_BYTES, S3Limits.MAX_HEADER_BYTES, S3Limits.MAX_HEADER_COUNT);
     }
     if (failure != null) {
       return S3Error.INVALID_REQUEST.createException("The request is not valid HTTP/1.1");

@@ -55,6 +55,7 @@ final class FormUpload {
   private String redirectUrl = "";
   private @Nullable CompletableFuture<Admitted> admission;
   private boolean isBodyEnded;
+  private boolean isMemoryPinned;
 
   FormUpload(
       RequestContext context,
@@ -69,7 +70,7 @@ final class FormUpload {
   }
 
   CompletableFuture<S3Response> start() {
-    context.body().reserveMemory(S3Limits.MAX_FORM_FIELD_BYTES);
+    reserveAnonymousMemory();
     CompletableFuture<Void> body =
         context.body().read(this::accept).whenComplete((_, _) -> isBodyEnded = true);
     // An admission that outlasts a failed body still ends in an abort.
@@ -82,8 +83,19 @@ final class FormUpload {
         .thenApply(this::createResponse);
   }
 
+  /** The minimum bounds the number of forms that have shown no credentials yet. */
+  private void reserveAnonymousMemory() {
+    context
+        .body()
+        .reserveMemory(
+            "", Math.max(S3Limits.MAX_FORM_FIELD_BYTES, decoder.estimateRetainedBytes()));
+  }
+
   private CompletableFuture<Void> accept(ByteBuf bytes) {
     decoder.append(bytes);
+    if (admission == null) {
+      reserveAnonymousMemory();
+    }
     if (!decoder.hasFields()) {
       return RequestBody.Consumer.READY;
     }
@@ -155,6 +167,13 @@ final class FormUpload {
 
   private CompletableFuture<Void> writeFileBytes(Admitted admitted) {
     ByteBuf bytes = decoder.takeFileBytes();
+    if (!isBodyEnded && !isMemoryPinned) {
+      context
+          .body()
+          .reserveMemory(admitted.access().getAccessKeyId(), decoder.estimateRetainedBytes());
+      context.body().pinMemory();
+      isMemoryPinned = true;
+    }
     if (isBodyEnded || !bytes.isReadable()) {
       return RequestBody.Consumer.READY;
     }

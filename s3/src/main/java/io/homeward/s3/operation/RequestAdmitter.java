@@ -4,7 +4,6 @@ import com.google.common.primitives.Longs;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.RequestKind;
-import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
@@ -25,11 +24,10 @@ final class RequestAdmitter {
 
   static CompletableFuture<S3Response> runAdmitted(
       Operation operation, RequestContext context, Supplier<CompletableFuture<S3Response>> run) {
-    AccessKey accessKey = context.caller().accessKey();
     return context
         .store()
         .admitRequest(
-            accessKey == null ? "" : accessKey.getId(),
+            context.caller().getAccessKeyId(),
             context.request().bucketName(),
             classifyRequest(operation, context.request()))
         .whenComplete((_, _) -> context.deadline().endAdmission())

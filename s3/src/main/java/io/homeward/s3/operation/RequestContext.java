@@ -88,6 +88,8 @@ record RequestContext(
   }
 
   CompletableFuture<String> readText(int maxSize) {
-    return createPayloadReader().readText(body, maxSize).whenComplete((_, _) -> deadline.endBody());
+    return createPayloadReader()
+        .readText(body, caller.getAccessKeyId(), maxSize)
+        .whenComplete((_, _) -> deadline.endBody());
   }
 }

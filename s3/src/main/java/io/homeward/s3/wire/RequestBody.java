@@ -35,8 +35,16 @@ public interface RequestBody {
   /** Returns whether the request arrived over TLS. */
   boolean isEncrypted();
 
-  /** Reserves memory until the request has been answered, or throws SlowDown. */
-  void reserveMemory(long byteCount);
+  /**
+   * Sets the memory that the request holds until it is answered, or throws SlowDown. While the body
+   * is incomplete, it fails with SlowDown if other requests need that memory.
+   *
+   * @param accessKeyId the authenticated key, or an empty string
+   */
+  void reserveMemory(String accessKeyId, long totalBytes);
+
+  /** Keeps other requests from taking the reserved memory. */
+  void pinMemory();
 
   /** Throws SlowDown if slow clients hold too much memory to start another large response. */
   void admitDownload();

@@ -4,6 +4,13 @@ package io.homeward.s3.wire;
 public final class S3Limits {
   public static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
   public static final int MAX_HEADER_BYTES = 16 * 1024;
+
+  /** Leaves room for the largest user metadata in the shortest names. */
+  public static final int MAX_HEADER_COUNT = 1100;
+
+  /** Applies to the trailer of HTTP chunking, not to that of aws-chunked. */
+  public static final int MAX_TRAILER_COUNT = 16;
+
   public static final int MAX_KEY_BYTES = 1024;
   public static final int MAX_USER_METADATA_BYTES = 2 * 1024;
   public static final int MAX_METADATA_BYTES = 8 * 1024;
