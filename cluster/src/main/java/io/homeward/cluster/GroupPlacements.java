@@ -1,5 +1,7 @@
 package io.homeward.cluster;
 
+import static io.homeward.cluster.FailureDomains.countInSameDomain;
+
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -34,11 +36,6 @@ final class GroupPlacements {
             Comparator.comparingLong((Node candidate) -> countInSameDomain(voters, candidate))
                 .thenComparingLong(candidate -> countGroups(map, candidate.getId()))
                 .thenComparingInt(Node::getId));
-  }
-
-  static long countInSameDomain(List<Node> voters, Node candidate) {
-    String domain = ClusterSnapshot.getFailureDomain(candidate);
-    return voters.stream().map(ClusterSnapshot::getFailureDomain).filter(domain::equals).count();
   }
 
   /** Returns the number of shards in which {@code nodeId} is a voter. */

@@ -63,6 +63,7 @@ final class MapMaintenance {
     snapshot.getGroupIds().stream()
         .flatMap(id -> planner.findReplacement(id, replacementDelay).stream())
         .findFirst()
+        .or(planner::findSpreadingMove)
         .ifPresent(this::replaceVoter);
   }
 

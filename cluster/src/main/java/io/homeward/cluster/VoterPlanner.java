@@ -29,7 +29,7 @@ final class VoterPlanner {
 
   /** Finds a spare for a voter that is leaving the cluster, or down for {@code downDuration}. */
   Optional<VoterMove> findReplacement(int groupId, Duration downDuration) {
-    GroupPlacement placement = snapshot.findPlacement(groupId).orElseThrow();
+    GroupPlacement placement = getPlacement(groupId);
     if (!hasLeader(groupId, placement)) {
       return Optional.empty();
     }
@@ -50,27 +50,65 @@ final class VoterPlanner {
         || !health.getHealth(nodeId).isAlive();
   }
 
-  /** Finds a move that evens out the shard replicas per node, or spreads them over more domains. */
+  /**
+   * Finds a move that evens out the shard replicas per node, or spreads a group over more domains.
+   */
   Optional<VoterMove> findBalancingMove() {
-    return snapshot.getShards().stream()
-        .filter(shard -> shard.getPlacement().getLeavingNodeIdsCount() == 0)
-        .filter(shard -> hasLeader(shard.getId(), shard.getPlacement()))
-        .flatMap(
-            shard ->
-                shard.getPlacement().getVoterNodeIdsList().stream()
-                    .flatMap(
-                        nodeId -> findMove(shard.getId(), shard.getPlacement(), nodeId).stream()))
+    return snapshot.getGroupIds().stream()
+        .flatMap(groupId -> listMoves(groupId).stream())
         .filter(this::isImprovement)
         .max(Comparator.comparingLong(this::getLoadDifference));
   }
 
+  /** Finds a move out of a domain that has a group's majority, unless another group is moving. */
+  Optional<VoterMove> findSpreadingMove() {
+    if (snapshot.getGroupIds().stream().anyMatch(this::isMoving)) {
+      return Optional.empty();
+    }
+    return FailureDomains.listConcentratedGroupIds(snapshot).stream()
+        .filter(
+            groupId ->
+                getPlacement(groupId).getVoterNodeIdsList().stream()
+                    .allMatch(nodeId -> health.getHealth(nodeId).isAlive()))
+        .flatMap(groupId -> listMoves(groupId).stream())
+        .filter(move -> getDomainGain(move) > 0)
+        .max(
+            Comparator.comparingLong(this::getDomainGain)
+                .thenComparingLong(this::getLoadDifference));
+  }
+
+  private boolean isMoving(int groupId) {
+    GroupPlacement placement = getPlacement(groupId);
+    return placement.getLeavingNodeIdsCount() > 0 && hasLeader(groupId, placement);
+  }
+
+  /** Returns the best move of each voter, or none if the group cannot start one. */
+  private List<VoterMove> listMoves(int groupId) {
+    GroupPlacement placement = getPlacement(groupId);
+    if (placement.getLeavingNodeIdsCount() > 0 || !hasLeader(groupId, placement)) {
+      return List.of();
+    }
+    return placement.getVoterNodeIdsList().stream()
+        .flatMap(nodeId -> findMove(groupId, placement, nodeId).stream())
+        .toList();
+  }
+
+  /** The map's voters do not count as load. */
   private boolean isImprovement(VoterMove move) {
-    List<Node> others =
-        getOtherVoters(snapshot.findPlacement(move.groupId()).orElseThrow(), move.sourceNodeId());
-    long domainGain =
-        GroupPlacements.countInSameDomain(others, snapshot.getNode(move.sourceNodeId()))
-            - GroupPlacements.countInSameDomain(others, snapshot.getNode(move.targetNodeId()));
-    return domainGain > 0 || (domainGain == 0 && getLoadDifference(move) >= 2);
+    long domainGain = getDomainGain(move);
+    return domainGain > 0
+        || (domainGain == 0 && move.groupId() != MAP_GROUP_ID && getLoadDifference(move) >= 2);
+  }
+
+  /** Returns the other voters in the source's domain, minus those in the target's. */
+  private long getDomainGain(VoterMove move) {
+    List<Node> others = getOtherVoters(getPlacement(move.groupId()), move.sourceNodeId());
+    return FailureDomains.countInSameDomain(others, snapshot.getNode(move.sourceNodeId()))
+        - FailureDomains.countInSameDomain(others, snapshot.getNode(move.targetNodeId()));
+  }
+
+  private GroupPlacement getPlacement(int groupId) {
+    return snapshot.findPlacement(groupId).orElseThrow();
   }
 
   private long getLoadDifference(VoterMove move) {

@@ -6,10 +6,12 @@ import com.google.common.net.UrlEscapers;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FailureDomains;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ReplicaSpread;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * One run of fsck, which changes nothing. It compares every node with every shard, and then judges
@@ -52,10 +55,15 @@ final class ConsistencyCheck {
   private final Set<ReplicaKey> defectiveKeys = new HashSet<>();
   private final Set<String> unreachable = new TreeSet<>();
   private final List<String> problems = new ArrayList<>();
+
+  /** Kept apart from {@link #problems}, so that they displace no report of missing data. */
+  private final List<String> spreadProblems = new ArrayList<>();
+
   private long checkedReplicaCount;
   private long missingExtentCount;
   private long danglingObjectCount;
   private long underReplicatedExtentCount;
+  private long concentratedPlacementCount;
   private long leakedReplicaCount;
   private long leakedBytes;
 
@@ -75,6 +83,8 @@ final class ConsistencyCheck {
   }
 
   CompletableFuture<FsckReport> run() {
+    FailureDomains.listConcentratedGroupIds(snapshot)
+        .forEach(groupId -> addConcentratedPlacement("group " + groupId));
     List<CompletableFuture<Void>> nodeChecks =
         snapshot.getNodes().stream()
             .filter(
@@ -91,11 +101,12 @@ final class ConsistencyCheck {
                     missingExtentCount,
                     danglingObjectCount,
                     underReplicatedExtentCount,
+                    concentratedPlacementCount,
                     leakedReplicaCount,
                     leakedBytes,
                     /* damagedIndexReplicaCount= */ 0,
                     List.copyOf(unreachable),
-                    List.copyOf(problems)));
+                    Stream.concat(problems.stream(), spreadProblems.stream()).toList()));
   }
 
   private CompletableFuture<Void> checkNode(Node node) {
@@ -139,7 +150,13 @@ final class ConsistencyCheck {
 
   private CompletableFuture<Void> checkShard(Shard shard) {
     return ExtentPages.forEachRow(
-            router, shard.getId(), ListExtents.Filter.FILTER_ALL, this::checkExtent)
+            router,
+            shard.getId(),
+            ListExtents.Filter.FILTER_ALL,
+            row -> {
+              checkExtent(row);
+              checkSpread(shard, row);
+            })
         .thenCompose(_ -> checkObjects(shard))
         .exceptionally(failure -> addUnreachable("shard " + shard.getId(), failure));
   }
@@ -209,6 +226,19 @@ final class ConsistencyCheck {
         "%s: extent %016x has no intact replica on %s"
             .formatted(
                 isMissing ? "missing" : "under-replicated", ExtentRows.getId(row), nodeNames));
+  }
+
+  private void checkSpread(Shard shard, ExtentRow row) {
+    if (new ReplicaSpread(snapshot, row).isConcentrated(shard.getHomeRegion())) {
+      addConcentratedPlacement("extent %016x".formatted(ExtentRows.getId(row)));
+    }
+  }
+
+  private void addConcentratedPlacement(String name) {
+    if (concentratedPlacementCount++ < MAX_PROBLEM_COUNT) {
+      spreadProblems.add(
+          "concentrated: %s would not survive the loss of one failure domain".formatted(name));
+    }
   }
 
   private boolean isBad(ExtentRow row, Replica replica) {

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  * @param danglingObjectCount objects that refer to an extent without a row, or to a released range
  * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
  *     on a node that is down
+ * @param concentratedPlacementCount home extents and groups that would not survive the loss of one
+ *     failure domain, although the active nodes allow that
  * @param leakedReplicaCount replicas that stayed on a disk although no row refers to them
  * @param damagedIndexReplicaCount replicas of the index with a damaged file or a disk error
  * @param unreachable the nodes and shards that could not be checked. A node that is down, and on
@@ -22,6 +24,7 @@ public record FsckReport(
     long missingExtentCount,
     long danglingObjectCount,
     long underReplicatedExtentCount,
+    long concentratedPlacementCount,
     long leakedReplicaCount,
     long leakedBytes,
     long damagedIndexReplicaCount,
@@ -32,6 +35,7 @@ public record FsckReport(
     return missingExtentCount == 0
         && danglingObjectCount == 0
         && underReplicatedExtentCount == 0
+        && concentratedPlacementCount == 0
         && leakedReplicaCount == 0
         && damagedIndexReplicaCount == 0
         && unreachable.isEmpty();
@@ -44,6 +48,7 @@ public record FsckReport(
         missingExtentCount,
         danglingObjectCount,
         underReplicatedExtentCount,
+        concentratedPlacementCount,
         leakedReplicaCount,
         leakedBytes,
         faults.size(),

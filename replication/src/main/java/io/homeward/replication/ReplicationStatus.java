@@ -33,11 +33,14 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
    * @param underReplicatedExtentCount extents with a damaged replica, or one on a node that is down
    * @param unavailableExtentCount those of them that cannot be read until a node returns
    * @param lostExtentCount extents with live bytes that are on no node of the cluster
+   * @param concentratedExtentCount home extents that would not survive the loss of one failure
+   *     domain
    * @param replicaCountsByNodeId replicas that rows refer to; lacks the nodes that have none
    */
   public record Totals(
       long underReplicatedExtentCount,
       long unavailableExtentCount,
       long lostExtentCount,
+      long concentratedExtentCount,
       Map<Integer, Long> replicaCountsByNodeId) {}
 }

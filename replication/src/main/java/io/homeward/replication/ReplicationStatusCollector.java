@@ -122,18 +122,21 @@ final class ReplicationStatusCollector {
             .filter(row -> hasDownReplica(row) && getOpenLiveBytes(row) > 0)
             .count();
     long lostCount = 0;
+    long concentratedCount = 0;
     long unavailableCount = 0;
     Map<Integer, Long> replicaCounts = new TreeMap<>();
     for (CatalogStatistics statistics : statisticsByShardId.values()) {
       underReplicatedCount += statistics.getUnderReplicatedExtentCount();
       lostCount += statistics.getLostExtentCount();
+      concentratedCount += statistics.getConcentratedExtentCount();
       unavailableCount += statistics.getUnavailableExtentCount();
       statistics
           .getNodesMap()
           .forEach((nodeId, usage) -> replicaCounts.merge(nodeId, usage.getCount(), Long::sum));
     }
     return Optional.of(
-        new Totals(underReplicatedCount, unavailableCount, lostCount, replicaCounts));
+        new Totals(
+            underReplicatedCount, unavailableCount, lostCount, concentratedCount, replicaCounts));
   }
 
   /** Never returns 0 for an extent with bytes, because its releases may lie past those bytes. */

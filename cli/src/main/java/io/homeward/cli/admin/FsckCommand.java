@@ -34,6 +34,7 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
     output.println("Missing extents:          " + report.missingExtentCount());
     output.println("Dangling objects:         " + report.danglingObjectCount());
     output.println("Under-replicated extents: " + report.underReplicatedExtentCount());
+    output.println("Concentrated placements:  " + report.concentratedPlacementCount());
     output.println(
         "Leaked replicas:          %d (%s)"
             .formatted(report.leakedReplicaCount(), Units.formatSize(report.leakedBytes())));
@@ -44,6 +45,7 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
   @Override
   void checkAnswer(FsckReport report) {
     checkState(
-        report.isClean(), "Data is missing, damaged, under-replicated, leaked or unreachable");
+        report.isClean(),
+        "Data is missing, damaged, under-replicated, concentrated in one failure domain, leaked or unreachable");
   }
 }

@@ -42,6 +42,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final OpenExtentReports reports;
   private final StreamCoordinator streams;
   private final ReplicaDeleter deleter;
+  private final SpreadScanner spreadScanner;
   private final Cancellable ticker;
   private final ExtentBackoff backoff = new ExtentBackoff();
 
@@ -66,6 +67,7 @@ public final class CatalogLeader implements AutoCloseable {
     streams = new StreamCoordinator(log, tasks, reports);
     redundancy = new RedundancyChecker(environment, log, tasks);
     deleter = new ReplicaDeleter(environment, log);
+    spreadScanner = new SpreadScanner(environment, log, tasks, homeRegion);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
     environment.getScheduler().execute(scanner::run);
     ticker = environment.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::tick);
@@ -134,6 +136,7 @@ public final class CatalogLeader implements AutoCloseable {
     reports.removeExpired();
     tasks.tick();
     deleter.tick();
+    spreadScanner.tick();
   }
 
   private CompletableFuture<CatalogResponse> locateExtents(List<Long> extentIds) {
@@ -152,6 +155,12 @@ public final class CatalogLeader implements AutoCloseable {
   /** The status must not queue behind listings. */
   private CompletableFuture<CatalogResponse> readStatistics() {
     return log.readInBackground(ReadSize.FEW_ROWS, queries::getStatistics)
+        .thenApply(
+            statistics ->
+                environment.hasFeatureVersion(FeatureVersion.V3)
+                    ? statistics.setConcentratedExtentCount(
+                        spreadScanner.getConcentratedExtentCount())
+                    : statistics)
         .thenApply(
             statistics ->
                 CatalogResponse.newBuilder()

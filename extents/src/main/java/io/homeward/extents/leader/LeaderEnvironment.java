@@ -27,6 +27,10 @@ public record LeaderEnvironment(
     return view.getSnapshot().findSharedSettings().map(ExtentSettings::from).orElse(settings);
   }
 
+  boolean hasFeatureVersion(int version) {
+    return view.getSnapshot().featureVersion() >= version;
+  }
+
   Scheduler getScheduler() {
     return rpc.getScheduler();
   }

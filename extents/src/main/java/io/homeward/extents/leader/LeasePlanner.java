@@ -1,6 +1,9 @@
 package io.homeward.extents.leader;
 
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FailureDomains;
 import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ReplicaSpread;
 import io.homeward.extents.TaskPriority;
 import io.homeward.extents.leader.Task.Action;
 import io.homeward.protocol.cluster.Node;
@@ -39,6 +42,47 @@ final class LeasePlanner {
     return listSubstitutes(row, replaced, mayUseHeadroom).size() >= replaced.size();
   }
 
+  /** Returns whether {@code replaced} can move without concentrating the home extent further. */
+  boolean canMove(ExtentRow row, List<Replica> replaced) {
+    int excessCount = getSpread(row).listExcessReplicas().size();
+    return findSpreadAfterMove(row, replaced)
+        .filter(
+            spread ->
+                spread.listExcessReplicas().size() <= excessCount
+                    || !spread.isConcentrated(ExtentRows.getRegion(row)))
+        .isPresent();
+  }
+
+  /** Returns the excess replicas for which another failure domain has room now. */
+  List<Replica> listMovableExcessReplicas(ExtentRow row) {
+    List<Replica> excess = getSpread(row).listExcessReplicas();
+    for (int count = excess.size(); count > 0; count--) {
+      List<Replica> replaced = excess.subList(0, count);
+      if (findSpreadAfterMove(row, replaced)
+          .filter(spread -> spread.listExcessReplicas().size() == excess.size() - replaced.size())
+          .isPresent()) {
+        return replaced;
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the best spread that the present substitutes allow, if there are enough of them. */
+  private Optional<ReplicaSpread> findSpreadAfterMove(ExtentRow row, List<Replica> replaced) {
+    List<Node> candidates = listSubstitutes(row, replaced, /* mayUseHeadroom= */ false);
+    if (candidates.size() < replaced.size()) {
+      return Optional.empty();
+    }
+    List<Integer> targetNodeIds =
+        policy.chooseLowestNodes(
+            candidates, replaced.size(), listKeptNodeIds(row, replaced), Node::getId);
+    return Optional.of(getSpread(row).moveReplicas(replaced, targetNodeIds));
+  }
+
+  ReplicaSpread getSpread(ExtentRow row) {
+    return new ReplicaSpread(nodes.view().getSnapshot(), row);
+  }
+
   long getReportedLength(ExtentRow row) {
     return reports.getLatestReport(ExtentRows.getId(row)).getLength();
   }
@@ -75,7 +119,7 @@ final class LeasePlanner {
     // Fewer nodes mean a narrower layout, whose larger replicas may fit on fewer nodes again.
     do {
       previousCount = candidates.size();
-      layout = policy.chooseLayout(bytes, previousCount);
+      layout = policy.chooseLayout(bytes, policy.countUsableNodes(candidates));
       if (needsFreeSpace) {
         candidates = policy.listCandidates(region, Placements.getReplicaLength(layout, bytes));
       }
@@ -129,10 +173,23 @@ final class LeasePlanner {
             .build());
   }
 
-  /** Returns the node to which {@code replica} would move, if the nodes were as {@code load}. */
+  /**
+   * Returns the node to which {@code replica} would move, if the nodes were as {@code load}. Its
+   * failure domain has no more of the other replicas than the present one.
+   */
   Optional<Integer> findMoveTarget(ExtentRow row, Replica replica, NodeLoad load) {
     List<Replica> replaced = List.of(replica);
-    List<Node> candidates = listSubstitutes(row, replaced, /* mayUseHeadroom= */ false);
+    ClusterSnapshot snapshot = nodes.view().getSnapshot();
+    List<Node> keptNodes =
+        listKeptNodeIds(row, replaced).stream()
+            .flatMap(id -> snapshot.findNode(id).stream())
+            .toList();
+    long maxSharedCount =
+        FailureDomains.countInSameDomain(keptNodes, snapshot.getNode(replica.getNodeId()));
+    List<Node> candidates =
+        listSubstitutes(row, replaced, /* mayUseHeadroom= */ false).stream()
+            .filter(node -> FailureDomains.countInSameDomain(keptNodes, node) <= maxSharedCount)
+            .toList();
     return candidates.isEmpty()
         ? Optional.empty()
         : Optional.of(chooseMoveTargets(row, replaced, candidates, load).getFirst());

@@ -4,9 +4,11 @@ import static io.homeward.extents.ExtentRows.TOLERATED_FAILURE_COUNT;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.DiskUsage;
 import io.homeward.cluster.FeatureVersion;
+import io.homeward.extents.ReplicaSpread;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.storage.Layout;
@@ -33,9 +35,6 @@ final class PlacementPolicy {
 
   private static final int LARGE_REGION_DATA_COUNT = 10;
   private static final int LARGE_REGION_PARITY_COUNT = 3;
-
-  /** With fewer failure domains than this, no code survives the loss of one. */
-  private static final int MIN_DOMAIN_COUNT = 3;
 
   private static final Duration FAILED_TARGET_BACKOFF = Duration.ofSeconds(2);
 
@@ -67,6 +66,19 @@ final class PlacementPolicy {
         : chooseLayout(getMinCodedBytes(), Integer.MAX_VALUE).getDataCount();
   }
 
+  /** Returns how many of {@code candidates} one code may use, given their failure domains. */
+  int countUsableNodes(List<Node> candidates) {
+    return ReplicaSpread.getMaxWidth(candidates, getParityCount());
+  }
+
+  private int getParityCount() {
+    return isLargeRegion() ? LARGE_REGION_PARITY_COUNT : TOLERATED_FAILURE_COUNT;
+  }
+
+  private boolean isLargeRegion() {
+    return listHomeNodes().size() >= LARGE_REGION_NODE_COUNT;
+  }
+
   /** Returns the widest layout that suits the home region and fits on {@code availableCount}. */
   Layout chooseLayout(long bytes, int availableCount) {
     long minCodedBytes = getMinCodedBytes();
@@ -74,16 +86,11 @@ final class PlacementPolicy {
       return Placements.REPLICATED;
     }
     List<Node> homeNodes = listHomeNodes();
-    boolean isLarge = homeNodes.size() >= LARGE_REGION_NODE_COUNT;
-    int parityCount = isLarge ? LARGE_REGION_PARITY_COUNT : TOLERATED_FAILURE_COUNT;
-    int width = Math.min(homeNodes.size() - SPARE_NODE_COUNT, availableCount);
-    int domainCount =
-        (int) homeNodes.stream().map(ClusterSnapshot::getFailureDomain).distinct().count();
-    if (domainCount >= MIN_DOMAIN_COUNT) {
-      width = Math.min(width, domainCount * parityCount);
-    }
+    int parityCount = getParityCount();
+    int width =
+        Ints.min(homeNodes.size() - SPARE_NODE_COUNT, availableCount, countUsableNodes(homeNodes));
     int dataCount =
-        Math.min(width - parityCount, isLarge ? LARGE_REGION_DATA_COUNT : MAX_DATA_COUNT);
+        Math.min(width - parityCount, isLargeRegion() ? LARGE_REGION_DATA_COUNT : MAX_DATA_COUNT);
     return dataCount < MIN_DATA_COUNT
         ? Placements.REPLICATED
         : Placements.createRelocatedLayout(dataCount, parityCount, bytes);

@@ -3,6 +3,7 @@ package io.homeward.extents.leader;
 import com.google.common.collect.Comparators;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
+import io.homeward.extents.ReplicaSpread;
 import io.homeward.extents.TaskPriority;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.extents.leader.Task.Action;
@@ -190,13 +191,31 @@ final class TaskPlanner {
                 nodes.isDecommissioning(replica.getNodeId())
                     || row.getEvictedReplicaIdsList().contains(replica.getReplicaId()));
     if (!leaving.isEmpty()) {
-      return leasePlanner.canReplace(row, leaving, /* mayUseHeadroom= */ false)
+      return leasePlanner.canMove(row, leaving)
           ? createTask(row, Action.MOVE, TaskPriority.MOVE, leaving)
           : createTask(row, Action.RELOCATE, TaskPriority.MOVE, List.of());
     }
-    return compactAtMillis > 0
-        ? createTimedTask(row, Action.COMPACT, compactAtMillis)
-        : Optional.empty();
+    return planSpread(row)
+        .or(
+            () ->
+                compactAtMillis > 0
+                    ? createTimedTask(row, Action.COMPACT, compactAtMillis)
+                    : Optional.empty());
+  }
+
+  /** Plans for a home extent that would not survive the loss of one failure domain. */
+  private Optional<Task> planSpread(ExtentRow row) {
+    ReplicaSpread spread = leasePlanner.getSpread(row);
+    if (!spread.isConcentrated(homeRegion)) {
+      return Optional.empty();
+    }
+    if (spread.needsNarrowerCode()) {
+      return createTask(row, Action.RELOCATE, TaskPriority.MOVE, List.of());
+    }
+    List<Replica> movable = leasePlanner.listMovableExcessReplicas(row);
+    return movable.isEmpty()
+        ? Optional.empty()
+        : createTask(row, Action.MOVE, TaskPriority.MOVE, movable);
   }
 
   private List<Replica> listFailedReplicas(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FailureDomains;
 import io.homeward.common.Futures;
 import io.homeward.common.Units;
 import io.homeward.operations.OperationsContext;
@@ -82,6 +83,14 @@ public final class GroupOperations {
     int targetNodeId = context.getNode(move.to()).getId();
     List<Integer> voters = getPlacement(move.groupId()).getVoterNodeIdsList();
     if (voters.contains(sourceNodeId) || !voters.contains(targetNodeId)) {
+      List<Integer> movedVoters =
+          voters.stream().map(id -> id == sourceNodeId ? targetNodeId : id).toList();
+      checkArgument(
+          !FailureDomains.hasConcentratedVoters(context.getSnapshot(), movedVoters)
+              || FailureDomains.hasConcentratedVoters(context.getSnapshot(), voters),
+          "A move to node=%s would put a majority of the voters of shard=%s into one failure domain",
+          move.to(),
+          move.groupId());
       context.cluster().getTopology().moveVoter(move.groupId(), sourceNodeId, targetNodeId).join();
     }
     return getPlacement(move.groupId()).getLeavingNodeIdsList().contains(sourceNodeId)

@@ -2,6 +2,7 @@ package io.homeward.operations.status;
 
 import com.google.common.base.Ascii;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FailureDomains;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.SettingsPublisher;
 import io.homeward.operations.OperationsContext;
@@ -82,6 +83,9 @@ public final class StatusCollector {
                     lostCount.orElse(0L),
                     snapshot.isAccessEnforced()),
                 DiskWarnings.listWarnings(survey, context.cluster().getHealth()),
+                Warnings.listSpreadWarnings(
+                    replication.totals().map(Totals::concentratedExtentCount).orElse(0L),
+                    FailureDomains.listConcentratedGroupIds(snapshot)),
                 Versions.listWarnings(survey),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()
                     .map(Warnings::describeDifferingSettings)

@@ -72,6 +72,22 @@ final class Warnings {
     return warnings;
   }
 
+  static List<String> listSpreadWarnings(
+      long concentratedExtentCount, List<Integer> concentratedGroupIds) {
+    List<String> warnings = new ArrayList<>();
+    if (concentratedExtentCount > 0) {
+      warnings.add(
+          "The last scan found %d extents that would not survive the loss of one failure domain. They move as soon as other domains have running nodes with free space."
+              .formatted(concentratedExtentCount));
+    }
+    if (!concentratedGroupIds.isEmpty()) {
+      warnings.add(
+          "Groups %s have a majority of their voters in one failure domain. The voters move as soon as other domains have running index nodes."
+              .formatted(concentratedGroupIds));
+    }
+    return warnings;
+  }
+
   private static String describeTcpFallback(LinkStatus link) {
     return """
         Commits from %s to %s use TCP on %d of %d paths, where a lost packet delays them. Open \
