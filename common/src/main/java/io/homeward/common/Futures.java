@@ -11,8 +11,12 @@ import java.util.function.Supplier;
 public final class Futures {
   private Futures() {}
 
-  /** Returns the failure inside the wrappers that futures add. */
+  /**
+   * Returns the failure inside the wrappers that futures add. A future also captures errors, so
+   * this passes them to {@link MemoryExhaustion}.
+   */
   public static Throwable unwrap(Throwable failure) {
+    MemoryExhaustion.inspectFailure(failure);
     Throwable current = failure;
     while ((current instanceof CompletionException || current instanceof ExecutionException)
         && current.getCause() != null) {

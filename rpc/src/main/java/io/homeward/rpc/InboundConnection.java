@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Futures;
+import io.homeward.common.MemoryExhaustion;
 import io.homeward.protocol.rpc.Hello;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
@@ -223,6 +224,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    MemoryExhaustion.inspectFailure(cause);
     if (cause instanceof RuntimeException || cause instanceof Error) {
       LOG.warn(
           "Closing connection from {}: {}", context.channel().remoteAddress(), cause.toString());

@@ -1,6 +1,7 @@
 package io.homeward.server;
 
 import io.homeward.common.Futures;
+import io.homeward.common.MemoryExhaustion;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.log.Logging;
 import java.io.IOException;
@@ -24,6 +25,7 @@ public final class ServerMain {
   public static void run(Path configFile) throws IOException, InterruptedException {
     NodeConfig config = NodeConfig.read(configFile);
     Logging.configureNode(config.log(), config.node().name());
+    MemoryExhaustion.setHandler(failure -> halt("The node is out of memory or threads", failure));
     var node = new NodeRuntime(config, failure -> halt("The node cannot continue", failure));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     try {
@@ -36,9 +38,12 @@ public final class ServerMain {
 
   /** Skips the shutdown sequence: every stored format tolerates a crash. */
   private static void halt(String summary, Throwable failure) {
-    LOG.error("{}: {}", summary, Futures.unwrap(failure).getMessage(), failure);
-    Logging.stop();
-    Runtime.getRuntime().halt(1);
+    try {
+      LOG.error("{}: {}", summary, Futures.unwrap(failure).getMessage(), failure);
+      Logging.stop();
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private static void stop(NodeRuntime node) {

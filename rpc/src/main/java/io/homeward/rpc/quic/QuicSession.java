@@ -1,5 +1,6 @@
 package io.homeward.rpc.quic;
 
+import io.homeward.common.MemoryExhaustion;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.tls.NodeTls;
 import io.netty.buffer.ByteBuf;
@@ -176,6 +177,7 @@ public final class QuicSession {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      MemoryExhaustion.inspectFailure(cause);
       if (peer != null) {
         LOG.warn("Closing the QUIC connection of nodeId={}: {}", peer.nodeId(), cause.toString());
       }

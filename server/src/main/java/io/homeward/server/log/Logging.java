@@ -44,6 +44,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger("com.alipay").setLevel(Level.ERROR);
     context.getLogger("io.netty").setLevel(Level.WARN);
     settings.debugLoggers().forEach(name -> context.getLogger(name).setLevel(Level.DEBUG));
+    context.addTurboFilter(new MemoryExhaustionFilter());
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> root.error("Uncaught exception in {}", thread.getName(), failure));
   }
