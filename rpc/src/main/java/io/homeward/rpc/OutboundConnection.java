@@ -3,6 +3,7 @@ package io.homeward.rpc;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.EventLoops;
+import io.homeward.common.MemoryExhaustion;
 import io.homeward.common.ReceiveLowWatermark;
 import io.homeward.protocol.rpc.Hello;
 import io.homeward.protocol.rpc.Refusal;
@@ -92,6 +93,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     ChannelFuture attempt =
         new Bootstrap()
             .group(eventLoop)
+            .resolver(HostResolvers.INSTANCE)
             .channel(EventLoops.getSocketChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .localAddress(
@@ -364,6 +366,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    MemoryExhaustion.inspectFailure(cause);
     context.executor().execute(() -> close(cause.toString()));
   }
 }

@@ -88,6 +88,27 @@ class RpcNodeTest {
   }
 
   @Test
+  void callsOtherNodesWhileANameLookupBlocks() {
+    RpcClient client = getClient(startNode(1, "sin"));
+    startNode(2, "sin");
+    startNode(3, "sin");
+    peers.put(3, new Peer(3, "sin", BlockingResolverProvider.HOST, peers.get(3).port()));
+
+    try {
+      CompletableFuture<?> blockedCall = call(client, 3, ECHO, TIMEOUT);
+      assertThat(blockedCall).failsWithin(TIMEOUT);
+      assertThat(call(client, 2, ECHO, TIMEOUT)).succeedsWithin(TIMEOUT);
+      assertFails(blockedCall, Reason.NOT_SENT);
+    } finally {
+      BlockingResolverProvider.ADDRESS.complete(InetAddress.getLoopbackAddress());
+    }
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(call(client, 3, ECHO, TIMEOUT)).succeedsWithin(TIMEOUT));
+  }
+
+  @Test
   void keepsAConnectionWhoseLargeResponseArrivesSlowly() throws IOException {
     RpcClient client = getClient(startNode(1, "usw"));
     startNode(2, "usw");
