@@ -12,6 +12,7 @@ import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapGossip;
 import io.homeward.cluster.map.MapGroupClient;
 import io.homeward.cluster.map.MapService;
+import io.homeward.cluster.map.MapTransfers;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.common.Cancellable;
@@ -85,12 +86,13 @@ public final class ClusterNode implements AutoCloseable {
     this.random = random;
     scheduler = client.getScheduler();
     bootId = random.nextLong(1, Long.MAX_VALUE);
-    view = new MapGroupClient(copy, client);
+    var transfers = new MapTransfers(copy, client);
+    view = new MapGroupClient(copy, transfers, client);
     updater = new MapUpdater(view, scheduler, random);
     var trust = new MapTrust(environment);
-    versionSurvey = new MapVersionSurvey(copy, view, trust, client);
+    versionSurvey = new MapVersionSurvey(copy, view, trust, transfers, client);
     health = new HealthBoard(self.getRegion());
-    gossip = new MapGossip(self, copy, environment, health, client, server);
+    gossip = new MapGossip(self, copy, transfers, environment, health, client, server);
     topology = new Topology(view, updater, health);
     announcer =
         new NodeAnnouncer(self, environment.signer().getIdentity(), view, topology, client, server);

@@ -10,18 +10,16 @@ import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.ClusterMap;
-import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.rpc.Refusal;
-import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException;
 import io.homeward.rpc.RpcServer;
-import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,21 +29,22 @@ import org.slf4j.LoggerFactory;
  */
 public final class MapGossip {
   private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
-  private static final CallOptions OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(2);
 
   private final Node self;
   private final MapCopy copy;
+  private final MapTransfers transfers;
   private final NodeEnvironment environment;
   private final MapTrust trust;
   private final ClusterHealth health;
-  private final RpcClient client;
+
   private boolean isFetching;
   private int fallbackCount;
 
   public MapGossip(
       Node self,
       MapCopy copy,
+      MapTransfers transfers,
       NodeEnvironment environment,
       ClusterHealth health,
       RpcClient client,
@@ -53,7 +52,7 @@ public final class MapGossip {
     this.copy = copy;
     this.environment = environment;
     this.health = health;
-    this.client = client;
+    this.transfers = transfers;
     this.self = self;
     trust = new MapTrust(environment);
     server.register(
@@ -108,11 +107,13 @@ public final class MapGossip {
             candidates.get(Math.floorMod(self.getId() + fallbackCount++, candidates.size())));
   }
 
-  /** Returns whether it has installed a map. Never fails. */
+  /** Returns whether a newer map has been installed. Never fails. */
   private CompletableFuture<Boolean> requestMap(int nodeId) {
-    return client
-        .call(nodeId, ClusterMethods.GET_MAP_COPY, MapCopyRequest.getDefaultInstance(), OPTIONS)
-        .thenApply(map -> installIfAuthentic(map, nodeId))
+    long knownVersion = copy.getSnapshot().getVersion();
+    BooleanSupplier isUnchanged = () -> copy.getSnapshot().getVersion() == knownVersion;
+    return transfers
+        .fetchCopy(nodeId, COPY_TIMEOUT, isUnchanged, map -> installIfAuthentic(map, nodeId))
+        .thenApply(_ -> !isUnchanged.getAsBoolean())
         .exceptionally(
             failure -> {
               if (isIndexNode(nodeId)) {
@@ -122,11 +123,12 @@ public final class MapGossip {
             });
   }
 
-  private boolean installIfAuthentic(ClusterMap map, int sourceNodeId) {
+  private void installIfAuthentic(ClusterMap map, int sourceNodeId) {
     ClusterSnapshot own = copy.getSnapshot();
-    return map.getVersion() > own.getVersion()
-        && trust.isAuthentic(own, new ClusterSnapshot(map), sourceNodeId)
-        && copy.installMap(map).getVersion() > own.getVersion();
+    if (map.getVersion() > own.getVersion()
+        && trust.isAuthentic(own, new ClusterSnapshot(map), sourceNodeId)) {
+      copy.installMap(map);
+    }
   }
 
   private void handleRefusal(Throwable failure) {

@@ -4,11 +4,13 @@ import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapRequest;
+import io.homeward.protocol.cluster.MapResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
@@ -26,17 +28,22 @@ public final class MapGroupClient implements ClusterView {
   /** The next voter is asked after this long, while the earlier call may still succeed. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(600);
 
+  /** A request that carries a map is hedged later, by its transfer time at this rate. */
+  private static final long HEDGE_BYTES_PER_MILLISECOND = 1500;
+
   /** Limits the load that requests for unknown buckets or keys put on the leader. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(20);
 
   private final MapCopy copy;
+  private final MapTransfers transfers;
   private final RpcClient client;
   private final Scheduler scheduler;
   private int targetNodeId;
   private long nextRefreshNanos;
   private @Nullable CompletableFuture<ClusterSnapshot> unsentRefresh;
 
-  public MapGroupClient(MapCopy copy, RpcClient client) {
+  public MapGroupClient(MapCopy copy, MapTransfers transfers, RpcClient client) {
+    this.transfers = transfers;
     this.copy = copy;
     this.client = client;
     scheduler = client.getScheduler();
@@ -99,6 +106,7 @@ public final class MapGroupClient implements ClusterView {
             () ->
                 result.completeExceptionally(
                     new ClusterException(ClusterException.Reason.UNAVAILABLE, describeTimeout())));
+    request.setMayOmitMap(getSnapshot().featureVersion() >= FeatureVersion.V3);
     sendAttempt(request.setKnownVersion(getSnapshot().getVersion()).build(), result);
     return result.whenComplete((_, _) -> timeout.cancel());
   }
@@ -128,7 +136,9 @@ public final class MapGroupClient implements ClusterView {
           }
         });
     Cancellable hedge =
-        scheduler.schedule(HEDGE_DELAY, () -> nextTarget.complete(getNextVoter(nodeId)));
+        scheduler.schedule(
+            HEDGE_DELAY.plusMillis(request.getSerializedSize() / HEDGE_BYTES_PER_MILLISECOND),
+            () -> nextTarget.complete(getNextVoter(nodeId)));
     client
         .call(
             nodeId,
@@ -140,13 +150,39 @@ public final class MapGroupClient implements ClusterView {
               hedge.cancel();
               if (failure == null && response.getIsLeader()) {
                 targetNodeId = nodeId;
-                result.complete(copy.installMap(response.getMap()));
+                installResponse(nodeId, response, result)
+                    .thenAccept(
+                        isInstalled -> {
+                          if (isInstalled) {
+                            result.complete(getSnapshot());
+                          } else {
+                            nextTarget.complete(nodeId);
+                          }
+                        });
               } else if (failure == null && response.getLeaderNodeId() != 0) {
                 nextTarget.complete(response.getLeaderNodeId());
               } else {
                 nextTarget.complete(getNextVoter(nodeId));
               }
             });
+  }
+
+  /** Returns whether the local copy has reached the leader's version. Never fails. */
+  private CompletableFuture<Boolean> installResponse(
+      int leaderNodeId, MapResponse response, CompletableFuture<?> result) {
+    long version = response.getOmittedMapVersion();
+    if (version == 0) {
+      copy.installMap(response.getMap());
+      return CompletableFuture.completedFuture(true);
+    }
+    transfers.setAnnouncedSize(response.getOmittedMapBytes());
+    return transfers
+        .fetchCopy(
+            leaderNodeId,
+            REQUEST_TIMEOUT,
+            () -> !result.isDone() && getSnapshot().getVersion() < version,
+            copy::installMap)
+        .handle((_, _) -> getSnapshot().getVersion() >= version);
   }
 
   /** Returns 0, which no call reaches, while a joining node has no map yet. */

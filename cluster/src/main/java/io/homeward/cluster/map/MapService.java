@@ -38,6 +38,9 @@ public final class MapService {
 
   private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(100);
 
+  /** A node has many requests in flight, and each response would carry the same map. */
+  private static final int MAX_INLINE_MAP_BYTES = 16 << 10;
+
   private final int nodeId;
   private final MapCopy copy;
   private final MapTrust trust;
@@ -126,7 +129,7 @@ public final class MapService {
           result.thenCompose(
               map -> repeatWithdrawals(current, map, sourceNodeId, request.getAbandonedMap()));
     }
-    return result.thenApply(map -> createResponse(map, sourceNodeId, request.getKnownVersion()));
+    return result.thenApply(map -> createResponse(map, sourceNodeId, request));
   }
 
   /** A witness has a whole copy of the map, which restores the lost commits that it has seen. */
@@ -242,13 +245,19 @@ public final class MapService {
     }
   }
 
-  private MapResponse createResponse(ClusterMap map, int sourceNodeId, long knownVersion) {
+  private MapResponse createResponse(ClusterMap map, int sourceNodeId, MapRequest request) {
+    long knownVersion = request.getKnownVersion();
     if (!InitialMap.isFounded(map) || map.getVersion() < knownVersion) {
       // The caller retries here, until the newer copy has been logged.
       return MapResponse.newBuilder().setLeaderNodeId(nodeId).build();
     }
     MapResponse.Builder response = MapResponse.newBuilder().setIsLeader(true);
-    if (map.getVersion() != knownVersion) {
+    if (map.getVersion() == knownVersion) {
+      return response.build();
+    }
+    if (request.getMayOmitMap() && map.getSerializedSize() > MAX_INLINE_MAP_BYTES) {
+      response.setOmittedMapVersion(map.getVersion()).setOmittedMapBytes(map.getSerializedSize());
+    } else {
       response.setMap(MapAccess.getReadableMap(new ClusterSnapshot(map), sourceNodeId));
     }
     return response.build();

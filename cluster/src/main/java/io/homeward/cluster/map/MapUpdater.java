@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  */
 public final class MapUpdater {
   private static final int MAX_MAP_SIZE_BYTES = 4 << 20;
+  private static final int ROTATION_MARGIN_BYTES = 256 << 10;
   private static final int MAX_QUEUED_CHANGE_COUNT = 1000;
   private static final int MAX_CONFLICT_COUNT = 50;
   private static final int RECENT_CHANGE_ID_COUNT = 256;
@@ -140,7 +141,7 @@ public final class MapUpdater {
         ClusterMap.Builder builder = map.toBuilder();
         T value = function.apply(builder);
         ClusterMap changed = builder.build();
-        // Revocations and changes of voters must work on a full map, so they have a margin.
+        // Revocations, rotations and changes of voters must work on a full map.
         if (changed.getSerializedSize() > MAX_MAP_SIZE_BYTES && hasMoreUserData(changed, map)) {
           throw new ClusterException(
               Reason.LIMIT_EXCEEDED,
@@ -159,14 +160,20 @@ public final class MapUpdater {
     }
 
     private static boolean hasMoreUserData(ClusterMap changed, ClusterMap original) {
-      return getUserDataSize(changed) > getUserDataSize(original);
+      boolean countsExpiringKeys =
+          changed.getSerializedSize() > MAX_MAP_SIZE_BYTES + ROTATION_MARGIN_BYTES;
+      return getUserDataSize(changed, countsExpiringKeys)
+          > getUserDataSize(original, countsExpiringKeys);
     }
 
-    private static long getUserDataSize(ClusterMap map) {
-      return map.getAccessKeysCount()
+    private static long getUserDataSize(ClusterMap map, boolean countsExpiringKeys) {
+      return map.getAccessKeysList().stream()
+              .filter(key -> countsExpiringKeys || key.getRevokeAtMillis() == 0)
+              .count()
           + map.getBucketsList().stream()
               .mapToLong(
-                  bucket -> 1L + bucket.getCorsXml().length() + bucket.getPolicyJson().length())
+                  bucket ->
+                      1L + bucket.getCorsXmlBytes().size() + bucket.getPolicyJsonBytes().size())
               .sum();
     }
   }

@@ -10,7 +10,6 @@ import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.HeartbeatRequest;
-import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.CallOptions;
@@ -34,18 +33,20 @@ import java.util.stream.Collectors;
 public final class MapVersionSurvey {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
-  private static final CallOptions COPY_OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(5));
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
 
   /** How long the map's leader has before the index nodes are asked as well. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
 
   private final MapCopy copy;
+  private final MapTransfers transfers;
   private final ClusterView view;
   private final MapTrust trust;
   private final RpcClient client;
 
-  public MapVersionSurvey(MapCopy copy, ClusterView view, MapTrust trust, RpcClient client) {
+  public MapVersionSurvey(
+      MapCopy copy, ClusterView view, MapTrust trust, MapTransfers transfers, RpcClient client) {
+    this.transfers = transfers;
     this.trust = trust;
     this.copy = copy;
     this.view = view;
@@ -121,10 +122,11 @@ public final class MapVersionSurvey {
     if (nodeId == null || versions.getOrDefault(nodeId, 0L) <= copy.getSnapshot().getVersion()) {
       return completedFuture(null);
     }
-    return client
-        .call(
-            nodeId, ClusterMethods.GET_MAP_COPY, MapCopyRequest.getDefaultInstance(), COPY_OPTIONS)
-        .thenAccept(
+    return transfers
+        .fetchCopy(
+            nodeId,
+            COPY_TIMEOUT,
+            () -> versions.getOrDefault(nodeId, 0L) > copy.getSnapshot().getVersion(),
             map -> {
               if (trust.isAuthentic(copy.getSnapshot(), new ClusterSnapshot(map), nodeId)) {
                 copy.installMap(map);
