@@ -1,10 +1,14 @@
 package io.homeward.integration.format;
 
+import com.google.common.collect.ObjectArrays;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 
-/** What the committed fixture holds. Changing anything here invalidates it. */
+/** What the committed fixtures hold. Changing anything here invalidates them. */
 final class FixtureObjects {
   /** Seven home nodes are enough for erasure coding. */
   static final String[] DEV_OPTIONS = {
@@ -22,6 +26,19 @@ final class FixtureObjects {
   static final String CONTENT_TYPE = "video/mp4";
   static final Map<String, String> METADATA = Map.of("creator", "ada");
 
+  /** The cluster of the streamed fixture has two data disks and a separate journal per node. */
+  static final String[] STREAMED_DEV_OPTIONS =
+      ObjectArrays.concat(
+          DEV_OPTIONS,
+          new String[] {
+            "--set=storage.directories=disk-1,disk-2", "--set=storage.journal_directory=journal"
+          },
+          String.class);
+
+  static final List<String> STREAMED_KEYS =
+      IntStream.range(0, 85).mapToObj(index -> "streamed/" + index).toList();
+  static final int STREAMED_SIZE = 200_000;
+
   private static final int BLOCK_SIZE = 4096;
 
   private FixtureObjects() {}
@@ -29,6 +46,18 @@ final class FixtureObjects {
   /** Returns the path of a fixture in the checkout. */
   static String getArchivePath(int formatVersion) {
     return "integration-tests/fixtures/format-%d.tar.gz".formatted(formatVersion);
+  }
+
+  static String getStreamedArchivePath(int formatVersion) {
+    return "integration-tests/fixtures/format-%d-streamed.tar.gz".formatted(formatVersion);
+  }
+
+  /** Returns the sizes of the objects in the fixture of {@link #getArchivePath}. */
+  static Map<String, Integer> getSizesByKey() {
+    Map<String, Integer> sizes = new HashMap<>(HOME_SIZES);
+    sizes.putAll(PENDING_SIZES);
+    sizes.put(MULTIPART_KEY, MULTIPART_SIZE);
+    return sizes;
   }
 
   /** Returns mostly zeros, which compress, with a different value in each block of each key. */

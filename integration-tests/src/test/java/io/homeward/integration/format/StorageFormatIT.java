@@ -3,6 +3,7 @@ package io.homeward.integration.format;
 import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.rpc.tls.CertificateAuthority;
@@ -10,8 +11,9 @@ import io.homeward.rpc.tls.PemCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,44 +38,73 @@ class StorageFormatIT {
     }
   }
 
+  @Nested
+  class StreamedFormat2 extends FormatTest {
+    StreamedFormat2() {
+      super(
+          FixtureObjects.getStreamedArchivePath(2),
+          FixtureObjects.STREAMED_DEV_OPTIONS,
+          Maps.toMap(FixtureObjects.STREAMED_KEYS, _ -> FixtureObjects.STREAMED_SIZE));
+    }
+  }
+
   abstract static class FormatTest {
     @RegisterExtension final TestCluster cluster;
+    private final Map<String, Integer> sizes;
 
     FormatTest(int formatVersion) {
+      this(
+          FixtureObjects.getArchivePath(formatVersion),
+          FixtureObjects.DEV_OPTIONS,
+          FixtureObjects.getSizesByKey());
+    }
+
+    FormatTest(String archivePath, String[] devOptions, Map<String, Integer> sizes) {
+      this.sizes = sizes;
       cluster =
-          new TestCluster(FixtureObjects.DEV_OPTIONS) {
+          new TestCluster(devOptions) {
             @Override
             protected void prepareDirectory(Path directory)
                 throws IOException, InterruptedException {
-              unpackFixture(formatVersion, directory);
+              unpackFixture(archivePath, directory);
             }
           };
     }
 
     @Test
     void readsEveryObjectAndResumesTheBacklog() {
-      assertAllObjects(cluster.getClient("usw"));
+      assertAllObjects(cluster.getClient("usw"), sizes);
 
       cluster.waitForDrain();
 
-      assertAllObjects(cluster.getClient("sin"));
+      assertAllObjects(cluster.getClient("sin"), sizes);
     }
   }
 
   /** A fixture has no certificates, which would expire. */
-  private static void unpackFixture(int formatVersion, Path directory)
+  private static void unpackFixture(String archivePath, Path directory)
       throws IOException, InterruptedException {
-    Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + FixtureObjects.getArchivePath(formatVersion))
-        .assertSuccess();
+    Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + archivePath).assertSuccess();
+    relocateStorageDirectories(directory.resolve("data"));
     PemCredentials authority = CertificateAuthority.create().getCredentials();
     Files.writeString(directory.resolve("ca.crt"), authority.certificate());
     Files.writeString(directory.resolve("ca.key"), authority.privateKey());
   }
 
-  private static void assertAllObjects(S3Client client) {
-    Map<String, Integer> sizes = new HashMap<>(FixtureObjects.HOME_SIZES);
-    sizes.putAll(FixtureObjects.PENDING_SIZES);
-    sizes.put(FixtureObjects.MULTIPART_KEY, FixtureObjects.MULTIPART_SIZE);
+  /** A node records its storage directories by their absolute paths. */
+  private static void relocateStorageDirectories(Path dataDirectory) throws IOException {
+    try (Stream<Path> files =
+        Files.find(dataDirectory, 2, (file, _) -> file.endsWith("storage-directories.yaml"))) {
+      for (Path file : files.toList()) {
+        Files.writeString(
+            file,
+            Files.readString(file)
+                .replaceAll("/.*/data/", Matcher.quoteReplacement(dataDirectory + "/")));
+      }
+    }
+  }
+
+  private static void assertAllObjects(S3Client client, Map<String, Integer> sizes) {
     assertThat(client.listObjectsV2(request -> request.bucket(BUCKET)).contents())
         .extracting(S3Object::key)
         .containsExactlyInAnyOrderElementsOf(sizes.keySet());

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -22,6 +24,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Home nodes whose devices fill up, first with uploads and then to the last byte. */
+@EnabledOnOs(OS.LINUX)
 class FullHomeIT {
   @RegisterExtension
   static final TestCluster CLUSTER = new TestCluster("--regions", "sin", "--shards", "2");

@@ -1,7 +1,7 @@
 package io.homeward.integration.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,9 +21,7 @@ final class SmallDevices implements AutoCloseable {
   private final Path directory;
   private final Process holder;
 
-  /** Skips the test on a system without user namespaces. */
   SmallDevices(Path directory, List<String> names, long sizeBytes) throws IOException {
-    assumeTrue(Files.isExecutable(Path.of("/usr/bin/unshare")), "needs unshare");
     this.directory = directory;
     var builder = new ProcessBuilder("unshare", "-rm", "sh", "-c", SCRIPT, "" + sizeBytes);
     for (String name : names) {
@@ -32,7 +30,9 @@ final class SmallDevices implements AutoCloseable {
       builder.command().add(name);
     }
     holder = builder.directory(directory.toFile()).start();
-    assumeTrue("ready".equals(holder.inputReader(UTF_8).readLine()), "needs user namespaces");
+    assertThat(holder.inputReader(UTF_8).readLine())
+        .as("the output of `unshare -rm`, which needs user namespaces")
+        .isEqualTo("ready");
   }
 
   Path getRoot(String name) {

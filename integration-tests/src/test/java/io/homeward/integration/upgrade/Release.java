@@ -6,15 +6,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * A built checkout of release 0.1.0. It is built from the git history into {@code target/releases}
- * once, unless {@code -Drelease.directory} names one.
+ * A built checkout of an earlier release. It is built from the git history into {@code
+ * target/releases} once, unless {@code -Drelease.directory} names one.
  */
-final class FirstRelease {
-  private static final String COMMIT = "194ec53";
-
+record Release(String version, String commit, int featureVersion) {
   /** The marker file keeps an interrupted extraction from counting. */
-  private static final String BUILD_SCRIPT =
-      """
+  private String createBuildScript() {
+    return """
       directory=target/releases/%1$s
       if [[ ! -f $directory/.extracted ]]; then
         rm -rf "$directory"
@@ -24,16 +22,15 @@ final class FirstRelease {
       fi
       HOMEWARD_SKIP_BUILD= "$directory/bin/homeward" --version
       """
-          .formatted(COMMIT);
-
-  private FirstRelease() {}
+        .formatted(commit);
+  }
 
   /** Returns the release's {@code bin/homeward}. */
-  static Path buildExecutable() throws IOException, InterruptedException {
+  Path buildExecutable() throws IOException, InterruptedException {
     String directory = System.getProperty("release.directory");
     if (directory == null) {
-      Shell.run(TestFiles.PROJECT_DIRECTORY, BUILD_SCRIPT).assertSuccess();
-      directory = "target/releases/" + COMMIT;
+      Shell.run(TestFiles.PROJECT_DIRECTORY, createBuildScript()).assertSuccess();
+      directory = "target/releases/" + commit;
     }
     return TestFiles.PROJECT_DIRECTORY.resolve(directory).resolve("bin/homeward");
   }
