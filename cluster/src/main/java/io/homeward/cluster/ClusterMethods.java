@@ -1,5 +1,7 @@
 package io.homeward.cluster;
 
+import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import io.homeward.protocol.cluster.AnnouncementResponse;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.FeatureRequest;
@@ -80,6 +82,11 @@ public final class ClusterMethods {
           Callers.INDEX_NODES,
           FoundingRequest.parser(),
           FoundingResponse.parser());
+
+  /** Returns an index node's uncorrected time, in milliseconds since the epoch. */
+  public static final RpcMethod<Empty, Int64Value> READ_SYSTEM_CLOCK =
+      new RpcMethod<>(
+          230, "cluster.readSystemClock", Callers.INDEX_NODES, Empty.parser(), Int64Value.parser());
 
   /** The methods with which a node finds its history, which are served across histories. */
   public static final Set<Integer> OPEN_METHOD_IDS =

@@ -8,8 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A scheduler on a Netty event loop, so that socket I/O and protocol logic share one thread. */
-public record EventLoopScheduler(EventLoop eventLoop, Duration wallClockOffset)
-    implements Scheduler {
+public record EventLoopScheduler(EventLoop eventLoop, WallClock wallClock) implements Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
 
   @Override
@@ -19,7 +18,7 @@ public record EventLoopScheduler(EventLoop eventLoop, Duration wallClockOffset)
 
   @Override
   public long getEpochMillis() {
-    return System.currentTimeMillis() + wallClockOffset.toMillis();
+    return wallClock.getEpochMillis();
   }
 
   @Override

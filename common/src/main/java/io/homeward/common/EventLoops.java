@@ -27,18 +27,17 @@ public final class EventLoops implements AutoCloseable {
   private final List<EventLoopScheduler> schedulers;
 
   public EventLoops(String threadName, int threadCount) {
-    this(threadName, threadCount, Duration.ZERO);
+    this(threadName, threadCount, WallClock.createSystemClock(Duration.ZERO));
   }
 
-  /** Adds {@code wallClockOffset} to the wall clock, which tests of clock skew need. */
-  public EventLoops(String threadName, int threadCount, Duration wallClockOffset) {
+  public EventLoops(String threadName, int threadCount, WallClock wallClock) {
     group =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory(threadName, /* daemon= */ true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     List<EventLoopScheduler> created = new ArrayList<>();
-    group.forEach(loop -> created.add(new EventLoopScheduler((EventLoop) loop, wallClockOffset)));
+    group.forEach(loop -> created.add(new EventLoopScheduler((EventLoop) loop, wallClock)));
     schedulers = List.copyOf(created);
   }
 

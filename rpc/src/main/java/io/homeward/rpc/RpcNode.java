@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
+import io.homeward.common.WallClock;
 import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.pacing.LinkPacer;
 import io.homeward.rpc.quic.QuicTransport;
@@ -189,7 +190,8 @@ public final class RpcNode implements RpcServer, AutoCloseable {
                 peerNodeId,
                 trafficClass == TrafficClass.READ,
                 new EventLoopScheduler(
-                    loop == null ? channel.eventLoop() : loop.eventLoop(), Duration.ZERO))
+                    loop == null ? channel.eventLoop() : loop.eventLoop(),
+                    WallClock.createSystemClock(Duration.ZERO)))
             : null);
   }
 }

@@ -1,5 +1,6 @@
 package io.homeward.server;
 
+import io.homeward.cluster.ClockSurvey;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
@@ -10,6 +11,7 @@ import io.homeward.cluster.map.FileMapStore;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
+import io.homeward.common.WallClock;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.raft.RaftHost;
 import io.homeward.extents.ExtentCatalogClient;
@@ -62,6 +64,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   private final NodeConfig config;
   private final Consumer<Throwable> onFatalError;
+  private final WallClock wallClock;
   private final ShutdownSequence shutdown = new ShutdownSequence();
   private volatile boolean isStopping;
 
@@ -69,6 +72,7 @@ public final class NodeRuntime implements AutoCloseable {
   public NodeRuntime(NodeConfig config, Consumer<Throwable> onFatalError) {
     this.config = config;
     this.onFatalError = onFatalError;
+    wallClock = WallClock.createSystemClock(config.simulation().clockOffset());
   }
 
   /** Returns once the node listens on all its ports. A new node first waits to join. */
@@ -192,6 +196,11 @@ public final class NodeRuntime implements AutoCloseable {
     rpc.start();
 
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
+    if (config.hasRole(NodeRole.INDEX)) {
+      var survey =
+          new ClockSurvey(config.toMapEntry(), mapCopy::getSnapshot, wallClock, controlClient);
+      shutdown.add("clock survey", (AutoCloseable) survey.start(rpc)::cancel);
+    }
     GroupHost groupHost =
         config.hasRole(NodeRole.INDEX)
             ? shutdown.add(
@@ -256,8 +265,7 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   private EventLoops startLoops(String name, int count) {
-    return shutdown.add(
-        name + " threads", new EventLoops(name, count, config.simulation().clockOffset()));
+    return shutdown.add(name + " threads", new EventLoops(name, count, wallClock));
   }
 
   private List<NodeLoop> createNodeLoops(

@@ -1,0 +1,24 @@
+# One leader's wrong clock deleted new multipart uploads
+
+Found by an independent tester, a model that wrote none of the code.
+
+**How it showed.** An index node restarted with its clock 8 days ahead. Within a minute, the uploads
+of the shards that it led answered `NoSuchUpload`, and their acknowledged parts were gone.
+
+**Cause.** `UploadExpiry` compared the leader's wall clock with the time that an earlier leader's
+wall clock had stored. So a clock that was 8 days behind did the same to the uploads that it started.
+Grace periods, erase deadlines and the revocation of rotated keys trusted one clock in the same way.
+
+**Fix.** A check before each deletion would leave the stored times wrong, so the fix is at their
+common source. From feature version 3, each index node reads the system clocks of its region's other
+index nodes every second (`ClockSurvey`). With three or more clocks, it uses their median whenever
+its own is more than 2 s away (`WallClock`). The median advances with the monotonic clock, so a step
+of the system clock is ignored at once.
+
+**Limits.** A majority of wrong clocks, as from one bad time server, still decides. A starting node
+uses its own clock until two peers have answered, which is at most a second after it reaches them;
+a new leader first looks for expired uploads after 30 s.
+
+**Cost.** One small call per second between each pair of a region's index nodes.
+
+**Tests.** `WrongClockIT` and `ClockSurveyTest`.
