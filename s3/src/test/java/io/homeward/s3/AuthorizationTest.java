@@ -346,6 +346,16 @@ class AuthorizationTest {
         .send()
         .assertStatus(403)
         .assertHeader("access-control-expose-headers", "ETag");
+    for (RawRequest request :
+        List.of(
+            startPut("k".repeat(1025)),
+            startPut("k").setUnsignedHeader("padding", "x".repeat(17_000)))) {
+      request
+          .setHeader("origin", "https://app.example.com")
+          .send()
+          .assertStatus(400)
+          .assertHeader("access-control-allow-origin", "https://app.example.com");
+    }
     assertThat(startPut("k").setHeader("origin", "https://example.org").send().headers())
         .doesNotContainKey("access-control-allow-origin");
     assertThat(server.createRequest("GET", "/clips/k").send().headers().get("vary"))

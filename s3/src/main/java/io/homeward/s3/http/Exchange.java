@@ -89,7 +89,7 @@ final class Exchange implements RequestBody {
       group.getHandler().handle(request, this).whenComplete(this::respond);
     } else {
       isKeepAlive = false;
-      respond(group.getHandler().refuse(refusal), null);
+      group.getHandler().refuseRequest(request, refusal).whenComplete(this::respond);
     }
   }
 

@@ -11,6 +11,7 @@ import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +43,7 @@ final class CrossOriginHandler {
           "Access-Control-Request-Headers may name %d headers, not %d",
           S3Limits.MAX_PREFLIGHT_HEADER_COUNT, requestedHeaders.size());
     }
-    return findRules(request)
+    return findRules(request.bucketName())
         .thenApply(
             rules -> {
               S3Response response = S3Response.createEmpty(HttpResponseStatus.OK);
@@ -60,15 +61,13 @@ final class CrossOriginHandler {
 
   /** Returns {@code answer} with the headers that let the request's origin read it. */
   CompletableFuture<S3Response> addHeaders(
-      S3Request request, CompletableFuture<S3Response> answer) {
+      HttpRequest request, String bucketName, CompletableFuture<S3Response> answer) {
     String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-    if (origin == null
-        || request.bucketName().isEmpty()
-        || request.method().equals(HttpMethod.OPTIONS)) {
+    if (origin == null || bucketName.isEmpty() || request.method().equals(HttpMethod.OPTIONS)) {
       return answer;
     }
     return answer.thenCombine(
-        findRules(request).exceptionally(_ -> Optional.empty()),
+        findRules(bucketName).exceptionally(_ -> Optional.empty()),
         (response, rules) -> {
           if (rules.isPresent()) {
             rules.get().addHeaders(response.headers(), origin, request.method().name(), List.of());
@@ -78,7 +77,7 @@ final class CrossOriginHandler {
         });
   }
 
-  private CompletableFuture<Optional<CorsRules>> findRules(S3Request request) {
-    return store.findBucket(request.bucketName()).thenApply(accessControl::findCorsRules);
+  private CompletableFuture<Optional<CorsRules>> findRules(String bucketName) {
+    return store.findBucket(bucketName).thenApply(accessControl::findCorsRules);
   }
 }

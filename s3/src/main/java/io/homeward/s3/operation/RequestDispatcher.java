@@ -51,7 +51,7 @@ public final class RequestDispatcher implements RequestHandler {
     try {
       request = S3Request.parse(httpRequest, domains);
     } catch (RuntimeException e) {
-      return CompletableFuture.completedFuture(refuse(S3Exception.from(e)));
+      return refuseRequest(httpRequest, S3Exception.from(e));
     }
     var trace = new RequestTrace(request, scheduler.getNanoTime());
     CompletableFuture<S3Response> outcome;
@@ -61,7 +61,17 @@ public final class RequestDispatcher implements RequestHandler {
       outcome = CompletableFuture.failedFuture(e);
     }
     return crossOrigin.addHeaders(
-        request, outcome.handle((response, failure) -> finisher.finish(trace, response, failure)));
+        httpRequest,
+        request.bucketName(),
+        outcome.handle((response, failure) -> finisher.finish(trace, response, failure)));
+  }
+
+  @Override
+  public CompletableFuture<S3Response> refuseRequest(HttpRequest request, S3Exception reason) {
+    return crossOrigin.addHeaders(
+        request,
+        S3Request.findBucketName(request, domains),
+        CompletableFuture.completedFuture(refuse(reason)));
   }
 
   @Override

@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public record S3Request(
     String bucketName,
     String key) {
   private static final Splitter PARAMETER_SPLITTER = Splitter.on('&').omitEmptyStrings();
+  private static final Pattern FIRST_SEGMENT = Pattern.compile("/([^/?]*)");
 
   /** A decoded query parameter. The value is empty if there is none. */
   public record Parameter(String name, String value) {}
@@ -61,6 +64,13 @@ public record S3Request(
         isVirtualHosted,
         bucketName,
         key);
+  }
+
+  /** Returns the bucket that even a malformed {@code request} names, or an empty string. */
+  public static String findBucketName(HttpRequest request, List<String> domains) {
+    String hostBucket = findHostBucket(request.headers().get(HttpHeaderNames.HOST, ""), domains);
+    Matcher firstSegment = FIRST_SEGMENT.matcher(request.uri());
+    return hostBucket.isEmpty() && firstSegment.lookingAt() ? firstSegment.group(1) : hostBucket;
   }
 
   /** Returns {@code key} if it is within the limit. */
