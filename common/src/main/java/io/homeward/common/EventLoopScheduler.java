@@ -50,7 +50,7 @@ public record EventLoopScheduler(EventLoop eventLoop, WallClock wallClock) imple
   private static void runLogged(Runnable task) {
     try {
       task.run();
-    } catch (RuntimeException | AssertionError e) {
+    } catch (RuntimeException | Error e) {
       LOG.error("Scheduled task failed", e);
     }
   }
