@@ -2,6 +2,8 @@ package io.homeward.operations.status;
 
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.IndexSpace;
+import io.homeward.cluster.Topology;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.ArrayList;
@@ -41,7 +43,7 @@ free space on those disks, or add index nodes.\
 """
                 .formatted(region));
       }
-      if (areExtentDisksFull(survey.getStates(region))) {
+      if (areExtentDisksFull(survey, region)) {
         warnings.add(
             "The extent disks in %s are nearly full, so it refuses new bytes. Add storage nodes, or delete objects."
                 .formatted(region));
@@ -50,7 +52,18 @@ free space on those disks, or add index nodes.\
     return warnings;
   }
 
-  private static boolean areExtentDisksFull(List<NodeStateResponse> states) {
+  /** An extent needs three nodes with room, however much room fewer nodes have. */
+  private static boolean areExtentDisksFull(NodeSurvey survey, String region) {
+    List<NodeStateResponse> states =
+        survey.snapshot().getActiveNodes(region, Role.ROLE_STORAGE).stream()
+            .flatMap(node -> survey.findState(node.getId()).stream())
+            .toList();
+    long fullCount = states.stream().filter(state -> isNearlyFull(List.of(state))).count();
+    return isNearlyFull(states)
+        || (fullCount > 0 && states.size() - fullCount < Topology.MIN_STORAGE_NODE_COUNT);
+  }
+
+  private static boolean isNearlyFull(List<NodeStateResponse> states) {
     return states.stream().mapToLong(NodeStateResponse::getFreeBytes).sum()
         < MIN_FREE_RATIO * states.stream().mapToLong(NodeStateResponse::getCapacityBytes).sum();
   }

@@ -1,0 +1,33 @@
+package io.homeward.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.testing.InMemoryClusterHealth;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.protocol.operations.NodeStateResponse;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FullRegionWarningTest {
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "2, 1", "3, 0"})
+  void warnsUntilThreeNodesHaveRoom(int emptyNodeCount, int expectedWarningCount) {
+    Map<Integer, NodeStateResponse> states = new TreeMap<>();
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      states.put(
+          nodeId,
+          NodeStateResponse.newBuilder()
+              .setCapacityBytes(1000)
+              .setFreeBytes(nodeId <= emptyNodeCount ? 1000 : 0)
+              .build());
+    }
+    var survey = new NodeSurvey(new ClusterSnapshot(TestMaps.createMap(6, 1, "sin")), states);
+
+    assertThat(DiskWarnings.listWarnings(survey, new InMemoryClusterHealth()))
+        .filteredOn(warning -> warning.startsWith("The extent disks in sin are nearly full"))
+        .hasSize(expectedWarningCount);
+  }
+}
