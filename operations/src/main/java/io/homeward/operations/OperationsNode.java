@@ -23,6 +23,7 @@ import io.homeward.rpc.RpcServer;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -52,7 +53,12 @@ public final class OperationsNode {
     var localState = new LocalState(context.cluster(), roles, meters);
     registerRpcMethods(rpcServer, localState);
     new IndexFileCheck(context).registerMethod(rpcServer);
-    router.addHealthCheck("/live", _ -> HttpReply.createText(HttpReply.OK, "live\n"));
+    router.addHealthCheck(
+        "/live",
+        query ->
+            query.has("member") && context.getSnapshot().isRemoved(context.cluster().getNodeId())
+                ? HttpReply.createText(HttpURLConnection.HTTP_GONE, "removed\n")
+                : HttpReply.createText(HttpReply.OK, "live\n"));
     router.addHealthCheck(
         "/ready/uploads",
         query -> describeReadiness(localState.isReadyForUploads(query.path("home").asText())));

@@ -34,6 +34,9 @@ public final class AdminClient {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A node needs seconds to give up on a key, and without the map's leader every node does. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private final List<URI> endpoints;
   private final String authorization;
   private final Optional<Path> caCertificateFile;
@@ -61,9 +64,31 @@ public final class AdminClient {
     return call(method, request, DEFAULT_TIMEOUT);
   }
 
-  /** Sends {@code request} once, and throws an {@link AdminException} on any failure. */
+  /**
+   * Runs {@code request} at most once, and throws an {@link AdminException} on any failure. If a
+   * node cannot confirm the key, another is asked.
+   */
   public <Q, R> R call(AdminMethod<Q, R> method, Q request, Duration timeout) {
-    URI endpoint = findLiveEndpoint();
+    int index = findLiveEndpoint(endpointIndex);
+    endpointIndex = index;
+    for (int attemptNumber = 1; ; attemptNumber++) {
+      try {
+        R response = callEndpoint(endpoints.get(index), method, request, timeout);
+        endpointIndex = index;
+        return response;
+      } catch (AdminException e) {
+        if (!e.isKeyUnconfirmed()
+            || attemptNumber >= Math.min(MAX_ATTEMPT_COUNT, endpoints.size())) {
+          throw e;
+        }
+        // Neighbors in the list are usually in one region, which is cut off as a whole.
+        index = findLiveEndpoint(index + Math.max(1, endpoints.size() / MAX_ATTEMPT_COUNT));
+      }
+    }
+  }
+
+  private <Q, R> R callEndpoint(
+      URI endpoint, AdminMethod<Q, R> method, Q request, Duration timeout) {
     try {
       return sendRequest(endpoint, method, request, timeout);
     } catch (IOException e) {
@@ -72,17 +97,20 @@ public final class AdminClient {
     }
   }
 
-  /** Probing first skips a paused node quickly, and no change is ever sent twice. */
-  private URI findLiveEndpoint() {
+  /** Probing first skips a paused or removed node quickly, and no change ever runs twice. */
+  private int findLiveEndpoint(int firstIndex) {
     IOException lastFailure = new ConnectException("there are no endpoints");
-    int firstIndex = endpointIndex;
+
     for (int offset = 0; offset < endpoints.size(); offset++) {
       int index = (firstIndex + offset) % endpoints.size();
       try {
-        HttpURLConnection probe = openConnection(endpoints.get(index), "/live", PROBE_TIMEOUT);
+        HttpURLConnection probe =
+            openConnection(endpoints.get(index), "/live?member=true", PROBE_TIMEOUT);
+        if (probe.getResponseCode() == HttpURLConnection.HTTP_GONE) {
+          throw new ConnectException("the node has been removed from the cluster");
+        }
         probe.getInputStream().close();
-        endpointIndex = index;
-        return endpoints.get(index);
+        return index;
       } catch (IOException e) {
         lastFailure = e;
       }
@@ -112,24 +140,30 @@ public final class AdminClient {
     }
     int statusCode = connection.getResponseCode();
     if (statusCode != HttpURLConnection.HTTP_OK) {
-      throw new AdminException(statusCode, readError(connection, statusCode));
+      throw readError(connection, statusCode);
     }
     try (InputStream body = connection.getInputStream()) {
       return AdminJson.MAPPER.readValue(body, method.responseType());
     }
   }
 
-  private static String readError(HttpURLConnection connection, int statusCode) throws IOException {
+  private static AdminException readError(HttpURLConnection connection, int statusCode)
+      throws IOException {
     if (statusCode == AdminException.UNAUTHORIZED) {
-      return "The credentials are not those of an admin or monitoring key";
+      return new AdminException(
+          statusCode, "The credentials are not those of an admin or monitoring key");
     }
     try (InputStream body = connection.getErrorStream()) {
-      return body == null
-          ? "HTTP status " + statusCode
-          : AdminJson.MAPPER.readValue(body, Failure.class).error();
+      if (body == null) {
+        return new AdminException(statusCode, "HTTP status " + statusCode);
+      }
+      Failure failure = AdminJson.MAPPER.readValue(body, Failure.class);
+      return new AdminException(statusCode, failure.error(), failure.isKeyUnconfirmed());
     } catch (JsonProcessingException e) {
-      return "HTTP status %d from %s, which is no admin API"
-          .formatted(statusCode, connection.getURL());
+      return new AdminException(
+          statusCode,
+          "HTTP status %d from %s, which is no admin API"
+              .formatted(statusCode, connection.getURL()));
     }
   }
 

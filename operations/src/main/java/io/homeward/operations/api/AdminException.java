@@ -9,10 +9,25 @@ public final class AdminException extends RuntimeException {
   public static final int UNAVAILABLE = 503;
 
   private final int statusCode;
+  private final boolean isKeyUnconfirmed;
 
   public AdminException(int statusCode, String message) {
+    this(statusCode, message, /* isKeyUnconfirmed= */ false);
+  }
+
+  AdminException(int statusCode, String message, boolean isKeyUnconfirmed) {
     super(message);
     this.statusCode = statusCode;
+    this.isKeyUnconfirmed = isKeyUnconfirmed;
+  }
+
+  public static AdminException createUnconfirmedKey(String message) {
+    return new AdminException(UNAVAILABLE, message, /* isKeyUnconfirmed= */ true);
+  }
+
+  /** Returns whether the node could not check the key, and so did not run the request. */
+  public boolean isKeyUnconfirmed() {
+    return isKeyUnconfirmed;
   }
 
   public int getStatusCode() {

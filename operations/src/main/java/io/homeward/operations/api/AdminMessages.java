@@ -10,8 +10,11 @@ public final class AdminMessages {
   /** A request without parameters. */
   public record Empty() {}
 
-  /** The body of every answer with a status other than 200. */
-  public record Failure(String error) {}
+  /**
+   * The body of every answer with a status other than 200. See {@link
+   * AdminException#isKeyUnconfirmed}.
+   */
+  public record Failure(String error, boolean isKeyUnconfirmed) {}
 
   /** Names one object. */
   public record ObjectName(String bucket, String key) {}
@@ -23,8 +26,11 @@ public final class AdminMessages {
   public record NewKey(
       boolean isAdmin, boolean isMonitoring, List<KeyInfo.Scope> scopes, String description) {}
 
-  /** Replaces a key, which stays valid for {@code graceMillis}. */
-  public record KeyRotation(String accessKey, long graceMillis) {}
+  /**
+   * Replaces a key, which stays valid for {@code graceMillis}. That is boxed, so that its absence
+   * is refused.
+   */
+  public record KeyRotation(String accessKey, Long graceMillis) {}
 
   /** All access keys, without their secrets. */
   public record KeyList(List<KeyInfo> keys) {}

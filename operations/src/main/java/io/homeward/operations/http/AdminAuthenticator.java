@@ -2,27 +2,39 @@ package io.homeward.operations.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.access.KeySecrets;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.AccessKey;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Checks HTTP Basic credentials against the admin and monitoring keys in the map. */
 final class AdminAuthenticator {
   private static final String SCHEME = "Basic ";
 
+  /** A quarter of the server's permits, since in a partition each of these waits for seconds. */
+  private static final int MAX_UNKNOWN_KEY_LOOKUP_COUNT = 16;
+
+  private final Semaphore unknownKeyPermits = new Semaphore(MAX_UNKNOWN_KEY_LOOKUP_COUNT);
   private final ClusterView view;
-  private final MapVersionSurvey survey;
+  private final Supplier<CompletableFuture<ClusterSnapshot>> confirmSnapshot;
   private final LongSupplier epochMillis;
 
-  AdminAuthenticator(ClusterView view, MapVersionSurvey survey, LongSupplier epochMillis) {
+  AdminAuthenticator(
+      ClusterView view,
+      Supplier<CompletableFuture<ClusterSnapshot>> confirmSnapshot,
+      LongSupplier epochMillis) {
     this.view = view;
-    this.survey = survey;
+    this.confirmSnapshot = confirmSnapshot;
     this.epochMillis = epochMillis;
   }
 
@@ -34,11 +46,38 @@ final class AdminAuthenticator {
   AccessKey authenticate(AdminRequest request, boolean needsLatestMap) {
     String[] credentials = decodeCredentials(request);
     ClusterSnapshot snapshot = view.getSnapshot();
-    if (needsLatestMap || snapshot.findAccessKey(credentials[0]).isEmpty()) {
-      return findKey(view.refresh().join(), credentials);
+    if (snapshot.findAccessKey(credentials[0]).isEmpty()) {
+      return lookUpUnknownKey(credentials);
     }
     AccessKey key = findKey(snapshot, credentials);
-    return key.getIsAdmin() ? findKey(survey.confirmSnapshot().join(), credentials) : key;
+    if (needsLatestMap) {
+      return findKey(waitForMap(view.refresh()), credentials);
+    }
+    return key.getIsAdmin() ? findKey(waitForMap(confirmSnapshot.get()), credentials) : key;
+  }
+
+  private AccessKey lookUpUnknownKey(String[] credentials) {
+    if (!unknownKeyPermits.tryAcquire()) {
+      throw AdminException.createUnconfirmedKey(
+          "Too many requests with keys that this node does not know are waiting for the cluster map");
+    }
+    try {
+      return findKey(waitForMap(view.refresh()), credentials);
+    } finally {
+      unknownKeyPermits.release();
+    }
+  }
+
+  private static ClusterSnapshot waitForMap(CompletableFuture<ClusterSnapshot> map) {
+    try {
+      return map.join();
+    } catch (CompletionException e) {
+      if (Futures.unwrap(e) instanceof ClusterException cause
+          && cause.getReason() == ClusterException.Reason.UNAVAILABLE) {
+        throw AdminException.createUnconfirmedKey(String.valueOf(cause.getMessage()));
+      }
+      throw e;
+    }
   }
 
   private AccessKey findKey(ClusterSnapshot snapshot, String[] credentials) {

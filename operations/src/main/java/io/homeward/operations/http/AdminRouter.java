@@ -52,7 +52,7 @@ public final class AdminRouter {
       LongSupplier epochMillis,
       AdminForwarder forwarder) {
     this.forwarder = forwarder;
-    authenticator = new AdminAuthenticator(view, survey, epochMillis);
+    authenticator = new AdminAuthenticator(view, survey::confirmSnapshot, epochMillis);
   }
 
   /**
@@ -159,7 +159,11 @@ public final class AdminRouter {
       if (statusCode == INTERNAL_ERROR) {
         LOG.error("Admin request {} failed", request, failure);
       }
-      return HttpReply.createJson(statusCode, new Failure(String.valueOf(failure.getMessage())));
+      return HttpReply.createJson(
+          statusCode,
+          new Failure(
+              String.valueOf(failure.getMessage()),
+              failure instanceof AdminException refusal && refusal.isKeyUnconfirmed()));
     }
   }
 
