@@ -121,7 +121,10 @@ final class AccessAdmin {
 
   private static Grant createGrant(Scope scope) {
     checkArgument(
-        scope.bucket() != null && !scope.bucket().isEmpty() && scope.prefix() != null,
+        scope != null
+            && scope.bucket() != null
+            && !scope.bucket().isEmpty()
+            && scope.prefix() != null,
         "A scope needs a bucket and a prefix, which may be empty");
     checkArgument(
         scope.actions() != null && !scope.actions().isEmpty(), "A scope needs at least one action");

@@ -170,6 +170,22 @@ class AdminIT {
   }
 
   @Test
+  void refusesANullScopeAndARotationWithoutAGracePeriod() throws Exception {
+    assertThat(
+            postNewKey("application/json", "{\"scopes\": [null], \"description\": \"\"}")
+                .statusCode())
+        .isEqualTo(400);
+    assertThat(postBody("/api/keys/rotate", "application/json", "{\"access_key\": \"any\"}").body())
+        .contains("lacks parameter=graceMillis");
+  }
+
+  @Test
+  void claimsNoMoveOfANodeThatIsNoVoter() {
+    assertThat(CLUSTER.run("shard", "move", "1", "usw-1", "sin-1").output())
+        .contains("Nothing is left to move: sin-1 is a voter of shard 1, and usw-1 is not.");
+  }
+
+  @Test
   void refusesRequestsThatAnotherSiteCauses() throws Exception {
     String fsck = "/api/fsck?verify_blocks=true";
     assertThat(send(createAdminRequest(fsck)).statusCode()).isEqualTo(403);
@@ -336,8 +352,13 @@ class AdminIT {
   }
 
   private static HttpResponse<String> postNewKey(String contentType, String body) throws Exception {
+    return postBody("/api/keys/create", contentType, body);
+  }
+
+  private static HttpResponse<String> postBody(String path, String contentType, String body)
+      throws Exception {
     return send(
-        createAdminRequest("/api/keys/create")
+        createAdminRequest(path)
             .header("Content-Type", contentType)
             .POST(BodyPublishers.ofString(body)));
   }

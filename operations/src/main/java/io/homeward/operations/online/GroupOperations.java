@@ -82,6 +82,13 @@ public final class GroupOperations {
     int sourceNodeId = context.getNode(move.from()).getId();
     int targetNodeId = context.getNode(move.to()).getId();
     List<Integer> voters = getPlacement(move.groupId()).getVoterNodeIdsList();
+    if (voters.contains(targetNodeId)
+        && !ClusterSnapshot.getHostNodeIds(getPlacement(move.groupId())).contains(sourceNodeId)) {
+      // The last step of a move cannot be told from a request whose source never was a voter.
+      return Progress.createDone(
+          "Nothing is left to move: %s is a voter of shard %d, and %s is not."
+              .formatted(move.to(), move.groupId(), move.from()));
+    }
     if (voters.contains(sourceNodeId) || !voters.contains(targetNodeId)) {
       List<Integer> movedVoters =
           voters.stream().map(id -> id == sourceNodeId ? targetNodeId : id).toList();
