@@ -269,6 +269,18 @@ class AuthorizationTest {
   }
 
   @Test
+  void asksAShardEvenForRequestsWithoutEffect() {
+    server.store.isAccessWithdrawnInShards = true;
+
+    server.createRequest("GET", "/clips?list-type=2&max-keys=0").send().assertStatus(403);
+    server
+        .createRequest("PUT", "/clips?acl")
+        .setHeader("x-amz-acl", "private")
+        .send()
+        .assertStatus(403);
+  }
+
+  @Test
   void servesPublicPrefixOnlyWhilePolicyAllowsIt() {
     server.store.putObject("public/k", new byte[1]);
     server.store.putObject("private/k", new byte[1]);

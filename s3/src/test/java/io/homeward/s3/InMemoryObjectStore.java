@@ -65,6 +65,7 @@ final class InMemoryObjectStore implements ObjectStore {
   volatile CompletableFuture<Void> largeReadReadiness = completedFuture(null);
   final AtomicInteger permitCount = new AtomicInteger();
   volatile boolean isDelayingRefusals;
+  volatile boolean isAccessWithdrawnInShards;
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
   final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
@@ -162,6 +163,9 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ObjectReader> openObject(
       BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+    if (isAccessWithdrawnInShards) {
+      return fail(Reason.ACCESS_WITHDRAWN);
+    }
     StoredObject object = objects.get(key);
     return object == null
         ? fail(Reason.NO_SUCH_KEY)
@@ -225,6 +229,9 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query) {
+    if (isAccessWithdrawnInShards) {
+      return fail(Reason.ACCESS_WITHDRAWN);
+    }
     ListPage.Builder page = ListPage.newBuilder();
     for (var entry : objects.tailMap(query.getStartAfter(), false).entrySet()) {
       if (!entry.getKey().startsWith(query.getPrefix())) {

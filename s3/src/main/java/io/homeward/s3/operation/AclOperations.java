@@ -54,7 +54,10 @@ final class AclOperations {
   }
 
   static CompletableFuture<S3Response> putBucketAcl(RequestContext context) {
-    return context.authorize(Action.ACTION_MANAGE).thenCompose(_ -> acceptOwnerAcl(context));
+    return context
+        .authorize(Action.ACTION_MANAGE)
+        .thenCompose(_ -> context.findVisibleBucket())
+        .thenCompose(_ -> acceptOwnerAcl(context));
   }
 
   static CompletableFuture<S3Response> putObjectAcl(RequestContext context) {

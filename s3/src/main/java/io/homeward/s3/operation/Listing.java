@@ -165,8 +165,11 @@ final class Listing {
             context.caller(), Action.ACTION_LIST, request.bucketName(), prefix, context.deadline())
         .thenCompose(
             access ->
+                // Even an empty page needs a shard, which refuses a revoked key.
                 query.getMaxEntryCount() == 0
-                    ? CompletableFuture.completedFuture(ListPage.getDefaultInstance())
+                    ? fetchPage
+                        .apply(access, query.toBuilder().setMaxEntryCount(1).build())
+                        .thenApply(_ -> ListPage.getDefaultInstance())
                     : fetchPage.apply(access, query))
         .thenApply(
             page -> {
