@@ -2,6 +2,7 @@ package io.homeward.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.common.Futures;
@@ -50,7 +51,7 @@ final class AccessEnforcer {
     long version = snapshot.getMap().getRequiredVersion();
     return snapshot.isAccessEnforced()
         ? completedFuture(null)
-        : raiseShards(snapshot.getShards(), version)
+        : raiseShards(snapshot.getShards(), snapshot.getMap())
             .thenCompose(
                 failed -> failed.isEmpty() ? recordEnforcement(version) : completedFuture(null));
   }
@@ -64,7 +65,8 @@ final class AccessEnforcer {
     long version = snapshot.getMap().getRequiredVersion();
     long deadlineNanos = scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos();
     CompletableFuture<List<Shard>> failedShards =
-        retryUntilEmpty(shards, remaining -> raiseShards(remaining, version), deadlineNanos)
+        retryUntilEmpty(
+                shards, remaining -> raiseShards(remaining, snapshot.getMap()), deadlineNanos)
             .thenCompose(
                 failed ->
                     failed.isEmpty() && shards.equals(snapshot.getShards())
@@ -81,13 +83,16 @@ final class AccessEnforcer {
   }
 
   /** Returns the shards that did not answer. */
-  private CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, long version) {
+  private CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, ClusterMap map) {
     return Futures.collectAll(
             shards.stream()
                 .map(
                     shard ->
                         shardControl
-                            .raiseMinimumMapVersion(shard.getId(), version)
+                            .raiseMinimumMapVersion(
+                                shard.getId(),
+                                map.getRequiredVersion(),
+                                Withdrawals.getRecentWithdrawals(map))
                             .handle(
                                 (_, failure) ->
                                     failure == null ? List.<Shard>of() : List.of(shard)))

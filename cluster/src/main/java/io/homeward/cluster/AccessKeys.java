@@ -5,6 +5,7 @@ import static io.homeward.cluster.MapEntries.require;
 import com.google.common.io.BaseEncoding;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.access.KeySecrets;
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -13,6 +14,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,6 +28,7 @@ public final class AccessKeys {
   public record Rotation(AccessKey newKey, List<String> unconfirmedNames) {}
 
   private static final int MAX_KEY_COUNT = 10_000;
+  private static final int MAX_REVOKED_KEY_COUNT = 256;
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
   private final ClusterView view;
@@ -72,7 +75,8 @@ public final class AccessKeys {
                 map.setAccessKeys(index, oldKey.toBuilder().setRevokeAtMillis(revokeAtMillis));
               }
               // Gateways check the expiry themselves, so none may keep a map without it.
-              return addKey(map.setRequiredVersion(map.getVersion()), oldKey);
+              Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(oldKey));
+              return addKey(map, oldKey);
             })
         .thenCompose(
             newKey ->
@@ -94,13 +98,17 @@ public final class AccessKeys {
                     .thenAccept(unconfirmed -> requireConfirmed(keyId, unconfirmed)))
         .exceptionallyCompose(
             failure -> {
+              Optional<AccessKey> revoked =
+                  view.getSnapshot().getMap().getRevokedAdminPortKeysList().stream()
+                      .filter(key -> key.getId().equals(keyId))
+                      .findAny();
               boolean mayBeRepetition =
                   Futures.unwrap(failure) instanceof ClusterException e
                       && e.getReason() == Reason.NOT_FOUND
-                      && !view.getSnapshot().isAccessEnforced();
+                      && (revoked.isPresent() || !view.getSnapshot().isAccessEnforced());
               CompletableFuture<Void> original = CompletableFuture.failedFuture(failure);
               return mayBeRepetition
-                  ? confirmWithdrawal(AccessKey.getDefaultInstance())
+                  ? confirmWithdrawal(revoked.orElse(AccessKey.getDefaultInstance()))
                       .thenAccept(unconfirmed -> requireConfirmed(keyId, unconfirmed))
                       .thenCompose(_ -> original)
                   : original;
@@ -110,7 +118,8 @@ public final class AccessKeys {
   private static AccessKey removeKey(ClusterMap.Builder map, String keyId) {
     int index = getIndex(map, keyId);
     AccessKey removed = map.getAccessKeys(index);
-    map.removeAccessKeys(index).setRequiredVersion(map.getVersion());
+    Withdrawals.withdrawPrincipal(map.removeAccessKeys(index), Withdrawals.getPrincipalId(removed));
+    recordAdminPortKey(map, removed);
     require(
         !removed.getIsAdmin()
             || map.getAccessKeysList().stream()
@@ -130,6 +139,21 @@ public final class AccessKeys {
         ? enforcer.confirmWithdrawal(List.of(), snapshot.getNodes())
         : enforcer.confirmWithdrawal(
             snapshot.getShards(), key.getIsAdmin() ? snapshot.getIndexNodes() : List.of());
+  }
+
+  /** Lets a repeated revocation find the nodes that must confirm it. */
+  private static void recordAdminPortKey(ClusterMap.Builder map, AccessKey key) {
+    if (map.getFeatureVersion() < FeatureVersion.V3
+        || !(key.getIsAdmin() || key.getIsMonitoring())) {
+      return;
+    }
+    if (map.getRevokedAdminPortKeysCount() >= MAX_REVOKED_KEY_COUNT) {
+      map.removeRevokedAdminPortKeys(0);
+    }
+    map.addRevokedAdminPortKeysBuilder()
+        .setId(key.getId())
+        .setIsAdmin(key.getIsAdmin())
+        .setIsMonitoring(key.getIsMonitoring());
   }
 
   private static void requireConfirmed(String keyId, List<String> unconfirmed) {

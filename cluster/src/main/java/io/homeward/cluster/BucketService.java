@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import static io.homeward.cluster.MapEntries.require;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
@@ -98,11 +99,10 @@ final class BucketService implements BucketClient {
         .updateMap(
             map -> {
               changeBucket(
-                      map,
-                      name,
-                      bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion())
-                  .setRequiredVersion(map.getVersion());
-              return map.getBuckets(getBucketIndex(map, name)).getHomeRegion();
+                  map, name, bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion());
+              Bucket changed = map.getBuckets(getBucketIndex(map, name));
+              Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(changed));
+              return changed.getHomeRegion();
             })
         .thenCompose(
             home -> enforcer.confirmWithdrawal(view.getSnapshot().getShards(home), List.of()))

@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
+  private static final Duration SAVE_RETRY_PERIOD = Duration.ofSeconds(3);
   private static final Duration MAINTENANCE_PERIOD = Duration.ofSeconds(1);
 
   private final Node self;
@@ -107,6 +108,7 @@ public final class ClusterNode implements AutoCloseable {
     founding = new Founding(copy, view, client, server, random);
     mapSearch = new MapSearch(copy, gossip, client, random);
     subscriptions.add(mapSearch.start());
+    subscriptions.add(scheduler.scheduleRepeatedly(SAVE_RETRY_PERIOD, copy::saveIfUnsaved));
     subscriptions.add(
         new MapService(self.getId(), copy, trust, versionSurvey, groupHost, groups, scheduler)
             .start(server));

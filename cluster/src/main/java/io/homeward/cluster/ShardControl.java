@@ -1,5 +1,6 @@
 package io.homeward.cluster;
 
+import io.homeward.protocol.cluster.RecentWithdrawals;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,6 +24,10 @@ public interface ShardControl {
    */
   CompletableFuture<Void> reopenBucket(int shardId, long bucketId, long attempt);
 
-  /** Makes the shard refuse requests of gateways whose map is older than {@code version}. */
-  CompletableFuture<Void> raiseMinimumMapVersion(int shardId, long version);
+  /**
+   * Makes the shard refuse requests of gateways whose map is older than {@code version}, except
+   * those that {@code recent} proves to be unaffected.
+   */
+  CompletableFuture<Void> raiseMinimumMapVersion(
+      int shardId, long version, RecentWithdrawals recent);
 }

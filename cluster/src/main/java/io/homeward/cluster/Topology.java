@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.VoterPlanner.VoterMove;
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.cluster.health.HealthBoard;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -180,7 +181,7 @@ public final class Topology {
               "region=%s must drain before it is removed".formatted(region));
           map.setRegions(index, map.getRegions(index).toBuilder().setState(state));
           if (state != RegionState.REGION_STATE_ACTIVE) {
-            map.setRequiredVersion(map.getVersion());
+            Withdrawals.withdrawAllPrincipals(map);
           }
           if (isFinal(state)) {
             snapshot

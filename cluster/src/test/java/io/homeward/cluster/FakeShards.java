@@ -2,6 +2,7 @@ package io.homeward.cluster;
 
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.RecentWithdrawals;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ final class FakeShards implements ShardControl {
   private record Attempt(long number, boolean isClosed) {}
 
   final Map<Integer, Long> minimumVersions = new HashMap<>();
+  final Map<Integer, RecentWithdrawals> recentWithdrawals = new HashMap<>();
   final Set<Integer> unreachableShardIds = new HashSet<>();
   double timeoutProbability;
   private final Map<ShardBucket, Attempt> attempts = new HashMap<>();
@@ -74,8 +76,16 @@ final class FakeShards implements ShardControl {
   }
 
   @Override
-  public CompletableFuture<Void> raiseMinimumMapVersion(int shardId, long version) {
-    return run(shardId, () -> minimumVersions.merge(shardId, version, Math::max));
+  public CompletableFuture<Void> raiseMinimumMapVersion(
+      int shardId, long version, RecentWithdrawals recent) {
+    return run(
+        shardId,
+        () -> {
+          if (version > minimumVersions.getOrDefault(shardId, -1L)) {
+            minimumVersions.put(shardId, version);
+            recentWithdrawals.put(shardId, recent);
+          }
+        });
   }
 
   private Attempt getAttempt(int shardId, long bucketId) {

@@ -62,7 +62,7 @@ final class SimulatedCluster {
   private final SplittableRandom random;
   private final ClusterMap initialMap;
   private final Map<Integer, Node> configurations = new TreeMap<>();
-  private final Map<Integer, InMemoryMapStore> stores = new TreeMap<>();
+  final Map<Integer, InMemoryMapStore> stores = new TreeMap<>();
   private final Map<Integer, RunningNode> processes = new TreeMap<>();
 
   SimulatedCluster(ClusterMap initialMap, long seed) {

@@ -3,11 +3,14 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.RegionState;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 /** A withdrawal of access holds when it returns, or is reported as failed. */
@@ -94,6 +97,65 @@ class WithdrawalTest {
     cluster.killNode(5);
     assertThat(cluster.awaitFailure(keys.revokeKey(adminKey.getId())))
         .isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  @Test
+  void failsARevocationUntilEveryIndexNodeHasSavedIt() {
+    AccessKey key = createKey(ADMIN_TEMPLATE);
+    cluster.stores.get(5).setWritable(false);
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.UNAVAILABLE);
+
+    cluster.stores.get(5).setWritable(true);
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.NOT_FOUND);
+    cluster.restartNode(5);
+    assertThat(cluster.getSnapshot(5).findAccessKey(key.getId())).isEmpty();
+  }
+
+  @Test
+  void failsARepeatedRevocationWhileANodeCouldAcceptTheKey() {
+    AccessKey key = createKey(AccessKey.newBuilder().setIsMonitoring(true).build());
+    cluster.isolateRegion("usw");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.UNAVAILABLE);
+    }
+
+    cluster.network.heal();
+    assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isEqualTo(Reason.NOT_FOUND);
+  }
+
+  @Test
+  void sparesOtherPrincipalsUntilARegionIsFenced() {
+    AccessKey key = createKey(ADMIN_TEMPLATE);
+    long oldVersion = cluster.getSnapshot(1).getVersion();
+    long otherPrincipalId = Withdrawals.getPrincipalId(TestMaps.ADMIN_KEY);
+    LongPredicate isAccepted =
+        principalId ->
+            Withdrawals.isUnaffected(
+                cluster.shards.recentWithdrawals.get(1), principalId, oldVersion);
+
+    cluster.scheduler.await(keys.revokeKey(key.getId()));
+    assertThat(isAccepted).accepts(otherPrincipalId, TestMaps.BUCKET_ID);
+    cluster.scheduler.await(cluster.getBuckets(EDGE_NODE_ID).setPolicy(TestMaps.BUCKET_NAME, ""));
+    assertThat(isAccepted)
+        .accepts(otherPrincipalId)
+        .rejects(Withdrawals.getPrincipalId(key), TestMaps.BUCKET_ID);
+
+    cluster.scheduler.await(
+        cluster.getNode(1).getTopology().setRegionState("usw", RegionState.REGION_STATE_DRAINING));
+    cluster.scheduler.await(cluster.getBuckets(1).setPolicy(TestMaps.BUCKET_NAME, ""));
+    assertThat(isAccepted).rejects(otherPrincipalId);
+  }
+
+  @Test
+  void refusesAMapFromBeforeAnEvictedWithdrawal() {
+    var map = cluster.getSnapshot(1).getMap().toBuilder();
+    for (long version = 100; version < 1000; version++) {
+      Withdrawals.withdrawPrincipal(map.setVersion(version), version);
+    }
+
+    assertThat(map.getRecentWithdrawals().getEntriesList()).hasSize(256);
+    assertThat(Withdrawals.isUnaffected(map.getRecentWithdrawals(), 100, 99)).isFalse();
+    assertThat(Withdrawals.isUnaffected(map.getRecentWithdrawals(), 1, 900)).isTrue();
   }
 
   private AccessKey createKey(AccessKey template) {

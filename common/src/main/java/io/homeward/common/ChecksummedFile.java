@@ -16,9 +16,10 @@ import org.slf4j.LoggerFactory;
 public final class ChecksummedFile {
   private static final Logger LOG = LoggerFactory.getLogger(ChecksummedFile.class);
 
+  private record Save(Supplier<byte[]> getContent, Runnable onSaved) {}
+
   private final Path file;
-  private final AtomicReference<@Nullable Supplier<byte[]>> unsavedContent =
-      new AtomicReference<>();
+  private final AtomicReference<@Nullable Save> unsavedContent = new AtomicReference<>();
 
   public ChecksummedFile(Path file) {
     this.file = file;
@@ -40,21 +41,27 @@ public final class ChecksummedFile {
 
   /** Replaces the file on another thread, unless a later call supersedes this one. */
   public void saveInBackground(Supplier<byte[]> getContent) {
-    if (unsavedContent.getAndSet(getContent) == null) {
+    saveInBackground(getContent, () -> {});
+  }
+
+  /** Also runs {@code onSaved} on that thread, if and when this content is durable. */
+  public void saveInBackground(Supplier<byte[]> getContent, Runnable onSaved) {
+    if (unsavedContent.getAndSet(new Save(getContent, onSaved)) == null) {
       Thread.ofPlatform().name("save-" + file.getFileName()).start(this::writeUnsavedContent);
     }
   }
 
   private synchronized void writeUnsavedContent() {
-    Supplier<byte[]> getContent = unsavedContent.getAndSet(null);
-    if (getContent == null) {
+    Save save = unsavedContent.getAndSet(null);
+    if (save == null) {
       return;
     }
-    byte[] content = getContent.get();
+    byte[] content = save.getContent().get();
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
     bytes.putInt(computeChecksum(ByteBuffer.wrap(content))).put(content);
     try {
       PrivateFiles.write(file, bytes.array());
+      save.onSaved().run();
     } catch (IOException e) {
       LOG.warn("Cannot save file={}", file, e);
     }

@@ -15,12 +15,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.index.PendingWrite.Resolution;
+import io.homeward.protocol.cluster.RecentWithdrawals;
 import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -220,11 +224,42 @@ class CommitProtocolTest {
 
   @Test
   void refusesMapsFromBeforeRevocation() {
-    scheduler.await(client.router.getShardControl().raiseMinimumMapVersion(shardId, 2));
+    scheduler.await(
+        client
+            .router
+            .getShardControl()
+            .raiseMinimumMapVersion(shardId, 2, RecentWithdrawals.getDefaultInstance()));
 
     cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_STALE_MAP);
     cluster.assertStatus(
         client.startPut(client.createPut("key", "value")).answer(), INDEX_STATUS_STALE_MAP);
+  }
+
+  @Test
+  void refusesAnOlderMapOnlyForTheWithdrawnPrincipal() {
+    ShardControl control = client.router.getShardControl();
+    var recent = RecentWithdrawals.newBuilder();
+    recent.addEntriesBuilder().setMapVersion(2).setPrincipalId(7);
+    scheduler.await(control.raiseMinimumMapVersion(shardId, 2, recent.build()));
+
+    startRequestsAs(8).forEach(scheduler::await);
+    startRequestsAs(7).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
+    startRequestsAs(0).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
+
+    scheduler.await(
+        control.raiseMinimumMapVersion(shardId, 3, RecentWithdrawals.getDefaultInstance()));
+    startRequestsAs(8).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
+  }
+
+  private List<CompletableFuture<?>> startRequestsAs(long principalId) {
+    var bucket =
+        new BucketRef(BUCKET.bucketId(), BUCKET.homeRegion(), 1, principalId, OptionalLong.empty());
+    return List.of(
+        client
+            .index
+            .putObject(client.sessionId, bucket, client.createPut("key", "value").build())
+            .answer(),
+        client.index.listObjects(bucket, ListQuery.newBuilder().setMaxEntryCount(1).build()));
   }
 
   @Test

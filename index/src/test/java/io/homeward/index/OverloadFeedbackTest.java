@@ -56,6 +56,7 @@ class OverloadFeedbackTest {
             SimulatedIndex.BUCKET.bucketId(),
             "sin",
             SimulatedIndex.BUCKET.mapVersion(),
+            SimulatedIndex.BUCKET.principalId(),
             OptionalLong.of(
                 client.router.getScheduler().getNanoTime() + Duration.ofSeconds(1).toNanos()));
     List<CompletableFuture<?>> calls =

@@ -48,9 +48,12 @@ public final class MapAccess {
             .addAllBuckets(next.getBucketsList())
             .setRequiredVersion(next.getRequiredVersion())
             .setEnforcedVersion(next.getEnforcedVersion())
+            .clearRecentWithdrawals()
             .clearSignature()
             .build();
-    return next.toBuilder().clearSignature().build().equals(permitted)
+    return next.toBuilder().clearRecentWithdrawals().clearSignature().build().equals(permitted)
+        && (next.getRequiredVersion() == next.getVersion()
+            || next.getRecentWithdrawals().equals(current.getRecentWithdrawals()))
         && isBetween(next.getRequiredVersion(), current.getRequiredVersion(), next.getVersion())
         && isBetween(
             next.getEnforcedVersion(), current.getEnforcedVersion(), next.getRequiredVersion());

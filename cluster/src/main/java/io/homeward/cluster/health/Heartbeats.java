@@ -233,6 +233,9 @@ public final class Heartbeats {
         HeartbeatResponse.newBuilder()
             .setMapVersion(mapVersion)
             .setOwnRegion(shorten.apply(table.createReport()));
+    if (copy.getSnapshot().featureVersion() >= FeatureVersion.V3) {
+      response.setSavedMapVersion(copy.getSavedVersion());
+    }
     if (request.getIncludesRemoteRegions()) {
       remoteRegions
           .values()

@@ -24,6 +24,7 @@ public final class FileMapStore implements MapStore {
 
   private final Path file;
   private final ChecksummedFile mapFile;
+  private volatile long savedVersion;
 
   public FileMapStore(Path file) {
     this.file = file;
@@ -34,9 +35,12 @@ public final class FileMapStore implements MapStore {
   public Optional<ClusterMap> loadMap() {
     try {
       Optional<ByteBuffer> content = mapFile.readContent();
-      return content.isEmpty()
-          ? Optional.empty()
-          : Optional.of(ClusterMap.parseFrom(content.get()));
+      if (content.isEmpty()) {
+        return Optional.empty();
+      }
+      ClusterMap map = ClusterMap.parseFrom(content.get());
+      savedVersion = map.getVersion();
+      return Optional.of(map);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the cluster map from file=" + file, e);
     }
@@ -44,7 +48,12 @@ public final class FileMapStore implements MapStore {
 
   @Override
   public void saveMap(ClusterMap map) {
-    mapFile.saveInBackground(map::toByteArray);
+    mapFile.saveInBackground(map::toByteArray, () -> savedVersion = map.getVersion());
+  }
+
+  @Override
+  public long getSavedVersion() {
+    return savedVersion;
   }
 
   @Override

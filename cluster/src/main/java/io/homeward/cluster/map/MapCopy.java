@@ -60,6 +60,18 @@ public final class MapCopy implements PeerDirectory {
     return snapshot;
   }
 
+  /** Returns the version with which this node would restart. */
+  public long getSavedVersion() {
+    return store.getSavedVersion();
+  }
+
+  /** Repeats a save that has failed or is still running. */
+  public synchronized void saveIfUnsaved() {
+    if (isFounded() && store.getSavedVersion() < snapshot.getVersion()) {
+      store.saveMap(snapshot.getMap());
+    }
+  }
+
   public boolean isFounded() {
     return InitialMap.isFounded(snapshot.getMap());
   }

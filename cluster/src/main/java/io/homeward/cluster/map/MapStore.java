@@ -10,6 +10,9 @@ public interface MapStore {
   /** Starts to save {@code map} without blocking. */
   void saveMap(ClusterMap map);
 
+  /** Returns the version of the map that is known to be durable, or 0. */
+  long getSavedVersion();
+
   long loadHistoryId();
 
   /**

@@ -10,6 +10,7 @@ import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.HeartbeatRequest;
+import io.homeward.protocol.cluster.HeartbeatResponse;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.CallOptions;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -82,10 +84,12 @@ public final class MapVersionSurvey {
   }
 
   /**
-   * Returns those of {@code nodes} that do not answer, or whose map is older than {@code version}.
+   * Returns those of {@code nodes} that do not answer, or whose saved map is older than {@code
+   * version}.
    */
   public CompletableFuture<List<Node>> listLaggingNodes(List<Node> nodes, long version) {
-    return Futures.startOn(client.getScheduler(), () -> collectVersions(nodes))
+    return Futures.startOn(
+            client.getScheduler(), () -> collectVersions(nodes, MapVersionSurvey::getSavedVersion))
         .thenApply(
             versions ->
                 nodes.stream()
@@ -99,7 +103,7 @@ public final class MapVersionSurvey {
    */
   CompletableFuture<List<Node>> installNewestCopy() {
     List<Node> nodes = copy.getSnapshot().getNodes();
-    return collectVersions(nodes)
+    return collectVersions(nodes, HeartbeatResponse::getMapVersion)
         .thenCompose(
             versions -> {
               Queue<Integer> nodeIds =
@@ -151,8 +155,13 @@ public final class MapVersionSurvey {
             });
   }
 
+  private static long getSavedVersion(HeartbeatResponse response) {
+    return response.hasSavedMapVersion() ? response.getSavedMapVersion() : response.getMapVersion();
+  }
+
   /** Returns the version of each node that answers, by node id. */
-  private CompletableFuture<Map<Integer, Long>> collectVersions(List<Node> nodes) {
+  private CompletableFuture<Map<Integer, Long>> collectVersions(
+      List<Node> nodes, ToLongFunction<HeartbeatResponse> getVersion) {
     var request =
         HeartbeatRequest.newBuilder().setMapVersion(copy.getSnapshot().getVersion()).build();
     Map<Integer, Long> versions = new TreeMap<>();
@@ -163,7 +172,8 @@ public final class MapVersionSurvey {
                         client
                             .call(node.getId(), ClusterMethods.HEARTBEAT, request, OPTIONS)
                             .thenAccept(
-                                response -> versions.put(node.getId(), response.getMapVersion()))
+                                response ->
+                                    versions.put(node.getId(), getVersion.applyAsLong(response)))
                             .exceptionally(_ -> null))
                 .toList())
         .thenApply(_ -> versions);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A store that a simulated node keeps across its restarts. */
 public final class InMemoryMapStore implements MapStore {
   private @Nullable ClusterMap savedMap;
+  private boolean isWritable = true;
   private long savedHistoryId = HistoryGuard.NO_HISTORY;
 
   @Override
@@ -18,7 +19,18 @@ public final class InMemoryMapStore implements MapStore {
 
   @Override
   public void saveMap(ClusterMap map) {
-    savedMap = map;
+    if (isWritable) {
+      savedMap = map;
+    }
+  }
+
+  @Override
+  public long getSavedVersion() {
+    return savedMap == null ? 0 : savedMap.getVersion();
+  }
+
+  public void setWritable(boolean isWritable) {
+    this.isWritable = isWritable;
   }
 
   @Override

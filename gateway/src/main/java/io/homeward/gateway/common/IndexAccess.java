@@ -1,6 +1,8 @@
 package io.homeward.gateway.common;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.common.Futures;
 import io.homeward.index.BucketRef;
 import io.homeward.objectapi.BucketAccess;
@@ -107,10 +109,13 @@ public final class IndexAccess {
       throw new ObjectStoreException(
           Reason.ACCESS_WITHDRAWN, "Access was withdrawn while the request ran.");
     }
+    long principalId =
+        key == null ? Withdrawals.getPrincipalId(bucket) : Withdrawals.getPrincipalId(key);
     return new BucketRef(
         bucket.getId(),
         bucket.getHomeRegion(),
         snapshot.getVersion(),
+        snapshot.featureVersion() >= FeatureVersion.V3 ? principalId : 0,
         OptionalLong.of(access.deadline().startWait()));
   }
 

@@ -178,7 +178,7 @@ public final class ReadService {
   /** The read was authorized when it began, so a later revocation does not cut it off. */
   private CompletableFuture<LookupResult> lookUpSpan(
       BucketRef bucket, String key, long version, Span span) {
-    long mapVersion = context.clusterView().getSnapshot().getVersion();
+    long mapVersion = Long.MAX_VALUE;
     LookupRequest request =
         LookupRequest.newBuilder()
             .setKey(key)

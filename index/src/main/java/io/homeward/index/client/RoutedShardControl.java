@@ -2,6 +2,7 @@ package io.homeward.index.client;
 
 import io.homeward.cluster.ShardControl;
 import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.RecentWithdrawals;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.Query;
@@ -29,8 +30,11 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
   }
 
   @Override
-  public CompletableFuture<Void> raiseMinimumMapVersion(int shardId, long version) {
-    return submit(shardId, Command.newBuilder().setMinimumMapVersion(version));
+  public CompletableFuture<Void> raiseMinimumMapVersion(
+      int shardId, long version, RecentWithdrawals recent) {
+    Command.Builder command = Command.newBuilder().setMinimumMapVersion(version);
+    return submit(
+        shardId, recent.getEntriesCount() == 0 ? command : command.setRecentWithdrawals(recent));
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

@@ -278,11 +278,15 @@ public final class ShardedIndexClient implements IndexClient {
         .setSessionId(sessionId)
         .setTracksDates(hasFeatureVersion3())
         .setBucketId(bucket.bucketId())
-        .setMapVersion(bucket.mapVersion());
+        .setMapVersion(bucket.mapVersion())
+        .setPrincipalId(bucket.principalId());
   }
 
   private static Query.Builder createQuery(BucketRef bucket) {
-    return Query.newBuilder().setBucketId(bucket.bucketId()).setMapVersion(bucket.mapVersion());
+    return Query.newBuilder()
+        .setBucketId(bucket.bucketId())
+        .setMapVersion(bucket.mapVersion())
+        .setPrincipalId(bucket.principalId());
   }
 
   /** An empty fragment would share its owner row with the next range of the extent. */

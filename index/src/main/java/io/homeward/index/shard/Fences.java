@@ -1,11 +1,13 @@
 package io.homeward.index.shard;
 
 import com.google.common.primitives.Ints;
+import io.homeward.cluster.access.Withdrawals;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.SessionIds;
 import io.homeward.index.IndexException;
+import io.homeward.protocol.cluster.RecentWithdrawals;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.BucketRow;
 import io.homeward.protocol.index.IndexStatus;
@@ -24,6 +26,9 @@ import java.util.Set;
 final class Fences {
   private static final int FORMAT_VERSION = 1;
   private static final byte[] HEADER_KEY = RowKeys.createKey(RowKeys.HEADER);
+
+  /** Apart from the header, which every query parses. */
+  private static final byte[] WITHDRAWALS_KEY = RowKeys.createKey(RowKeys.HEADER, 1);
 
   private final Map<Integer, Integer> fencedIncarnationsBySlot = new HashMap<>();
   private final Set<Long> closedBucketIds = new HashSet<>();
@@ -70,8 +75,11 @@ final class Fences {
     }
   }
 
-  void raiseMinimumMapVersion(KeyValueBatch batch, long version) {
+  void raiseMinimumMapVersion(KeyValueBatch batch, long version, RecentWithdrawals recent) {
     if (version > header.getMinimumMapVersion()) {
+      if (!recent.equals(readWithdrawals(batch))) {
+        batch.put(WITHDRAWALS_KEY, recent.toByteArray());
+      }
       putHeader(batch, header.toBuilder().setMinimumMapVersion(version).build());
     }
   }
@@ -136,15 +144,18 @@ final class Fences {
     }
   }
 
-  void checkAccess(long bucketId, long mapVersion) {
-    checkAccess(header, closedBucketIds.contains(bucketId), mapVersion);
+  void checkAccess(KeyValueReader store, long bucketId, long mapVersion, long principalId) {
+    checkMapVersion(store, header, mapVersion, principalId);
+    checkBucketOpen(closedBucketIds.contains(bucketId));
   }
 
-  /** Like {@link #checkAccess(long, long)}, for a snapshot on another thread. */
-  static void checkStoredAccess(KeyValueReader store, long bucketId, long mapVersion) {
+  /** Like {@link #checkAccess}, for a snapshot on another thread. */
+  static void checkStoredAccess(
+      KeyValueReader store, long bucketId, long mapVersion, long principalId) {
     BucketRow bucket =
         Rows.findRow(store, BucketRow.parser(), RowKeys.createKey(RowKeys.BUCKET, bucketId));
-    checkAccess(readHeader(store), bucket != null && bucket.getIsClosed(), mapVersion);
+    checkMapVersion(store, readHeader(store), mapVersion, principalId);
+    checkBucketOpen(bucket != null && bucket.getIsClosed());
   }
 
   static ShardHeader readHeader(KeyValueReader store) {
@@ -152,13 +163,23 @@ final class Fences {
     return stored == null ? ShardHeader.getDefaultInstance() : stored;
   }
 
-  private static void checkAccess(ShardHeader header, boolean isBucketClosed, long mapVersion) {
-    if (mapVersion < header.getMinimumMapVersion()) {
+  private static RecentWithdrawals readWithdrawals(KeyValueReader store) {
+    RecentWithdrawals stored = Rows.findRow(store, RecentWithdrawals.parser(), WITHDRAWALS_KEY);
+    return stored == null ? RecentWithdrawals.getDefaultInstance() : stored;
+  }
+
+  private static void checkMapVersion(
+      KeyValueReader store, ShardHeader header, long mapVersion, long principalId) {
+    if (mapVersion < header.getMinimumMapVersion()
+        && !Withdrawals.isUnaffected(readWithdrawals(store), principalId, mapVersion)) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_STALE_MAP,
           "mapVersion=%d is below minimumMapVersion=%d"
               .formatted(mapVersion, header.getMinimumMapVersion()));
     }
+  }
+
+  private static void checkBucketOpen(boolean isBucketClosed) {
     if (isBucketClosed) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The bucket is deleted or being deleted");

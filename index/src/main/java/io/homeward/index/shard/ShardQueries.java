@@ -25,7 +25,7 @@ public final class ShardQueries {
     long bucketId = query.getBucketId();
     try {
       if (bucketId != 0) {
-        Fences.checkStoredAccess(store, bucketId, query.getMapVersion());
+        Fences.checkStoredAccess(store, bucketId, query.getMapVersion(), query.getPrincipalId());
       }
       switch (query.getKindCase()) {
         case LOOKUP ->

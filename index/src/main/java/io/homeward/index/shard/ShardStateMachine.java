@@ -75,7 +75,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       case CLOSE_BUCKET -> fences.setBucketClosed(batch, command.getCloseBucket(), true);
       case REOPEN_BUCKET -> fences.setBucketClosed(batch, command.getReopenBucket(), false);
       case MINIMUM_MAP_VERSION ->
-          fences.raiseMinimumMapVersion(batch, command.getMinimumMapVersion());
+          fences.raiseMinimumMapVersion(
+              batch, command.getMinimumMapVersion(), command.getRecentWithdrawals());
       case START_RESUME -> {
         if (fences.startResume(batch, context.term())) {
           numbers.skipNumbers(batch, command.getStartResume());
@@ -134,7 +135,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     long bucketId = write.getBucketId();
     long nowMillis = context.epochMillis();
     var time = new WriteTime(nowMillis, write.getTracksDates());
-    fences.checkAccess(bucketId, write.getMapVersion());
+    fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
     return switch (write.getMutationCase()) {
       case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
       case DELETE_OBJECTS -> objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
