@@ -1,19 +1,24 @@
-# A copy committed after its client had disconnected
+# Writes committed after their clients had disconnected
 
-Suspected by an independent tester, a model that wrote none of the code, and reproduced in a unit
-test.
+Found by two independent testers, models that wrote none of the code.
 
-**Symptom.** A client whose long copy timed out closed the connection and wrote the key again. The
-copy went on, and could commit over that write.
+**Symptom.** A client whose long copy timed out closed the connection, and then put or deleted the
+destination with success. The copy went on and committed over that write, once 18 s after the close.
+A gateway that resumed from a pause of 5 s did the same with the puts and deletes in its sockets: 20
+of 20 newer versions were lost.
 
-**Cause.** Only the reading of a request's body noticed a disconnect, and a copy has no body. The
-same held for a put whose body had ended, and for writes that waited for admission or a session.
+**Cause.** Only the reading of an incomplete body noticed a disconnect.
 
 **Fix.** `RequestDeadline` knows the state of the connection. A copy checks it after each chunk, and
-every write checks it before it is sent to the index. A commit that was sent earlier can still land
-until its deadline, a few seconds later.
+every write checks it before it is sent to the index. The state comes from the kernel, because after
+a pause Netty delivers a request before the FIN behind it.
 
-**Test.** `ReadAndCopyTest.abortsCopyWhoseClientHasDisconnected` and
-`CopyRaceTest.reportsDisconnectToStore`.
+A commit that was sent before the close can still land until its deadline, a few seconds later. A
+close that does not reach the gateway, because the network lost it or a proxy hides it, cannot be
+detected.
 
-**Cost.** A client that closes its connection without waiting for the answer usually stores nothing.
+**Test.** `ReadAndCopyTest.abortsCopyWhoseClientHasDisconnected`,
+`CopyRaceTest.reportsDisconnectToStore` and `ConnectionTest.dropsWriteWhoseClientClosedDuringPause`.
+
+**Cost.** One `getsockopt` per write and per copied chunk. A client that closes its connection
+without waiting for the answer usually stores nothing.

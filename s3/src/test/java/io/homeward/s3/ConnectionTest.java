@@ -9,9 +9,13 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -109,6 +113,57 @@ class ConnectionTest {
 
     waitUntil(() -> assertThat(server.store.openSinkCount).hasValue(0));
     assertThat(server.store.objects).isEmpty();
+  }
+
+  @Test
+  void dropsWriteWhoseClientClosedDuringPause() throws IOException {
+    server.store.putObject("k", new byte[1]);
+    var paused = new CompletableFuture<Void>();
+    var resumed = new CompletableFuture<Void>();
+    try (RawConnection connection = server.connect()) {
+      connection.write(server.createRequest("GET", "/").encode());
+      connection.readResponse().assertStatus(200);
+      server
+          .loops
+          .getScheduler(0)
+          .execute(
+              () -> {
+                paused.complete(null);
+                resumed.join();
+              });
+      paused.join();
+      connection.write(server.createRequest("DELETE", "/clips/k").encode());
+    } finally {
+      resumed.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
+    }
+
+    server.createRequest("GET", "/clips/k").send().assertStatus(200);
+  }
+
+  @Test
+  void keepsDownloadThatProgressesOnlyInsideTheSocket() throws Exception {
+    int size = 2 << 20;
+    try (var strict =
+            new TestServer(new S3Settings(List.of(), 10, 0, LONG_TIMEOUT, Duration.ofSeconds(5)));
+        var socket = new Socket()) {
+      strict.store.putObject("k", new byte[size]);
+      socket.setReceiveBufferSize(2048);
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), strict.port));
+      socket
+          .getOutputStream()
+          .write(
+              strict
+                  .createRequest("GET", "/clips/k")
+                  .setUnsignedHeader("connection", "close")
+                  .encode());
+      int receivedCount = 0;
+      for (int i = 0; i < 90; i++) {
+        receivedCount += socket.getInputStream().readNBytes(1000).length;
+        Thread.sleep(100);
+      }
+
+      assertThat(receivedCount + socket.getInputStream().readAllBytes().length).isGreaterThan(size);
+    }
   }
 
   @Test

@@ -83,7 +83,8 @@ class CopyRaceTest {
 
     TestServer.waitUntil(
         () ->
-            assertThatThrownBy(access.join().deadline()::checkClientConnected)
+            assertThatThrownBy(
+                    () -> server.runOnLoop(access.join().deadline()::checkClientConnected))
                 .isInstanceOf(ObjectStoreException.class));
     server.runOnLoop(() -> commit.complete(null));
   }

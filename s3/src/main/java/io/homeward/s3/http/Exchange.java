@@ -119,7 +119,7 @@ final class Exchange implements RequestBody {
 
   @Override
   public boolean isConnected() {
-    return channel.isActive();
+    return TcpState.isEstablished(channel);
   }
 
   @Override
@@ -202,7 +202,11 @@ final class Exchange implements RequestBody {
     } else if (sender != null) {
       waitedSeconds = sender.pollIsStalled() ? waitedSeconds + 1 : 0;
       boolean isMemoryScarce = group.getResponseBudget().getUsedRatio() > EVICTION_RATIO;
-      if (waitedSeconds > (isMemoryScarce ? MIN_EVICTION_SECONDS : stallSeconds)) {
+      // Netty sees progress only after half of the socket's unsent bytes have left.
+      if (isMemoryScarce
+          ? waitedSeconds > MIN_EVICTION_SECONDS
+          : waitedSeconds > stallSeconds
+              && !TcpState.hasDeliveredWithin(channel, group.getLimits().stallTimeout())) {
         connection.close();
       }
     } else if (consumer != null && !isConsumerBusy && ++waitedSeconds > stallSeconds) {
