@@ -29,6 +29,12 @@ public record S3Settings(
 
   public S3Settings {
     domains = domains.stream().map(domain -> domain.toLowerCase(Locale.ROOT)).toList();
+    for (String domain : domains) {
+      checkArgument(
+          domain.matches("[a-z0-9_.-]*"),
+          "domains has the entry %s, which is not a host name",
+          domain);
+    }
     checkArgument(
         maxConnectionCount > 0, "maxConnectionCount=%s must be positive", maxConnectionCount);
     checkArgument(
