@@ -4,6 +4,7 @@ import io.homeward.cluster.AccessKeys;
 import io.homeward.cluster.BucketClient;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
@@ -303,6 +304,11 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query) {
     return indexAccess.call(access, bucket -> index.listUploads(bucket, query));
+  }
+
+  @Override
+  public boolean allowsConditionInUploadId() {
+    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V3;
   }
 
   @Override

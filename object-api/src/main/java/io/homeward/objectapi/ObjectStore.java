@@ -120,6 +120,9 @@ public interface ObjectStore {
   /** Lists multipart uploads. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query);
 
+  /** Returns whether every gateway of the cluster applies a condition that an upload id carries. */
+  boolean allowsConditionInUploadId();
+
   /** Starts a multipart upload, and returns {@code upload} with its id and time. */
   CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload);
 

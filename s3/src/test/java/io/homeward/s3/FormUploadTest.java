@@ -81,6 +81,16 @@ class FormUploadTest {
   }
 
   @Test
+  void appliesOrRefusesConditions() {
+    fields.put("If-None-Match", "*");
+    createForm(new byte[10]).send().assertStatus(204);
+    assertThat(server.store.lastCondition.getIfAbsent()).isTrue();
+
+    fields.put("If-Modified-Since", "Sat, 01 Jan 2000 00:00:00 GMT");
+    createForm(new byte[10]).send().assertError(501, "NotImplemented");
+  }
+
+  @Test
   void redirectsAfterSuccess() {
     fields.put("success_action_redirect", "https://example.com/done?a=b");
 
@@ -218,6 +228,7 @@ class FormUploadTest {
         {"expiration": "%s", "conditions": [{"bucket": "clips"}, ["starts-with", "$key", "ana/"],
           ["starts-with", "$Content-Type", "video/"], ["content-length-range", 10, 500000],
           ["starts-with", "$success_action_status", ""], ["starts-with", "$success_action_redirect", ""],
+          ["starts-with", "$If-None-Match", ""], ["starts-with", "$If-Modified-Since", ""],
           {"x-amz-algorithm": "AWS4-HMAC-SHA256"}, ["eq", "$x-amz-credential", "ROOT/%s"]]}
         """
             .formatted(expiration, SCOPE);

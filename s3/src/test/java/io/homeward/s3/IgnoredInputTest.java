@@ -36,7 +36,7 @@ class IgnoredInputTest {
         "PUT|/clips/k|if-unmodified-since|" + DATE + "|501",
         "DELETE|/clips/k|if-unmodified-since|" + DATE + "|501",
         "PUT|/clips/k|if-modified-since|" + DATE + "|501",
-        "POST|/clips/k?uploads|if-none-match|*|501",
+        "POST|/clips/k?uploads|if-match|*|501",
         "PUT|/clips/k?partNumber=1&uploadId=u|if-match|abc|501",
         "POST|/clips?delete|if-match|abc|501",
         "DELETE|/clips|if-match|abc|501",

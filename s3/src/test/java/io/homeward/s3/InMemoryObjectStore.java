@@ -76,6 +76,8 @@ final class InMemoryObjectStore implements ObjectStore {
       _ -> completedFuture(null);
   volatile long unreadableOffset = Long.MAX_VALUE;
   volatile UploadCompletion lastCompletion;
+  volatile WriteCondition lastCondition;
+  volatile boolean allowsConditionInUploadId = true;
 
   /** False for an index at feature version 1. */
   volatile boolean appendsUploadIdSuffix = true;
@@ -138,6 +140,7 @@ final class InMemoryObjectStore implements ObjectStore {
       long maxSize,
       ObjectMetadata metadata,
       WriteCondition condition) {
+    lastCondition = condition;
     return admission.thenApply(_ -> new Sink<>(content -> storeObject(key, content, metadata, 0)));
   }
 
@@ -184,6 +187,7 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<Void> deleteObject(
       BucketAccess access, String key, WriteCondition condition) {
+    access.deadline().checkClientConnected();
     if (deleteFailuresByKey.containsKey(key)) {
       return fail(deleteFailuresByKey.get(key));
     }
@@ -250,6 +254,11 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query) {
     return completedFuture(ListPage.newBuilder().addAllUploads(uploads.values()).build());
+  }
+
+  @Override
+  public boolean allowsConditionInUploadId() {
+    return allowsConditionInUploadId;
   }
 
   @Override

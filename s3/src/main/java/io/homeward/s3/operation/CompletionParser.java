@@ -31,7 +31,7 @@ final class CompletionParser {
     HttpHeaders headers = request.headers();
     completion
         .setUploadId(UploadIds.getUploadId(request))
-        .setCondition(Conditions.parseWriteCondition(headers));
+        .setCondition(UploadIds.resolveCompletionCondition(request));
     String typeName = headers.get(AmzHeaders.CHECKSUM_TYPE);
     if (typeName != null) {
       completion.setExpectedChecksumType(ChecksumFormat.parseType(typeName));

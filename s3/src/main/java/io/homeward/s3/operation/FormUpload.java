@@ -133,7 +133,7 @@ final class FormUpload {
     Account.checkExpectedOwner(headers);
     ObjectMetadata metadata = MetadataHeaders.parse(headers);
     var verifier = new ContentVerifier(headers);
-    WriteCondition condition = WriteCondition.getDefaultInstance();
+    WriteCondition condition = Conditions.parseWriteCondition(headers);
     return context
         .accessControl()
         .authorize(caller, Action.ACTION_WRITE, bucketName, key, context.deadline())
@@ -155,7 +155,9 @@ final class FormUpload {
             case "cache-control", "expires" ->
                 headers.set(name, HeaderValues.fromText(name, value));
             default -> {
-              if (name.startsWith(AmzHeaders.PREFIX) || name.startsWith("content-")) {
+              if (name.startsWith(AmzHeaders.PREFIX)
+                  || name.startsWith("content-")
+                  || (name.startsWith("if-") && !value.isEmpty())) {
                 String headerValue = HeaderValues.fromText(name, value);
                 headers.set(name, headerValue);
               }

@@ -35,7 +35,9 @@ final class MultipartOperations {
     if (format != null) {
       upload.setChecksumAlgorithm(format.getAlgorithm()).setChecksumType(type);
     }
-    upload.setUploadIdSuffix(UploadIds.createSuffix(upload.getChecksumAlgorithm()));
+    upload.setUploadIdSuffix(
+        UploadIds.createConditionSuffix(context)
+            + UploadIds.createSuffix(upload.getChecksumAlgorithm()));
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(access -> context.store().createUpload(access, upload.build()))

@@ -8,6 +8,7 @@ import static io.homeward.s3.operation.Operation.POST_OBJECT;
 import static io.homeward.s3.operation.Operation.PUT_BUCKET_ACL;
 import static io.homeward.s3.operation.Operation.PUT_OBJECT;
 import static io.homeward.s3.operation.Operation.PUT_OBJECT_ACL;
+import static io.homeward.s3.operation.Operation.UPLOAD_PART;
 import static io.homeward.s3.operation.Operation.UPLOAD_PART_COPY;
 
 import com.google.common.base.Ascii;
@@ -54,7 +55,14 @@ final class UnsupportedHeaders {
           new Restriction("write-offset-bytes"));
 
   private static final Set<Operation> CONDITIONAL_WRITES =
-      Set.of(PUT_OBJECT, COPY_OBJECT, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECT);
+      Set.of(
+          PUT_OBJECT,
+          POST_OBJECT,
+          COPY_OBJECT,
+          CREATE_MULTIPART_UPLOAD,
+          UPLOAD_PART,
+          COMPLETE_MULTIPART_UPLOAD,
+          DELETE_OBJECT);
   private static final Set<Operation> COPIES = Set.of(COPY_OBJECT, UPLOAD_PART_COPY);
   private static final Set<Operation> SINGLE_PART_WRITES =
       Set.of(PUT_OBJECT, POST_OBJECT, COPY_OBJECT);

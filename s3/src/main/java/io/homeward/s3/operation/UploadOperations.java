@@ -48,6 +48,7 @@ final class UploadOperations {
 
   static CompletableFuture<S3Response> uploadPart(RequestContext context, UploadTracker tracker) {
     String uploadId = UploadIds.getUploadId(context.request());
+    UploadIds.checkRepeatedCondition(context.request());
     int partNumber = context.request().getPartNumber();
     String key = context.getKey();
     return context
