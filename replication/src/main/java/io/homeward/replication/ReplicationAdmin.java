@@ -8,6 +8,8 @@ import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ExtentTails;
 import io.homeward.extents.ShardRouter;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -15,7 +17,6 @@ import io.homeward.protocol.extents.CatalogStatistics;
 import io.homeward.protocol.extents.GetStatistics;
 import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.extents.Rebalance;
-import io.homeward.protocol.extents.RebalanceState;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.StorageClient;
 import java.util.List;
@@ -81,9 +82,12 @@ public final class ReplicationAdmin {
                 .toList())
         .thenApply(
             shards ->
-                new RebalanceProgress(
-                    shards.stream().mapToLong(RebalanceState::getSurplusBytes).sum(),
-                    shards.stream().mapToLong(RebalanceState::getMovingExtentCount).sum()));
+                RebalanceProgress.sumShards(
+                    shards,
+                    view.getSnapshot().getActiveNodes(homeRegion, Role.ROLE_STORAGE).stream()
+                        .map(Node::getId)
+                        .filter(nodeId -> health.getHealth(nodeId).isAlive())
+                        .toList()));
   }
 
   /**

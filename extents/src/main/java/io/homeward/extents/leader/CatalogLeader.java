@@ -15,6 +15,7 @@ import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
 import io.homeward.protocol.extents.CompleteTask;
+import io.homeward.protocol.extents.RebalanceState;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import java.time.Duration;
@@ -60,7 +61,8 @@ public final class CatalogLeader implements AutoCloseable {
     reports = new OpenExtentReports(environment.getScheduler());
     var leasePlanner = new LeasePlanner(policy, nodes, log, reports);
     queries = new CatalogQueries(environment);
-    rebalancePlanner = new RebalancePlanner(nodes, leasePlanner, homeRegion);
+    rebalancePlanner =
+        new RebalancePlanner(nodes, leasePlanner, homeRegion, environment::getNanoTime);
     var planner = new TaskPlanner(environment, leasePlanner, backoff, reports, homeRegion);
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
@@ -249,8 +251,12 @@ public final class CatalogLeader implements AutoCloseable {
 
   private CompletableFuture<CatalogResponse> startRound(RebalancePlanner.Round round) {
     var keys = ReplicaKeyList.newBuilder().addAllKeys(round.evictedKeys());
+    RebalanceState.Builder progress = round.progress().toBuilder();
+    if (!environment.hasFeatureVersion(FeatureVersion.V3)) {
+      progress.clearIsScanning().clearNodes();
+    }
     return log.propose(CatalogCommand.newBuilder().setMarkEvicted(keys))
-        .thenApply(_ -> CatalogResponse.newBuilder().setRebalance(round.progress()).build());
+        .thenApply(_ -> CatalogResponse.newBuilder().setRebalance(progress).build());
   }
 
   static CatalogResponse createResponse(boolean isSuccess) {

@@ -17,11 +17,14 @@ import io.homeward.operations.api.Progress;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.status.NodeSurvey;
 import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.ForceResumeRequest;
 import io.homeward.replication.RebalanceProgress;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
 public final class GroupOperations {
   private static final CallOptions RESUME_OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(20));
+
+  /** A node with less than this fraction of its share is reported as unbalanced. */
+  private static final double MIN_SHARE_RATIO = 0.9;
 
   private final OperationsContext context;
 
@@ -43,11 +49,18 @@ public final class GroupOperations {
     router.addMethod(
         AdminMethods.FORCE_RESUME_ALL, _ -> forceResume(context.getSnapshot().getGroupIds()));
     router.addMethod(
-        AdminMethods.REBALANCE, _ -> rebalanceRegions(context.getSnapshot().getHomeRegionNames()));
+        AdminMethods.REBALANCE,
+        _ ->
+            rebalanceRegions(
+                context.getSnapshot().getHomeRegionNames(),
+                "Index replicas and disks are balanced."));
   }
 
-  /** Moves index replicas one at a time, and then the home extents of {@code regions}. */
-  Progress rebalanceRegions(List<String> regions) {
+  /**
+   * Moves index replicas one at a time, and then the home extents of {@code regions}. It ends with
+   * {@code balancedMessage} only if every storage node has its share.
+   */
+  Progress rebalanceRegions(List<String> regions, String balancedMessage) {
     ClusterSnapshot snapshot = context.getSnapshot();
     List<String> homeRegions =
         regions.stream().filter(snapshot.getHomeRegionNames()::contains).toList();
@@ -64,6 +77,7 @@ public final class GroupOperations {
         return Progress.createRunning("Starting to move an index replica.");
       }
     }
+    List<String> shortfalls = new ArrayList<>();
     for (String region : homeRegions) {
       RebalanceProgress progress = context.callReplication(admin -> admin.rebalance(region)).join();
       if (!progress.isDone()) {
@@ -74,8 +88,26 @@ public final class GroupOperations {
                     progress.movingExtentCount(),
                     Units.formatSize(progress.surplusBytes())));
       }
+      shortfalls.addAll(listShortfalls(region, progress));
     }
-    return Progress.createDone("Index replicas and disks are balanced.");
+    return Progress.createDone(
+        shortfalls.isEmpty()
+            ? balancedMessage
+            : "No further move helps, given the running nodes, failure domains and extent sizes: %s."
+                .formatted(String.join(", ", shortfalls)));
+  }
+
+  private List<String> listShortfalls(String region, RebalanceProgress progress) {
+    List<String> shortfalls = new ArrayList<>();
+    for (Node node : context.getSnapshot().getActiveNodes(region, Role.ROLE_STORAGE)) {
+      Double ratio = progress.shareRatiosByNodeId().get(node.getId());
+      if (ratio == null) {
+        shortfalls.add("the share of %s is unknown".formatted(node.getName()));
+      } else if (ratio < MIN_SHARE_RATIO) {
+        shortfalls.add("%s holds %d%% of its share".formatted(node.getName(), (int) (100 * ratio)));
+      }
+    }
+    return shortfalls;
   }
 
   private Progress moveVoter(VoterMove move) {

@@ -44,11 +44,10 @@ public final class NodeOperations {
       return Progress.createRunning(
           "Waiting for node %s to start; it joins by itself.".formatted(step.name()));
     }
-    Progress rebalancing =
-        new GroupOperations(context).rebalanceRegions(List.of(node.get().getRegion()));
-    return rebalancing.isDone()
-        ? Progress.createDone("Node %s has joined and has its share.".formatted(step.name()))
-        : rebalancing;
+    return new GroupOperations(context)
+        .rebalanceRegions(
+            List.of(node.get().getRegion()),
+            "Node %s has joined and has its share.".formatted(step.name()));
   }
 
   /** The checkpoint is a map version in which the node is decommissioning. */
