@@ -36,6 +36,17 @@ public final class ExtentRows {
     return row.getSealed() ? row.getLength() - row.getReleasedBytes() : 0;
   }
 
+  /**
+   * Returns the live bytes after the home prefix, if the extent has {@code length}. It is at least
+   * 1, because the placement is not home yet. A stored counter sums it, so the result for a row
+   * without {@code released_tail_bytes} is part of the format.
+   */
+  public static long getPendingBytes(ExtentRowOrBuilder row, long length) {
+    long releasedBytes =
+        row.hasReleasedTailBytes() ? row.getReleasedTailBytes() : row.getReleasedBytes();
+    return Math.max(1, length - releasedBytes - Placements.getHomePrefixLength(row.getLocation()));
+  }
+
   /** Returns whether the extent is sealed and every byte of it is released. */
   public static boolean isFullyReleased(ExtentRowOrBuilder row) {
     return row.getSealed() && getLiveBytes(row) == 0;

@@ -144,10 +144,7 @@ final class ReplicationStatusCollector {
     long length =
         listFoundReplicas(row).mapToLong(ReplicaInfo::getLength).max().orElse(0)
             * Placements.getRequiredReplicaCount(ExtentRows.getPlacement(row).getLayout());
-    return length == 0
-        ? 0
-        : Math.max(
-            1, length - row.getReleasedBytes() - Placements.getHomePrefixLength(row.getLocation()));
+    return length == 0 ? 0 : ExtentRows.getPendingBytes(row, length);
   }
 
   private List<ExtentRow> listOpenExtents() {

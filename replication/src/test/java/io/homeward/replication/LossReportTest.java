@@ -116,6 +116,19 @@ class LossReportTest {
   }
 
   @Test
+  void unreadableNearbyExtentStaysPending() {
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    long extentId = writer.writeExtent(EXTENT_BYTES, 11, 12, 13);
+    NODE_IDS.forEach(this::wipeDisk);
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, true);
+
+    cluster.runUntil(() -> cluster.getRow(extentId).getUnreadable(), 60);
+
+    assertThat(cluster.getStatus().backlogsByRegion().get(SimulatedCluster.NEARBY).pendingBytes())
+        .isEqualTo(EXTENT_BYTES);
+  }
+
+  @Test
   void countsThePendingAgeFromTheFirstWrite() {
     cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
     long extentId = writer.writeOpenExtent(EXTENT_BYTES, NODE_IDS.toArray(Integer[]::new));

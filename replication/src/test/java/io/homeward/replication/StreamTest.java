@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An extent that grows by 400 KB a second, and is copied home meanwhile. */
 class StreamTest {
@@ -160,6 +162,21 @@ class StreamTest {
 
     assertThat(cluster.getStoredBytes(SimulatedCluster.HOME)).isLessThanOrEqualTo(3000);
     writer.assertReadable(1, extentId, 0, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesWithinThePrefixDoNotReducePendingBytes(boolean isSealed) {
+    growFor(6);
+    cluster.setDropFilter(message -> message.body() instanceof ReadRequest);
+    growFor(2);
+    writer.release(extentId, 0, getPrefixLength() + 1000L);
+    if (isSealed) {
+      writer.sealExtent(extentId, length);
+    }
+
+    assertThat(cluster.getStatus().backlogsByRegion().get(NEARBY).pendingBytes())
+        .isEqualTo(length - getPrefixLength() - 1000L);
   }
 
   @Test

@@ -49,6 +49,10 @@ final class CatalogTransaction {
     return context.getForcedResumeCount();
   }
 
+  boolean hasFeatureVersion3() {
+    return command.getHasFeatureVersion3();
+  }
+
   long getGraceEndMillis() {
     return getNowMillis() + command.getGracePeriodMillis();
   }
@@ -105,6 +109,9 @@ final class CatalogTransaction {
     change.accept(builder);
     if (builder.getLostOffset() > 0) {
       HomePrefixes.countLostBytes(reader, builder);
+    }
+    if (hasFeatureVersion3() || builder.hasReleasedTailBytes()) {
+      HomePrefixes.countReleasedTailBytes(reader, builder);
     }
     ExtentRow row = builder.build();
     if (ExtentRows.isFullyReleased(row) && row.getLastDropAfterMillis() <= getNowMillis()) {

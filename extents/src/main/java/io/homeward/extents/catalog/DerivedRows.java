@@ -7,7 +7,6 @@ import io.homeward.extents.catalog.CatalogKeys.Table;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.UsageRow;
 import io.homeward.protocol.storage.Replica;
-import io.homeward.storage.Placements;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
@@ -51,8 +50,7 @@ final class DerivedRows {
       addUsage(
           CatalogKeys.create(Table.REGION_USAGE, region),
           1,
-          Math.max(
-              1, ExtentRows.getLiveBytes(row) - Placements.getHomePrefixLength(row.getLocation())));
+          ExtentRows.getPendingBytes(row, row.getLength()));
     }
     for (ExtentFlag flag : ExtentFlag.values()) {
       if (flag.isSet(row)) {

@@ -46,6 +46,23 @@ final class HomePrefixes {
     }
   }
 
+  /** Recounts the released bytes after the prefix. */
+  static void countReleasedTailBytes(CatalogReader reader, ExtentRow.Builder row) {
+    if (!row.getLocation().hasHomePrefix()) {
+      row.clearReleasedTailBytes();
+      return;
+    }
+    long prefixLength = Placements.getHomePrefixLength(row.getLocation());
+    row.setReleasedTailBytes(
+        row.getReleasedBytes() == 0
+            ? 0
+            : reader
+                .listReleasedRanges(ExtentRows.getId(row), prefixLength, Long.MAX_VALUE)
+                .stream()
+                .mapToLong(range -> Math.min(range.getLength(), range.endOffset() - prefixLength))
+                .sum());
+  }
+
   /** Recounts the live bytes that a promoted prefix lacks. If it has no other, its tasks end. */
   static void countLostBytes(CatalogReader reader, ExtentRow.Builder row) {
     List<ByteRange> live =

@@ -53,14 +53,14 @@ public final class CatalogLeader implements AutoCloseable {
     String homeRegion =
         environment.view().getSnapshot().findShard(shardId).orElseThrow().getHomeRegion();
     policy = new PlacementPolicy(environment, homeRegion);
-    log = new CatalogLog(shard, environment::settings, policy);
+    log = new CatalogLog(shard, environment, policy);
     sessions =
         new SessionManager(environment, log, new SessionRecovery(environment, log, homeRegion));
     leases = new LeaseManager(environment, log);
     nodes = new NodeStates(environment.view(), environment.health());
     reports = new OpenExtentReports(environment.getScheduler());
     var leasePlanner = new LeasePlanner(policy, nodes, log, reports);
-    queries = new CatalogQueries(environment);
+    queries = new CatalogQueries(environment, homeRegion);
     rebalancePlanner =
         new RebalancePlanner(nodes, leasePlanner, homeRegion, environment::getNanoTime);
     var planner = new TaskPlanner(environment, leasePlanner, backoff, reports, homeRegion);

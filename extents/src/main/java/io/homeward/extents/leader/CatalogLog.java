@@ -1,5 +1,6 @@
 package io.homeward.extents.leader;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.consensus.ReadSize;
 import io.homeward.extents.ExtentSettings;
 import io.homeward.extents.catalog.CatalogReader;
@@ -11,19 +12,18 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The leader's access to the catalog. Listeners see what each of its commands changed. */
 final class CatalogLog {
   private final ShardHandle shard;
-  private final Supplier<ExtentSettings> currentSettings;
+  private final LeaderEnvironment environment;
   private final PlacementPolicy policy;
   private final List<Consumer<CatalogResponse>> listeners = new ArrayList<>();
   private boolean isClosed;
 
-  CatalogLog(ShardHandle shard, Supplier<ExtentSettings> currentSettings, PlacementPolicy policy) {
+  CatalogLog(ShardHandle shard, LeaderEnvironment environment, PlacementPolicy policy) {
     this.shard = shard;
-    this.currentSettings = currentSettings;
+    this.environment = environment;
     this.policy = policy;
   }
 
@@ -35,12 +35,13 @@ final class CatalogLog {
     if (isClosed) {
       return CompletableFuture.failedFuture(new CancellationException("The leader stepped down"));
     }
-    ExtentSettings settings = currentSettings.get();
+    ExtentSettings settings = environment.settings();
     command
         .setGracePeriodMillis(settings.gracePeriod().toMillis())
         .setEraseDelayMillis(settings.eraseDeadline().toMillis() / 2)
         .setMinCodedBytes(policy.getMinCodedBytes())
-        .setHomeDataCount(policy.getHomeDataCount());
+        .setHomeDataCount(policy.getHomeDataCount())
+        .setHasFeatureVersion3(environment.hasFeatureVersion(FeatureVersion.V3));
     return shard
         .propose(command.build())
         .thenApply(

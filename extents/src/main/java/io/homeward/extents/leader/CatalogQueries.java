@@ -30,8 +30,10 @@ final class CatalogQueries {
 
   private final LeaderEnvironment environment;
   private final NodeStates nodes;
+  private final String homeRegion;
 
-  CatalogQueries(LeaderEnvironment environment) {
+  CatalogQueries(LeaderEnvironment environment, String homeRegion) {
+    this.homeRegion = homeRegion;
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
   }
@@ -123,7 +125,31 @@ final class CatalogQueries {
                       .setOldestAgeMillis(Math.max(0, nowMillis - oldestMillis))
                       .build());
             });
+    catalog.listFlaggedExtents(ExtentFlag.LOST).stream()
+        .filter(this::isUnreadablePending)
+        .forEach(row -> addToBacklog(statistics, row, nowMillis));
     return statistics;
+  }
+
+  /** The stored counters omit such an extent, but it still goes home if a disk returns. */
+  private boolean isUnreadablePending(ExtentRow row) {
+    return row.getUnreadable() && !row.getLost() && !ExtentRows.getRegion(row).equals(homeRegion);
+  }
+
+  private static void addToBacklog(
+      CatalogStatistics.Builder statistics, ExtentRow row, long nowMillis) {
+    String region = ExtentRows.getRegion(row);
+    RegionBacklog backlog =
+        statistics.getBacklogsOrDefault(region, RegionBacklog.getDefaultInstance());
+    statistics.putBacklogs(
+        region,
+        backlog.toBuilder()
+            .setPendingBytes(
+                backlog.getPendingBytes() + ExtentRows.getPendingBytes(row, row.getLength()))
+            .setPendingExtentCount(backlog.getPendingExtentCount() + 1)
+            .setOldestAgeMillis(
+                Math.max(backlog.getOldestAgeMillis(), nowMillis - row.getSealedAtMillis()))
+            .build());
   }
 
   /** Counts sealed extents with live bytes that have a damaged replica, or one on a failed node. */
