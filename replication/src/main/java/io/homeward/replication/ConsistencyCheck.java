@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -149,6 +150,7 @@ final class ConsistencyCheck {
   }
 
   private CompletableFuture<Void> checkShard(Shard shard) {
+    List<ExtentRow> uncoveredOpenRows = new ArrayList<>();
     return ExtentPages.forEachRow(
             router,
             shard.getId(),
@@ -156,9 +158,30 @@ final class ConsistencyCheck {
             row -> {
               checkExtent(row);
               checkSpread(shard, row);
+              if (!row.getSealed() && isUncovered(row)) {
+                uncoveredOpenRows.add(row);
+              }
             })
+        .thenCompose(_ -> checkOpenExtents(shard, uncoveredOpenRows))
         .thenCompose(_ -> checkObjects(shard))
         .exceptionally(failure -> addUnreachable("shard " + shard.getId(), failure));
+  }
+
+  /** An open extent without enough replicas is missing only if it has committed bytes. */
+  private CompletableFuture<Void> checkOpenExtents(Shard shard, List<ExtentRow> uncoveredRows) {
+    CompletableFuture<Void> checked = completedFuture(null);
+    for (ExtentRow row : uncoveredRows) {
+      checked =
+          checked
+              .thenCompose(_ -> ExtentLengths.fetchEndOffset(router, snapshot, shard, row))
+              .thenAccept(
+                  endOffset -> {
+                    if (endOffset > 0) {
+                      checkReplicas(row);
+                    }
+                  });
+    }
+    return checked;
   }
 
   private CompletableFuture<Void> checkObjects(Shard shard) {
@@ -202,16 +225,34 @@ final class ConsistencyCheck {
   }
 
   private void checkExtent(ExtentRow row) {
+    if (ExtentRows.getLiveBytes(row) == 0) {
+      return;
+    }
+    OptionalLong lostOffset = ExtentRows.findLostOffset(row);
+    if (lostOffset.isPresent() && !isUncovered(row)) {
+      missingExtentCount++;
+      addProblem(
+          "missing: extent %016x has lost its bytes from offset %d"
+              .formatted(ExtentRows.getId(row), lostOffset.getAsLong()));
+    } else {
+      checkReplicas(row);
+    }
+  }
+
+  private boolean isUncovered(ExtentRow row) {
+    return ExtentRows.countSpareReplicas(ExtentRows.getPlacement(row), each -> !isBad(row, each))
+        < 0;
+  }
+
+  private void checkReplicas(ExtentRow row) {
     List<Replica> bad =
         ExtentRows.getPlacement(row).getReplicasList().stream()
             .filter(replica -> isBad(row, replica))
             .toList();
-    if (ExtentRows.getLiveBytes(row) == 0 || bad.isEmpty()) {
+    if (bad.isEmpty()) {
       return;
     }
-    boolean isMissing =
-        ExtentRows.countSpareReplicas(ExtentRows.getPlacement(row), each -> !bad.contains(each))
-            < 0;
+    boolean isMissing = isUncovered(row);
     if (isMissing) {
       missingExtentCount++;
     } else {

@@ -95,7 +95,7 @@ final class RemovalRisk {
 
   private CompletableFuture<Void> examineRow(
       Shard shard, ExtentRow row, ReplicaInspection inspection) {
-    return fetchEndOffset(shard, row)
+    return ExtentLengths.fetchEndOffset(router, snapshot, shard, row)
         .thenAccept(
             endOffset -> {
               long prefixLength = Placements.getHomePrefixLength(row.getLocation());
@@ -114,24 +114,6 @@ final class RemovalRisk {
     return ExtentRows.countSpareReplicas(
             location.getPlacement(), replica -> inspection.isComplete(location, replica, endOffset))
         >= 0;
-  }
-
-  /** An open extent ends with its last committed range. Most have none. */
-  private CompletableFuture<Long> fetchEndOffset(Shard shard, ExtentRow row) {
-    if (row.getSealed()) {
-      return completedFuture(row.getLength());
-    }
-    return Futures.collectAll(
-            snapshot.getShards(shard.getHomeRegion()).stream()
-                .map(owner -> router.listOwnedRanges(owner.getId(), ExtentRows.getId(row)))
-                .toList())
-        .thenApply(
-            rangesByShard ->
-                rangesByShard.stream()
-                    .flatMap(List::stream)
-                    .mapToLong(Placements::getEndOffset)
-                    .max()
-                    .orElse(0));
   }
 
   /** An unreadable extent counts, because the disks of the removed nodes could still return. */

@@ -129,6 +129,18 @@ class LossReportTest {
   }
 
   @Test
+  void fsckReportsUnavailableOpenExtentOnlyWithCommittedBytes() {
+    long extentId = writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+    cluster.ownedFragments.add(SimulatedWriter.createFragment(extentId, 0, 10));
+    writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+
+    NODE_IDS.forEach(cluster::kill);
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.runFsck().missingExtentCount()).isOne();
+  }
+
+  @Test
   void countsThePendingAgeFromTheFirstWrite() {
     cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
     long extentId = writer.writeOpenExtent(EXTENT_BYTES, NODE_IDS.toArray(Integer[]::new));

@@ -180,6 +180,17 @@ class StreamTest {
   }
 
   @Test
+  void fsckReportsLostBytesAfterAnIntactPrefix() {
+    growFor(6);
+    cluster.ownedFragments.add(SimulatedWriter.createFragment(extentId, 0, length));
+    IntStream.rangeClosed(11, 20).forEach(cluster::kill);
+    cluster.setState(node -> node.getRegion().equals(NEARBY), NodeState.NODE_STATE_REMOVED);
+    cluster.runUntil(() -> cluster.isAtHome(extentId), 30);
+
+    assertThat(cluster.runFsck().missingExtentCount()).isOne();
+  }
+
+  @Test
   void backlogGoesFirst() {
     cluster.setDropFilter(message -> message.body() instanceof ReadRequest);
     writer.writeExtent(1000, 14, 15, 16);

@@ -1,0 +1,18 @@
+# `fsck` was clean although objects were lost
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** After `region remove-lost`, 23 of 314 objects were unreadable, and `fsck --verify` exited with 0.
+
+**Cause.** A home prefix had become the placement. Its replicas were intact, and `ConsistencyCheck`
+ignored the row's record of the bytes after it. It also skipped open extents, even with all nodes down.
+
+**Fix.** An extent is missing if its row records lost bytes, or if it is open, has committed bytes, and
+too many of its nodes are down.
+
+**Tests.** `StreamTest.fsckReportsLostBytesAfterAnIntactPrefix` and
+`LossReportTest.fsckReportsUnavailableOpenExtentOnlyWithCommittedBytes`.
+
+**Cost.** One query per shard for each such open extent.
+
+**Limit.** The files of an open extent on running nodes are judged only after its seal.
