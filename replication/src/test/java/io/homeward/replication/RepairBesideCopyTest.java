@@ -8,6 +8,7 @@ import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ReadResponse;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +66,21 @@ class RepairBesideCopyTest {
     cluster.runForSeconds(30);
 
     assertThat(cluster.getRow(extentId).getLost()).isTrue();
+  }
+
+  @Test
+  void repairOfOneReplicaWaitsOnlyForTheShortDelay() {
+    cluster.network.setExtraDelay(
+        message ->
+            Duration.ofSeconds(
+                message.body() instanceof ReadResponse && DrainTest.crossesLink(message) ? 30 : 0));
+    writer.sealExtent(extentId, EXTENT_BYTES);
+    cluster.runUntil(() -> cluster.getRow(extentId).hasLease(), 5);
+
+    cluster.kill(11);
+    cluster.runForSeconds(9);
+
+    assertThat(cluster.getNodeIds(extentId)).hasSize(3).contains(12, 13).doesNotContain(11);
   }
 
   private void removeAllSources() {

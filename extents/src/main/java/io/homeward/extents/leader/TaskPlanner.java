@@ -96,12 +96,9 @@ final class TaskPlanner {
         || row.getLease().getPurpose() != WritePurpose.WRITE_PURPOSE_RELOCATION) {
       return Optional.empty();
     }
-    Duration delay =
-        nodes.countSpareReplicas(row) <= 0
-            ? getShortRepairDelay()
-            : environment.settings().repairDelay();
     List<Replica> failed =
-        listFailedReplicas(row, isAwaited ? Duration.ZERO : delay, silentReplicaIds);
+        listFailedReplicas(
+            row, isAwaited ? Duration.ZERO : getShortRepairDelay(), silentReplicaIds);
     if (failed.isEmpty() || !canRepairInPlace(row, failed)) {
       return Optional.empty();
     }

@@ -1,0 +1,13 @@
+# The repair of a pending extent waited 30 s during its copy home
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** On a slow link, a dead nearby node's replica was replaced after 33 s instead of about 5 s.
+
+**Cause.** `TaskPlanner.planPreemption` used `repair_delay` unless the extent was down to its last copy.
+
+**Fix.** It uses the short delay of all pending extents. The copy continues under a displaced lease.
+
+**Test.** `RepairBesideCopyTest.repairOfOneReplicaWaitsOnlyForTheShortDelay`.
+
+**Cost.** An outage of 5 to 30 s now also repairs these extents. At feature version 1 it restarts their copies.
