@@ -32,14 +32,17 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
    *
    * @param underReplicatedExtentCount extents with a damaged replica, or one on a node that is down
    * @param unavailableExtentCount those of them that cannot be read until a node returns
+   * @param isSampled the first count is only an upper bound, and the second a lower bound
    * @param lostExtentCount extents with live bytes that are on no node of the cluster
    * @param concentratedExtentCount home extents that would not survive the loss of one failure
    *     domain
-   * @param replicaCountsByNodeId replicas that rows refer to; lacks the nodes that have none
+   * @param replicaCountsByNodeId replicas of extents that are not lost for good; lacks the nodes
+   *     that have none
    */
   public record Totals(
       long underReplicatedExtentCount,
       long unavailableExtentCount,
+      boolean isSampled,
       long lostExtentCount,
       long concentratedExtentCount,
       Map<Integer, Long> replicaCountsByNodeId) {}

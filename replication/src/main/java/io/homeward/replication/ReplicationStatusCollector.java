@@ -136,7 +136,12 @@ final class ReplicationStatusCollector {
     }
     return Optional.of(
         new Totals(
-            underReplicatedCount, unavailableCount, lostCount, concentratedCount, replicaCounts));
+            underReplicatedCount,
+            unavailableCount,
+            statisticsByShardId.values().stream().anyMatch(CatalogStatistics::getIsSampled),
+            lostCount,
+            concentratedCount,
+            replicaCounts));
   }
 
   /** Never returns 0 for an extent with bytes, because its releases may lie past those bytes. */

@@ -141,6 +141,36 @@ class LossReportTest {
   }
 
   @Test
+  void lostExtentsBeyondTheSampleAreNotUnderReplicated() {
+    writePendingExtentsOnDeadNodes();
+
+    cluster.setState(node -> NODE_IDS.contains(node.getId()), NodeState.NODE_STATE_REMOVED);
+    cluster.runForSeconds(20);
+
+    assertThat(getTotals().lostExtentCount()).isEqualTo(1100);
+    assertThat(getTotals().underReplicatedExtentCount()).isZero();
+  }
+
+  @Test
+  void marksCountsFromASample() {
+    writePendingExtentsOnDeadNodes();
+
+    assertThat(getTotals().isSampled()).isTrue();
+    assertThat(getTotals().underReplicatedExtentCount()).isGreaterThanOrEqualTo(1100);
+  }
+
+  @Test
+  void survivingReplicasOfLostExtentNeedNoEvacuation() {
+    long extentId = writeHomeExtent();
+    List<Integer> removedNodeIds = cluster.getNodeIds(extentId).subList(0, 3);
+
+    cluster.setState(node -> removedNodeIds.contains(node.getId()), NodeState.NODE_STATE_REMOVED);
+    cluster.runUntil(() -> cluster.getRow(extentId).getLost(), 20);
+
+    assertThat(getTotals().replicaCountsByNodeId()).isEmpty();
+  }
+
+  @Test
   void countsThePendingAgeFromTheFirstWrite() {
     cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
     long extentId = writer.writeOpenExtent(EXTENT_BYTES, NODE_IDS.toArray(Integer[]::new));
@@ -151,6 +181,17 @@ class LossReportTest {
     writer.sealExtent(extentId, EXTENT_BYTES);
     cluster.runForSeconds(5);
     assertThat(getOldestAge()).isBetween(Duration.ofSeconds(25), Duration.ofSeconds(27));
+  }
+
+  /** Writes more extents than the statistics examine per node. */
+  private void writePendingExtentsOnDeadNodes() {
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    cluster.network.setDelay((_, _) -> Duration.ofMillis(1));
+    for (int i = 0; i < 1100; i++) {
+      writer.writeExtent(10, 11, 12, 13);
+    }
+    NODE_IDS.forEach(cluster::kill);
+    cluster.runForSeconds(3);
   }
 
   private long writeHomeExtent() {

@@ -1,5 +1,10 @@
 package io.homeward.extents.leader;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.extents.catalog.ExtentFlag;
@@ -11,11 +16,13 @@ import io.homeward.protocol.extents.ListReferences;
 import io.homeward.protocol.extents.RegionBacklog;
 import io.homeward.protocol.extents.ReplicaReference;
 import io.homeward.protocol.extents.UsageRow;
+import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.storage.Placements;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The read-only requests, each answered from one state of the catalog, on any thread. */
@@ -107,7 +114,10 @@ final class CatalogQueries {
             .putAllNodes(usageByNodeId)
             .setLostExtentCount(catalog.countFlaggedExtents(ExtentFlag.LOST))
             .addAllOpenExtents(catalog.listFlaggedExtents(ExtentFlag.OPEN));
-    countDegradedExtents(catalog, statistics);
+    List<ExtentRow> lostRows =
+        catalog.listFlaggedExtents(ExtentFlag.LOST).stream().filter(ExtentRows::isLost).toList();
+    countDegradedExtents(catalog, lostRows, statistics);
+    lostRows.stream().filter(ExtentRow::getLost).forEach(row -> subtractReplicas(statistics, row));
     long nowMillis = environment.getScheduler().getEpochMillis();
     catalog
         .getPendingUsageByRegion()
@@ -125,10 +135,27 @@ final class CatalogQueries {
                       .setOldestAgeMillis(Math.max(0, nowMillis - oldestMillis))
                       .build());
             });
-    catalog.listFlaggedExtents(ExtentFlag.LOST).stream()
+    lostRows.stream()
         .filter(this::isUnreadablePending)
         .forEach(row -> addToBacklog(statistics, row, nowMillis));
     return statistics;
+  }
+
+  /** No task moves the replicas of a lost extent, so no evacuation may wait for them. */
+  private static void subtractReplicas(CatalogStatistics.Builder statistics, ExtentRow row) {
+    for (Replica replica : ExtentRows.listReferencedReplicas(row)) {
+      UsageRow usage = statistics.getNodesOrThrow(replica.getNodeId());
+      if (usage.getCount() == 1) {
+        statistics.removeNodes(replica.getNodeId());
+      } else {
+        statistics.putNodes(
+            replica.getNodeId(),
+            usage.toBuilder()
+                .setCount(usage.getCount() - 1)
+                .setBytes(usage.getBytes() - ExtentRows.getReplicaLength(row))
+                .build());
+      }
+    }
   }
 
   /** The stored counters omit such an extent, but it still goes home if a disk returns. */
@@ -153,18 +180,31 @@ final class CatalogQueries {
   }
 
   /** Counts sealed extents with live bytes that have a damaged replica, or one on a failed node. */
-  private void countDegradedExtents(CatalogReader catalog, CatalogStatistics.Builder statistics) {
+  private void countDegradedExtents(
+      CatalogReader catalog, List<ExtentRow> lostRows, CatalogStatistics.Builder statistics) {
+    Multiset<Integer> lostReplicaNodeIds = HashMultiset.create();
+    lostRows.stream()
+        .flatMap(row -> ExtentRows.listReferencedReplicas(row).stream())
+        .forEach(replica -> lostReplicaNodeIds.add(replica.getNodeId()));
+    Set<Long> lostExtentIds = lostRows.stream().map(ExtentRows::getId).collect(toSet());
     Map<Long, ExtentRow> rowsById = new HashMap<>();
     long unexaminedCount = 0;
     for (Map.Entry<Integer, UsageRow> node : statistics.getNodesMap().entrySet()) {
       if (nodes.isGone(node.getKey())) {
+        int lostCount = lostReplicaNodeIds.count(node.getKey());
         List<ReplicaKey> keys =
-            catalog.listReferences(
-                node.getKey(), ReplicaKey.getDefaultInstance(), MAX_EXAMINED_REPLICAS);
+            catalog
+                .listReferences(
+                    node.getKey(),
+                    ReplicaKey.getDefaultInstance(),
+                    MAX_EXAMINED_REPLICAS + lostCount)
+                .stream()
+                .filter(key -> !lostExtentIds.contains(key.getExtentId()))
+                .toList();
         catalog.findExtents(keys.stream().map(ReplicaKey::getExtentId).toList()).stream()
             .filter(row -> ExtentRows.hasReadableBytes(row) && hasReplicaOn(row, node.getKey()))
             .forEach(row -> rowsById.put(ExtentRows.getId(row), row));
-        unexaminedCount += node.getValue().getCount() - keys.size();
+        unexaminedCount += node.getValue().getCount() - lostCount - keys.size();
       }
     }
     long undamagedCount =
@@ -172,6 +212,7 @@ final class CatalogQueries {
     statistics
         .setUnderReplicatedExtentCount(
             undamagedCount + unexaminedCount + catalog.countFlaggedExtents(ExtentFlag.DAMAGED))
+        .setIsSampled(unexaminedCount > 0 && environment.hasFeatureVersion(FeatureVersion.V3))
         .setUnavailableExtentCount(
             rowsById.values().stream().filter(row -> nodes.countSpareReplicas(row) < 0).count());
   }

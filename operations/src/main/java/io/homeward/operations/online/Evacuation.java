@@ -15,7 +15,8 @@ import java.util.List;
  * @param staleNodeCount the nodes that still use a map from before the operation, and so may still
  *     write to them
  */
-record Evacuation(long extentReplicaCount, int indexReplicaCount, long staleNodeCount) {
+record Evacuation(
+    long extentReplicaCount, int indexReplicaCount, long staleNodeCount, long lostExtentCount) {
   /** Blocks, and fails with a 503 if a shard does not answer. */
   static Totals fetchTotals(OperationsContext context) {
     return context
@@ -39,11 +40,19 @@ record Evacuation(long extentReplicaCount, int indexReplicaCount, long staleNode
             .mapToLong(node -> totals.replicaCountsByNodeId().getOrDefault(node.getId(), 0L))
             .sum(),
         nodes.stream().mapToInt(node -> snapshot.getHostedGroupIds(node.getId()).size()).sum(),
-        staleNodeCount);
+        staleNodeCount,
+        totals.lostExtentCount());
   }
 
   boolean isComplete() {
     return extentReplicaCount == 0 && indexReplicaCount == 0 && staleNodeCount == 0;
+  }
+
+  /** Returns a sentence to append to the progress message, or an empty string. */
+  String describeObstacle() {
+    return extentReplicaCount > 0 && lostExtentCount > 0
+        ? " An extent that is lost through damaged or absent disks moves only once they return, or once its objects in `homeward lost-keys` are deleted."
+        : "";
   }
 
   String describe() {

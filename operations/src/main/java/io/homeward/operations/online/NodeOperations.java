@@ -63,7 +63,9 @@ public final class NodeOperations {
       Evacuation evacuation = Evacuation.measure(context, List.of(node), version);
       if (!evacuation.isComplete()) {
         return Progress.createRunning(
-            "Decommissioning %s: %s.".formatted(node.getName(), evacuation.describe()), version);
+            "Decommissioning %s: %s.%s"
+                .formatted(node.getName(), evacuation.describe(), evacuation.describeObstacle()),
+            version);
       }
       topology.finishDecommission(node.getId()).join();
     }

@@ -89,8 +89,8 @@ public final class RegionOperations {
       Evacuation evacuation = Evacuation.measure(context, snapshot.getNodes(name), version);
       if (!snapshot.isAccessEnforced() || !evacuation.isComplete()) {
         return Progress.createRunning(
-            "Draining %s: %d extent replicas are left to move."
-                .formatted(name, evacuation.extentReplicaCount()),
+            "Draining %s: %d extent replicas are left to move.%s"
+                .formatted(name, evacuation.extentReplicaCount(), evacuation.describeObstacle()),
             version);
       }
       topology.setRegionState(name, RegionState.REGION_STATE_REMOVED).join();

@@ -60,7 +60,11 @@ public final class StatusCollector {
     }
     List<NodeStatus> nodes = snapshot.getNodes().stream().map(this::describeNode).toList();
     List<GroupStatus> groups = survey.describeGroups();
-    Optional<Long> unavailableCount = replication.totals().map(Totals::unavailableExtentCount);
+    Optional<Long> unavailableCount =
+        replication
+            .totals()
+            .filter(totals -> !totals.isSampled() || totals.unavailableExtentCount() > 0)
+            .map(Totals::unavailableExtentCount);
     Optional<Long> lostCount = replication.totals().map(Totals::lostExtentCount);
     return new ClusterStatus(
         snapshot.getMap().getClusterId(),
@@ -86,6 +90,12 @@ public final class StatusCollector {
                 Warnings.listSpreadWarnings(
                     replication.totals().map(Totals::concentratedExtentCount).orElse(0L),
                     FailureDomains.listConcentratedGroupIds(snapshot)),
+                replication
+                    .totals()
+                    .filter(Totals::isSampled)
+                    .map(Warnings::describeSample)
+                    .stream()
+                    .toList(),
                 Versions.listWarnings(survey),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()
                     .map(Warnings::describeDifferingSettings)

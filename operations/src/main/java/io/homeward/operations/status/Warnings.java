@@ -7,6 +7,7 @@ import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.replication.ReplicationStatus.Totals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,11 @@ final class Warnings {
         that only those voters hold would be lost. Without the number, it resumes every group.\
         """
         .formatted(group.id(), group.unavailableVoters(), group.id());
+  }
+
+  static String describeSample(Totals totals) {
+    return "The failed nodes have too many replicas to examine: at most %d extents are under-replicated, and at least %d are unavailable. `homeward fsck` counts them exactly."
+        .formatted(totals.underReplicatedExtentCount(), totals.unavailableExtentCount());
   }
 
   static String describeDifferingSettings(Node node) {
