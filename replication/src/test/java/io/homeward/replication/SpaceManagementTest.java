@@ -66,6 +66,20 @@ class SpaceManagementTest {
   }
 
   @Test
+  void recoveryKeepsReleasedTailForItsGracePeriod() {
+    long extentId = writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+    cluster.ownedFragments.add(SimulatedWriter.createFragment(extentId, 0, 1000));
+    writer.release(extentId, 1000, EXTENT_BYTES - 1000);
+
+    cluster.scheduler.await(writer.catalog.closeSession(HOME, writer.sessionId));
+    cluster.assertHealthyAfter(10);
+
+    writer.assertAllReadable();
+    cluster.assertHealthyAfter(20);
+    assertThat(cluster.getStoredBytes(HOME)).isEqualTo(3000);
+  }
+
+  @Test
   void fsckReportsLeakedAndMissingReplicas() {
     long extentId = writeHomeExtents(1).getFirst();
     int nodeId = cluster.getNodeIds(extentId).getFirst();

@@ -59,6 +59,15 @@ final class ReleasedSet {
     scheduleEarlyCompaction();
   }
 
+  /** Returns the end of the last range whose grace period has not ended, or 0. */
+  long getReadableEndOffset() {
+    return transaction.getReader().listReleasedRanges(extentId).stream()
+        .filter(range -> range.row().getDropAfterMillis() > transaction.getNowMillis())
+        .mapToLong(ReleasedRange::endOffset)
+        .max()
+        .orElse(0);
+  }
+
   /** Cuts the set off at the length of the extent, which has just been sealed. */
   void clipToLength() {
     long length = row.getLength();

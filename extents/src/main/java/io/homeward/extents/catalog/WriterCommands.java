@@ -146,7 +146,13 @@ final class WriterCommands {
   private void recover(ExtentRow.Builder row, List<ByteRange> ownedRanges) {
     var released = new ReleasedSet(transaction, row);
     if (!row.getSealed()) {
-      seal(row, ownedRanges.isEmpty() ? 0 : Placements.getEndOffset(ownedRanges.getLast()));
+      long ownedEnd = ownedRanges.isEmpty() ? 0 : Placements.getEndOffset(ownedRanges.getLast());
+      // Every replica acknowledged the released ranges too, and their readers may still be running.
+      seal(
+          row,
+          transaction.hasFeatureVersion3()
+              ? Math.max(ownedEnd, released.getReadableEndOffset())
+              : ownedEnd);
       // The replicas may hold uncommitted bytes past the end, which only a rewrite removes.
       released.scheduleCompaction(transaction.getGraceEndMillis());
     }
