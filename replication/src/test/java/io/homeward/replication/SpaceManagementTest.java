@@ -80,6 +80,21 @@ class SpaceManagementTest {
   }
 
   @Test
+  void extentThatFitsOnNoHomeNodeBlocksNoOther() {
+    IntStream.rangeClosed(1, 10).forEach(nodeId -> cluster.startEmpty(nodeId, 1 << 20));
+    cluster.runForSeconds(1);
+    long largeId = writer.writeOpenExtent(1 << 20, 11, 12, 13);
+    IntStream.range(0, 7).forEach(_ -> writer.appendBytes(largeId, 1 << 20));
+    writer.sealExtent(largeId, 8 << 20);
+    long smallId = writer.writeExtent(1000, 11, 12, 13);
+
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.isAtHome(largeId)).isFalse();
+    assertThat(cluster.isAtHome(smallId)).isTrue();
+  }
+
+  @Test
   void fsckReportsLeakedAndMissingReplicas() {
     long extentId = writeHomeExtents(1).getFirst();
     int nodeId = cluster.getNodeIds(extentId).getFirst();

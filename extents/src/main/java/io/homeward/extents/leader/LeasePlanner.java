@@ -83,6 +83,12 @@ final class LeasePlanner {
     return new ReplicaSpread(nodes.view().getSnapshot(), row);
   }
 
+  /** Returns whether enough nodes of {@code region} have free space for a minimal extent. */
+  boolean hasFreeSpace(String region) {
+    return policy.listCandidates(region, 1).size()
+        >= PlacementPolicy.getReplicaCount(Placements.REPLICATED);
+  }
+
   long getReportedLength(ExtentRow row) {
     return reports.getLatestReport(ExtentRows.getId(row)).getLength();
   }

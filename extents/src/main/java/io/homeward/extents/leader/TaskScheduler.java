@@ -32,6 +32,10 @@ final class TaskScheduler {
   static final Duration HORIZON = Duration.ofSeconds(10);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** How long smaller extents pass one that fits on too few home nodes. */
+  private static final Duration OVERSIZED_RETRY_DELAY = Duration.ofSeconds(5);
+
   private static final Duration AWAITED_DURATION = Duration.ofSeconds(5);
   private static final int MAX_ENTRIES_PER_STEP = 64;
 
@@ -109,6 +113,7 @@ final class TaskScheduler {
 
   /** Leases the first task of {@code route} that can run now. The response may hold none. */
   CompletableFuture<CatalogResponse> acquire(Route route, int workerNodeId, boolean onlyUrgent) {
+    int unleasedCount = 0;
     for (int step = 0; step < MAX_ENTRIES_PER_STEP && isOpen(route); step++) {
       TaskQueue.Entry first = queue.findFirst(route).orElse(null);
       if (first == null || (onlyUrgent && !TaskPriority.isUrgent(first.order()))) {
@@ -128,6 +133,9 @@ final class TaskScheduler {
       if (lease.isPresent()) {
         return grant(row, task, lease.get());
       }
+      if (++unleasedCount == MAX_ENTRIES_PER_STEP && !route.isLocal() && isReadable(row)) {
+        blockRoute(route);
+      }
     }
     return CompletableFuture.completedFuture(createResponse(route).build());
   }
@@ -135,21 +143,30 @@ final class TaskScheduler {
   /** Returns no lease, and puts the task back, if its sources or its targets are unavailable. */
   private Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
     long retryNanos = environment.getNanoTime() + RETRY_DELAY.toNanos();
-    boolean isReadable =
-        ExtentRows.countSpareReplicas(
-                ExtentRows.getPlacement(row), replica -> !nodes.isGone(replica.getNodeId()))
-            >= 0;
+    boolean isReadable = isReadable(row);
     Optional<TaskLease> lease =
         isReadable ? leasePlanner.planLease(row, task, workerNodeId) : Optional.empty();
     if (lease.isEmpty()) {
-      if (isReadable && !task.route().isLocal()) {
-        blockedUntilNanosByRoute.put(task.route(), retryNanos);
-        queue.add(task);
-      } else {
+      if (!isReadable || task.route().isLocal()) {
         queue.defer(task.extentId(), retryNanos);
+      } else if (leasePlanner.hasFreeSpace(task.route().workerRegion())) {
+        queue.defer(task.extentId(), environment.getNanoTime() + OVERSIZED_RETRY_DELAY.toNanos());
+      } else {
+        blockRoute(task.route());
+        queue.add(task);
       }
     }
     return lease;
+  }
+
+  private boolean isReadable(ExtentRow row) {
+    return ExtentRows.countSpareReplicas(
+            ExtentRows.getPlacement(row), replica -> !nodes.isGone(replica.getNodeId()))
+        >= 0;
+  }
+
+  private void blockRoute(Route route) {
+    blockedUntilNanosByRoute.put(route, environment.getNanoTime() + RETRY_DELAY.toNanos());
   }
 
   private CompletableFuture<CatalogResponse> grant(ExtentRow row, Task task, TaskLease lease) {
