@@ -157,7 +157,7 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
-  public void endSession(long sessionId) {}
+  public void endSession(String homeRegion, long sessionId) {}
 
   @Override
   public CompletableFuture<List<IndexStatus>> deleteObjects(

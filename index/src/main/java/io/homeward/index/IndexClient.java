@@ -80,8 +80,11 @@ public interface IndexClient {
   CompletableFuture<Void> abortUpload(
       long sessionId, BucketRef bucket, String key, String uploadId);
 
-  /** Stops resolving the writes of a session that has ended. They resolve as {@code UNKNOWN}. */
-  void endSession(long sessionId);
+  /**
+   * Stops resolving the writes of a session that has ended. They resolve as {@code UNKNOWN}. A
+   * {@code sessionId} is unique only within its {@code homeRegion}.
+   */
+  void endSession(String homeRegion, long sessionId);
 
   /**
    * Reads a key's current version, or fails with {@code NO_SUCH_KEY}. The payload holds the first

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times here are virtual, so they count round trips and do not depend on the machine. */
 class CommitProtocolTest {
@@ -187,6 +189,23 @@ class CommitProtocolTest {
     cluster.network.heal();
     writes.forEach(
         write -> assertThat(scheduler.await(write.resolution())).isEqualTo(Resolution.REJECTED));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sin, true", "usw, false"})
+  void endsSessionOnlyInItsHomeRegion(String homeRegion, boolean expectsUnknown) {
+    HOME_NODE_IDS.forEach(nodeId -> cluster.network.block(client.nodeId, nodeId));
+    List<CompletableFuture<Resolution>> resolutions =
+        IntStream.range(0, 300)
+            .mapToObj(_ -> client.startPut(client.createPut("key", "x")).resolution())
+            .toList();
+    scheduler.runFor(Duration.ofSeconds(6));
+
+    client.index.endSession(homeRegion, client.sessionId);
+    cluster.network.heal();
+
+    assertThat(scheduler.await(Futures.collectAll(resolutions)).contains(Resolution.UNKNOWN))
+        .isEqualTo(expectsUnknown);
   }
 
   @Test

@@ -117,7 +117,7 @@ public final class HomeSessions {
             () -> {
               LOG.info("Ended sessionId={} in homeRegion={}", session.getId(), homeRegion);
               writersByHome.remove(homeRegion);
-              index.endSession(session.getId());
+              index.endSession(homeRegion, session.getId());
               writer.failAllChunks();
               findWriter(homeRegion);
             });

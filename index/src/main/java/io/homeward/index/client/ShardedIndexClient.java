@@ -169,8 +169,13 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
-  public void endSession(long sessionId) {
-    List.copyOf(writersByShardId.values()).forEach(writer -> writer.endSession(sessionId));
+  public void endSession(String homeRegion, long sessionId) {
+    for (Shard shard : getSnapshot().getShards(homeRegion)) {
+      ShardWriter writer = writersByShardId.get(shard.getId());
+      if (writer != null) {
+        writer.endSession(sessionId);
+      }
+    }
   }
 
   @Override
