@@ -20,14 +20,18 @@ class WrongClockIT {
 
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(
-          "--regions=sin",
-          "--home-nodes=5",
-          "--shards=10",
-          "--set=sin-5:simulation.clock_offset=8d");
+      new TestCluster("--regions=sin", "--home-nodes=5", "--shards=10");
 
   @Test
   void leaderWhoseClockIsDaysAheadKeepsNewUploads() throws InterruptedException {
+    S3Client client = CLUSTER.getClient("sin-1");
+    List<String> keys =
+        IntStream.range(0, UPLOAD_COUNT).mapToObj(index -> "video-" + index).toList();
+    keys.forEach(key -> client.createMultipartUpload(r -> r.bucket(BUCKET).key(key)));
+
+    CLUSTER
+        .run("dev", "restart", "sin-5", "--set=sin-5:simulation.clock_offset=8d")
+        .assertSuccess();
     TestCluster.waitUntil(
         "sin-5 to lead a shard",
         () ->
@@ -36,20 +40,10 @@ class WrongClockIT {
                     group ->
                         group.path("id").asInt() != 0
                             && group.path("leader").asText().equals("sin-5")));
-    S3Client client = CLUSTER.getClient("sin-1");
-    List<String> uploadIds =
-        IntStream.range(0, UPLOAD_COUNT)
-            .mapToObj(
-                index ->
-                    client
-                        .createMultipartUpload(r -> r.bucket(BUCKET).key("video-" + index))
-                        .uploadId())
-            .toList();
-
     Thread.sleep(SCAN_DURATION);
 
     assertThat(client.listMultipartUploads(r -> r.bucket(BUCKET)).uploads())
-        .map(MultipartUpload::uploadId)
-        .containsAll(uploadIds);
+        .map(MultipartUpload::key)
+        .containsAll(keys);
   }
 }
