@@ -62,7 +62,7 @@ record FixtureWriter(TestCluster cluster) {
     cluster.killAll();
     Shell.run(
             cluster.getDirectory(),
-            "tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json data > \"$CHECKOUT\"/"
+            "shopt -s nullglob; tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json data nodes/*/*/ > \"$CHECKOUT\"/"
                 + archivePath)
         .assertSuccess();
   }

@@ -85,21 +85,21 @@ class StorageFormatIT {
   private static void unpackFixture(String archivePath, Path directory)
       throws IOException, InterruptedException {
     Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + archivePath).assertSuccess();
-    relocateStorageDirectories(directory.resolve("data"));
+    relocateStorageDirectories(directory);
     PemCredentials authority = CertificateAuthority.create().getCredentials();
     Files.writeString(directory.resolve("ca.crt"), authority.certificate());
     Files.writeString(directory.resolve("ca.key"), authority.privateKey());
   }
 
   /** A node records its storage directories by their absolute paths. */
-  private static void relocateStorageDirectories(Path dataDirectory) throws IOException {
+  private static void relocateStorageDirectories(Path directory) throws IOException {
     try (Stream<Path> files =
-        Files.find(dataDirectory, 2, (file, _) -> file.endsWith("storage-directories.yaml"))) {
+        Files.find(directory, 3, (file, _) -> file.endsWith("storage-directories.yaml"))) {
       for (Path file : files.toList()) {
         Files.writeString(
             file,
             Files.readString(file)
-                .replaceAll("/.*/data/", Matcher.quoteReplacement(dataDirectory + "/")));
+                .replaceAll("/.*/nodes/", Matcher.quoteReplacement(directory + "/nodes/")));
       }
     }
   }
