@@ -25,5 +25,6 @@ cancellation and the early reboot have no test.
 
 ## Cost
 
-One field in the map, from feature version 3 on. Below that version, resuming a cluster-wide run in
-its last region restarts the other regions again.
+One field in the map, from feature version 3 on. Below that version, a run without `--region` only
+resumes an unfinished one, and its last message says so. Adding the other regions there broke the
+resume of an upgrade, as `RollingUpgradeIT` showed.

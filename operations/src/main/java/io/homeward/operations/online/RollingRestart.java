@@ -55,7 +55,7 @@ public final class RollingRestart {
     if (pending.isEmpty() || step.checkpoint() == ALL_RESTARTED) {
       return step.checkpoint() == 0
           ? beginRestart(survey, step.name(), Set.of())
-          : finishRestart(survey, step.checkpoint());
+          : finishRestart(survey, step);
     }
     Set<String> pendingRegions = pending.stream().map(Node::getRegion).collect(Collectors.toSet());
     checkArgument(
@@ -63,8 +63,11 @@ public final class RollingRestart {
         "An unfinished rolling restart awaits nodes=%s, not all of which are in region=%s; resume it with its own options, or end it with --cancel",
         pending.stream().map(Node::getName).toList(),
         step.name());
+    // Below feature version 3 the map does not record the scope of the unfinished run.
     boolean isClusterWide =
-        pendingRegions.size() > 1 || pending.getFirst().getIsRestartClusterWide();
+        survey.snapshot().featureVersion() < FeatureVersion.V3
+            || pendingRegions.size() > 1
+            || pending.getFirst().getIsRestartClusterWide();
     if (step.checkpoint() == 0 && step.name().isEmpty() && !isClusterWide) {
       return beginRestart(survey, step.name(), pendingRegions);
     }
@@ -101,14 +104,19 @@ public final class RollingRestart {
         new RestartTarget(node.getName(), node.getHost(), node.getRestartBootId()));
   }
 
-  private Progress finishRestart(NodeSurvey survey, long checkpoint) {
+  private Progress finishRestart(NodeSurvey survey, Step step) {
+    boolean recordsScope = survey.snapshot().featureVersion() >= FeatureVersion.V3;
     // A node of an earlier release may have served the last step, and never sets ALL_RESTARTED.
     checkArgument(
-        checkpoint == ALL_RESTARTED || survey.snapshot().featureVersion() < FeatureVersion.V3,
+        step.checkpoint() == ALL_RESTARTED || !recordsScope,
         "The rolling restart has ended before this command saw its last node restart; it may have been cancelled");
     return findObstacle(survey)
         .map(obstacle -> Progress.createRunning(obstacle, ALL_RESTARTED))
-        .orElse(Progress.createDone("The rolling restart is complete."));
+        .orElse(
+            Progress.createDone(
+                recordsScope || !step.name().isEmpty()
+                    ? "The rolling restart is complete."
+                    : "No node awaits a restart. If this run resumed one with --region, it covered only that region."));
   }
 
   /** Keeps the progress of {@code resumedRegions}. */
