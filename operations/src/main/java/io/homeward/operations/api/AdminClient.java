@@ -71,15 +71,21 @@ public final class AdminClient {
   public <Q, R> R call(AdminMethod<Q, R> method, Q request, Duration timeout) {
     int index = findLiveEndpoint(endpointIndex);
     endpointIndex = index;
+    AdminException firstRefusal = null;
     for (int attemptNumber = 1; ; attemptNumber++) {
       try {
         R response = callEndpoint(endpoints.get(index), method, request, timeout);
         endpointIndex = index;
         return response;
       } catch (AdminException e) {
-        if (!e.isKeyUnconfirmed()
-            || attemptNumber >= Math.min(MAX_ATTEMPT_COUNT, endpoints.size())) {
+        if (!e.isKeyUnconfirmed()) {
           throw e;
+        }
+        if (firstRefusal == null) {
+          firstRefusal = e;
+        }
+        if (attemptNumber >= Math.min(MAX_ATTEMPT_COUNT, endpoints.size())) {
+          throw firstRefusal;
         }
         // Neighbors in the list are usually in one region, which is cut off as a whole.
         index = findLiveEndpoint(index + Math.max(1, endpoints.size() / MAX_ATTEMPT_COUNT));
