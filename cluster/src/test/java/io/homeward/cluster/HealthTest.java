@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 to 5 are in sin, 6 to 10 in usw and 11 to 15 in fra. */
 class HealthTest {
@@ -128,6 +130,25 @@ class HealthTest {
     assertThat(cluster.getNode(6).getHealth().isIsolated()).isTrue();
     assertThat(getHealth(1, 9).isAlive()).isTrue();
     assertThat(getHealth(1, 6).liveness()).isEqualTo(Liveness.DOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void otherRegionsFollowTheMajorityOfASplitRegion(int firstMinorityId) {
+    List<Integer> minorityIds = List.of(firstMinorityId, firstMinorityId + 1);
+    cluster.network.setDropFilter(
+        message ->
+            message.sourceNodeId() <= 5
+                && message.targetNodeId() <= 5
+                && minorityIds.contains(message.sourceNodeId())
+                    != minorityIds.contains(message.targetNodeId()));
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    for (int observer = 6; observer <= 15; observer++) {
+      for (int nodeId = 1; nodeId <= 5; nodeId++) {
+        assertThat(getHealth(observer, nodeId).isAlive()).isEqualTo(!minorityIds.contains(nodeId));
+      }
+    }
   }
 
   @Test

@@ -169,7 +169,7 @@ public final class Heartbeats {
         continue;
       }
       RemoteRegion region = getRemoteRegion(name);
-      if (round % 2 == 0 || region.isSourceFailing() || region.isSourceAlone()) {
+      if (round % 2 == 0 || region.isSourceFailing() || region.isSourceInMinority()) {
         List<Node> nodes = snapshot.getNodes(name);
         int sourceNodeId = region.chooseSource(nodes);
         boolean isSoleSurvivor =
@@ -178,7 +178,7 @@ public final class Heartbeats {
             region,
             sourceNodeId,
             request.toBuilder().setIsReceiverSoleSurvivor(isSoleSurvivor).build());
-        if (region.isSourceAlone()) {
+        if (region.isSourceInMinority()) {
           for (Node node : nodes) {
             if (node.getId() != sourceNodeId && awaitedNodeIds.add(node.getId())) {
               fetchReport(region, node.getId(), request)

@@ -50,9 +50,14 @@ final class RemoteRegion {
     return sourceNodeId;
   }
 
-  /** Returns whether the source hears none of its peers, so that every round probes them all. */
-  boolean isSourceAlone() {
-    return soleReportCount > 0;
+  /**
+   * Returns whether the source hears no majority of its region, so that every round probes its
+   * peers.
+   */
+  boolean isSourceInMinority() {
+    return fetchedReport != null
+        && !isSourceFailing()
+        && 2 * countHeardNodes(fetchedReport) <= fetchedReport.getNodesCount();
   }
 
   /** Returns whether those probes have been unanswered for long enough to mark a node as down. */
@@ -62,12 +67,15 @@ final class RemoteRegion {
 
   /**
    * Records a report that this node fetched itself, and adds the round trip to it. Returns nothing
-   * if {@code authorNodeId} hears no peer and another source answers.
+   * if {@code authorNodeId} hears no more nodes than the source, and that still answers.
    */
   Optional<RegionReport> acceptFetchedReport(
       int authorNodeId, RegionReport report, long elapsedMicros) {
-    boolean isAuthorAlone = hasOnlySilentPeers(report);
-    if (isAuthorAlone && authorNodeId != sourceNodeId && !isSourceFailing()) {
+    boolean isAuthorAlone = report.getNodesCount() > 1 && countHeardNodes(report) == 1;
+    if (authorNodeId != sourceNodeId
+        && !isSourceFailing()
+        && fetchedReport != null
+        && countHeardNodes(report) <= countHeardNodes(fetchedReport)) {
       soleReportCount = Math.min(soleReportCount, 1);
       return Optional.empty();
     }
@@ -80,11 +88,11 @@ final class RemoteRegion {
     return Optional.of(fetchedReport);
   }
 
-  private static boolean hasOnlySilentPeers(RegionReport report) {
-    int peerCount = report.getNodesCount() - 1;
-    return peerCount > 0
-        && (report.getIsIsolated()
-            || report.getNodesList().stream().filter(HealthBoard::isSilent).count() == peerCount);
+  /** Includes the author. */
+  private static long countHeardNodes(RegionReport report) {
+    return report.getIsIsolated()
+        ? 1
+        : report.getNodesList().stream().filter(node -> !HealthBoard.isSilent(node)).count();
   }
 
   /** Returns whether a report that a hub relayed is newer than the known one. */
