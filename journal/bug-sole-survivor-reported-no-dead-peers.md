@@ -24,7 +24,8 @@ as long as those confirmations arrive. Independently, a gateway that hears no pe
 ## Test
 
 `HealthTest.declaresThePeersOfASoleSurvivorDown`. `blamesNoPeerWhileOnlyOtherRegionsAreReachable`
-covers the node that is cut off.
+covers the node that is cut off, and
+`UploadTest.writesToNextRegionWhileNoPeerAnswers` its gateway.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import static io.homeward.gateway.GatewayFixture.GATEWAY_NODE_ID;
 import static io.homeward.gateway.GatewayFixture.LAST_NODE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.NodeHealth;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -193,6 +194,19 @@ class UploadTest {
     assertThat(fixture.locateFirstExtent("key").getRegion()).isEqualTo("sin");
     assertThat(fixture.getObject("key")).isEqualTo(thumbnail);
     fixture.assertNoByteIsLeaked();
+  }
+
+  @Test
+  void writesToNextRegionWhileNoPeerAnswers() {
+    fixture.health.setIsolated(true);
+    for (int nodeId = GATEWAY_NODE_ID + 1; nodeId <= LAST_NODE_ID; nodeId++) {
+      fixture.network.removeNode(nodeId);
+      fixture.health.setHealth(nodeId, NodeHealth.UNKNOWN);
+    }
+
+    fixture.putObject("key", thumbnail);
+
+    assertThat(fixture.locateFirstExtent("key").getRegion()).isEqualTo("sin");
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class InMemoryClusterHealth implements ClusterHealth {
   private final Map<Integer, NodeHealth> healthByNodeId = new ConcurrentHashMap<>();
   private final Map<String, Boolean> reachabilityByRegion = new ConcurrentHashMap<>();
   private final Listeners<Integer> listeners = new Listeners<>();
+  private volatile boolean isIsolated;
 
   public void setHealth(int nodeId, NodeHealth health) {
     healthByNodeId.put(nodeId, health);
@@ -37,6 +38,15 @@ public final class InMemoryClusterHealth implements ClusterHealth {
     NodeHealth last = getHealth(nodeId);
     setHealth(
         nodeId, new NodeHealth(Liveness.ALIVE, last.bootId() + 1, Duration.ZERO, last.disk()));
+  }
+
+  public void setIsolated(boolean isIsolated) {
+    this.isIsolated = isIsolated;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isIsolated;
   }
 
   public void setRegionReachable(String region, boolean isReachable) {
