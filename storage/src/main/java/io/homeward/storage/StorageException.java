@@ -1,5 +1,7 @@
 package io.homeward.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /** A read or copy that failed. It may be retried, and has changed no replica that is in use. */
 public final class StorageException extends RuntimeException {
   /** Which side failed, and so what a retry should wait for or change. */
@@ -16,9 +18,16 @@ public final class StorageException extends RuntimeException {
 
   private final Reason reason;
   private final int nodeId;
+  private final int damagedSourceCount;
 
   public StorageException(Reason reason, int nodeId, String message) {
-    super(reason + ": " + message, null, false, false);
+    this(reason, nodeId, reason + ": " + message, reason == Reason.SOURCE_DAMAGED ? 1 : 0);
+  }
+
+  private StorageException(
+      Reason reason, int nodeId, @Nullable String message, int damagedSourceCount) {
+    super(message, null, false, false);
+    this.damagedSourceCount = damagedSourceCount;
     this.reason = reason;
     this.nodeId = nodeId;
   }
@@ -30,5 +39,14 @@ public final class StorageException extends RuntimeException {
   /** Returns the node at fault, or 0 if there is no single one. */
   public int getNodeId() {
     return nodeId;
+  }
+
+  /** Returns how many sources answered that they lack a good copy, whatever the reason is. */
+  public int getDamagedSourceCount() {
+    return damagedSourceCount;
+  }
+
+  public StorageException withDamagedSourceCount(int count) {
+    return new StorageException(reason, nodeId, getMessage(), count);
   }
 }

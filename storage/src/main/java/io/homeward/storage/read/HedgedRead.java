@@ -37,6 +37,7 @@ final class HedgedRead {
   private final List<Result> results = new ArrayList<>();
   private final CompletableFuture<List<Result>> outcome = new CompletableFuture<>();
   private int nextSourceIndex;
+  private int damagedSourceCount;
   private @Nullable Throwable failure;
   private @Nullable Cancellable timer;
 
@@ -64,9 +65,12 @@ final class HedgedRead {
     if (!outcome.isDone() && possibleCount < requiredCount) {
       results.forEach(result -> result.data().release());
       outcome.completeExceptionally(
-          failure != null
-              ? failure
-              : new StorageException(Reason.SOURCE_DAMAGED, 0, "Too few replicas hold the bytes"));
+          switch (failure) {
+            case null ->
+                new StorageException(Reason.SOURCE_DAMAGED, 0, "Too few replicas hold the bytes");
+            case StorageException known -> known.withDamagedSourceCount(damagedSourceCount);
+            default -> failure;
+          });
     }
     // A hedged attempt does not count, so that a failed hedge is replaced.
     while (!outcome.isDone()
@@ -90,6 +94,9 @@ final class HedgedRead {
   private void finishAttempt(Attempt attempt, ByteBuf data, @Nullable Throwable error) {
     runningAttempts.remove(attempt);
     if (error != null) {
+      if (Futures.unwrap(error) instanceof StorageException cause) {
+        damagedSourceCount += cause.getDamagedSourceCount();
+      }
       // An unreachable source may hold the bytes, so it outweighs those that lack them.
       if (!(failure instanceof StorageException known
           && known.getReason() == Reason.SOURCE_UNREACHABLE)) {

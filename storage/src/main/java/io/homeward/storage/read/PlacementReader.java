@@ -178,8 +178,8 @@ public final class PlacementReader {
 
   /**
    * One bad block fails a whole read, so replicas with different bad blocks complete each other
-   * only in smaller reads. The halves are read in turn, so bytes that no replica has fail it
-   * quickly.
+   * only in smaller reads, also while a further one is unreachable. The halves are read in turn, so
+   * bytes that no replica has fail it quickly.
    */
   private CompletableFuture<ByteBuf> bisectRead(
       ExtentLocation extent, int codeIndex, List<ByteRange> ranges, Throwable failure) {
@@ -187,7 +187,7 @@ public final class PlacementReader {
     long lastBlock = (getEndOffset(ranges.getLast()) - 1) / BlockFormat.PAYLOAD_SIZE;
     if (firstBlock == lastBlock
         || !(Futures.unwrap(failure) instanceof StorageException known
-            && known.getReason() == Reason.SOURCE_DAMAGED)) {
+            && (known.getReason() == Reason.SOURCE_DAMAGED || known.getDamagedSourceCount() > 1))) {
       return CompletableFuture.failedFuture(failure);
     }
     long middleOffset = (firstBlock + lastBlock + 1) / 2 * BlockFormat.PAYLOAD_SIZE;

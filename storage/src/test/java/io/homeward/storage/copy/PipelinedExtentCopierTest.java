@@ -17,6 +17,7 @@ import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
+import io.homeward.storage.disk.BlockFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -204,5 +205,18 @@ class PipelinedExtentCopierTest {
 
     assertThat(cluster.getCrossRegionBytes()).isLessThan(LENGTH);
     assertReadable(HOME_CLIENT, copyHome(source, ALL_BYTES, false), ALL_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void combinesDamagedReplicasWhileAnotherNodeIsDown(boolean isCoded) {
+    ExtentLocation source = cluster.writeExtent(getWriterLayout(isCoded), data);
+    cluster.client.seal(source);
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    cluster.getDisk(11).flipBit(cluster.getReplicaFileName(11), 5 * BlockFormat.BLOCK_SIZE + 100);
+    cluster.getDisk(12).flipBit(cluster.getReplicaFileName(12), 9 * BlockFormat.BLOCK_SIZE + 100);
+    cluster.stopNode(13);
+
+    assertReadable(HOME_CLIENT, copyHome(source, ALL_BYTES, /* isCoded= */ false), ALL_BYTES);
   }
 }
