@@ -40,6 +40,14 @@ sealed interface FileName {
     }
   }
 
+  /** Journal entries that a start could not write to their replica's file. */
+  record UnappliedEntries(ReplicaId id, long nonce) implements FileName {
+    @Override
+    public String toString() {
+      return "unapplied-" + formatId(id) + "-" + Long.toHexString(nonce);
+    }
+  }
+
   /** The file of a deleted replica, in the {@link FilePool}. */
   record Free(long sequence) implements FileName {
     @Override
@@ -73,6 +81,8 @@ sealed interface FileName {
           case "open" -> new OpenReplica(new ReplicaId(numbers[0], numbers[1]));
           case "replica" -> new SealedReplica(new ReplicaId(numbers[0], numbers[1]), numbers[2]);
           case "journal" -> new JournalSegment(numbers[0], numbers[1]);
+          case "unapplied" ->
+              new UnappliedEntries(new ReplicaId(numbers[0], numbers[1]), numbers[2]);
           case "free" -> new Free(numbers[0]);
           default -> new Unknown();
         };

@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Journal {
   static final int MAX_SEGMENT_COUNT = 4;
+  static final int MAX_GROUP_BYTES = 1 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
-  private static final int MAX_GROUP_BYTES = 1 << 20;
 
   /** A segment that is not overwritten this soon is deleted, so deleted objects do not linger. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofSeconds(10);

@@ -2,6 +2,7 @@ package io.homeward.storage.node;
 
 import io.homeward.storage.disk.Disk;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,17 @@ final class JournalFormat {
   record Entry(ReplicaId id, long offset, ByteBuf data) {
     int getEncodedSize() {
       return ENTRY_HEADER_SIZE + data.readableBytes();
+    }
+
+    long getEndOffset() {
+      return offset + data.readableBytes();
+    }
+
+    /** Returns the bytes from the replica's {@code startOffset} on, or none if it lies outside. */
+    ByteBuf sliceFrom(long startOffset) {
+      return startOffset < offset || startOffset >= getEndOffset()
+          ? Unpooled.EMPTY_BUFFER
+          : data.slice((int) (startOffset - offset), (int) (getEndOffset() - startOffset));
     }
   }
 

@@ -62,7 +62,9 @@ final class ReplicaReadService {
     List<ByteRange> ranges = request.getRangesList();
     ByteRanges.checkReadable(ranges);
     StoredReplica replica = store.findReplica(ReplicaId.of(request.getKey()));
-    if (replica == null || Placements.getEndOffset(ranges.getLast()) > replica.getLength()) {
+    long endOffset = Placements.getEndOffset(ranges.getLast());
+    // A file that was sealed at a damaged block has valid blocks beyond its length.
+    if (replica == null || (replica.writer != null && endOffset > replica.getLength())) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_MISSING));
     }
     ConcurrencyLimiter queue = request.getBackground() ? backgroundQueue : foregroundQueue;
@@ -74,7 +76,10 @@ final class ReplicaReadService {
         .handle(
             (data, failure) -> {
               if (failure != null) {
-                return ReadResponses.createFailure(reportFailure(replica, failure));
+                return ReadResponses.createFailure(
+                    endOffset > replica.getLength()
+                        ? ReadStatus.READ_STATUS_MISSING
+                        : reportFailure(replica, failure));
               }
               readBytesCounter.increment(data.readableBytes());
               return ReadResponses.createSuccess(data);

@@ -268,6 +268,7 @@ final class ReplicaStore {
     if (replica == null) {
       return;
     }
+    replica.extraFiles.forEach(name -> disk.delete(name.toString()));
     if (replica.writer == null) {
       sealedBytes -= replica.sealedLength;
       deleteSealedFile(replica);

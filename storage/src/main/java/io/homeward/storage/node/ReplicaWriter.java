@@ -66,6 +66,8 @@ final class ReplicaWriter {
   private long durableLength;
   private long length;
 
+  private long gapOffset = Long.MAX_VALUE;
+
   /** The answer to further appends, once they are refused. */
   private @Nullable AppendStatus refusal;
 
@@ -93,7 +95,12 @@ final class ReplicaWriter {
   }
 
   long getDurableLength() {
-    return durableLength;
+    return Math.min(durableLength, gapOffset);
+  }
+
+  /** Ends the replica's length at an invalid block. The file keeps the blocks after it. */
+  void setGapOffset(long offset) {
+    gapOffset = offset;
   }
 
   @Nullable AppendStatus getRefusal() {
@@ -212,7 +219,7 @@ final class ReplicaWriter {
     } else if (!pendingFlushes.isEmpty()) {
       writeBlocks();
     } else if (refusal != null) {
-      String name = new FileName.SealedReplica(id, length).toString();
+      String name = new FileName.SealedReplica(id, getDurableLength()).toString();
       runFileOperation(
           file.finish(BlockFormat.getFileSize(length), name), this::close, this::handleFailure);
     }

@@ -3,7 +3,9 @@ package io.homeward.storage.node;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.storage.disk.BlockFile;
 import io.homeward.storage.disk.Disk;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node keeps in memory for each replica. */
@@ -25,8 +27,15 @@ final class StoredReplica {
 
   boolean isCorrupt;
 
+  /** Further files that may hold bytes of this replica, and are deleted with it. */
+  List<FileName> extraFiles = List.of();
+
   StoredReplica(ReplicaId id) {
     this.id = id;
+  }
+
+  void addExtraFile(FileName name) {
+    extraFiles = Stream.concat(extraFiles.stream(), Stream.of(name)).toList();
   }
 
   /** Returns how many bytes are durable and readable. */

@@ -7,12 +7,14 @@ import io.homeward.storage.disk.Disk.WriteMode;
 import io.homeward.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,7 @@ public final class InMemoryDisk implements Disk {
   private static final class StoredFile {
     private byte[] bytes = new byte[0];
     private int size;
+    private long unreadablePosition = -1;
 
     void write(int position, byte[] data, int offset, int length) {
       if (position + length > bytes.length) {
@@ -59,6 +62,7 @@ public final class InMemoryDisk implements Disk {
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
   private long deviceSize = Long.MAX_VALUE;
   private boolean isFailingWrites;
+  private boolean isFailingOpens;
   private boolean hasPower = true;
   private boolean hasDirectory = true;
   private int syncCount;
@@ -108,6 +112,11 @@ public final class InMemoryDisk implements Disk {
     this.isFailingWrites = isFailingWrites;
   }
 
+  /** Makes reads, renames and size queries fail as if their file could not be opened. */
+  public void setFailingOpens(boolean isFailingOpens) {
+    this.isFailingOpens = isFailingOpens;
+  }
+
   /** Deletes all files with their directory. Writes still succeed, as they do to an open file. */
   public void deleteDirectory() {
     hasDirectory = false;
@@ -136,6 +145,11 @@ public final class InMemoryDisk implements Disk {
 
   public long getUsedBytes() {
     return files.values().stream().mapToLong(file -> file.size).sum();
+  }
+
+  /** Makes every read fail that covers {@code position} of the file. */
+  public void setUnreadablePosition(String name, long position) {
+    Objects.requireNonNull(files.get(name), name).unreadablePosition = position;
   }
 
   /** Inverts one bit of the byte at {@code position}, modulo the file's size. */
@@ -235,6 +249,9 @@ public final class InMemoryDisk implements Disk {
           StoredFile file = getFile(name);
           int start = (int) Math.min(position, file.size);
           int end = (int) Math.min(position + length, file.size);
+          if (start <= file.unreadablePosition && file.unreadablePosition < end) {
+            throw new IOException("Input/output error on file=" + name);
+          }
           return decoder.apply(ByteBuffer.wrap(file.bytes).slice(start, end - start));
         });
   }
@@ -254,10 +271,13 @@ public final class InMemoryDisk implements Disk {
     return runLater(() -> files.remove(name)).thenApply(_ -> null);
   }
 
-  private StoredFile getFile(String name) throws NoSuchFileException {
+  private StoredFile getFile(String name) throws FileSystemException {
     StoredFile file = files.get(name);
     if (file == null) {
       throw new NoSuchFileException(name);
+    }
+    if (isFailingOpens) {
+      throw new FileSystemException(name, null, "Input/output error");
     }
     return file;
   }

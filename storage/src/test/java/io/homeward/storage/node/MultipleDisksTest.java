@@ -9,6 +9,7 @@ import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
+import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.DiskSet;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedScheduler;
@@ -24,6 +25,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with a journal disk and two data disks. */
 class MultipleDisksTest {
@@ -78,6 +81,19 @@ class MultipleDisksTest {
     disks.replaceAll(disk -> disk.losePower(scheduler));
   }
 
+  private void restartNode() {
+    disks.replaceAll(disk -> disk.takeSnapshot(scheduler));
+    startNode();
+  }
+
+  private void assertDeletionLeavesNoFile(int replicaId) {
+    store.deleteReplica(new ReplicaId(1, replicaId));
+    runPeriodicTasks();
+    assertThat(disks)
+        .flatExtracting(InMemoryDisk::getFileNames)
+        .allMatch(name -> name.matches("(format|free)-.*"));
+  }
+
   private void runPeriodicTasks() {
     store.runPeriodicTasks();
     scheduler.runFor(Duration.ofSeconds(1));
@@ -96,15 +112,20 @@ class MultipleDisksTest {
   }
 
   private ReadStatus readPrefix(int replicaId, int length) {
+    return readRange(replicaId, 0, length);
+  }
+
+  private ReadStatus readRange(int replicaId, int offset, int length) {
     var request =
         ReadRequest.newBuilder()
             .setKey(Placements.createKey(1, replicaId))
-            .addRanges(Placements.createRange(0, length))
+            .addRanges(Placements.createRange(offset, length))
             .build();
     var response = scheduler.await(reads.handleRead(request));
     ByteBuf payload = response.payload();
     if (response.message().getStatus() == ReadStatus.READ_STATUS_OK) {
-      assertThat(ByteBufUtil.getBytes(payload)).isEqualTo(Arrays.copyOf(content, length));
+      assertThat(ByteBufUtil.getBytes(payload))
+          .isEqualTo(Arrays.copyOfRange(content, offset, offset + length));
     }
     payload.release();
     return response.message().getStatus();
@@ -241,5 +262,124 @@ class MultipleDisksTest {
 
     assertThat(countFiles(1, "(open|replica|free)-.*")).isZero();
     assertThat(countFiles(2, "open-.*")).isEqualTo(4);
+  }
+
+  @Test
+  void keepsTheBlocksAfterADamagedBlockOfAnOpenReplica() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    disks.get(findDiskIndex(0)).flipBit("open-1-0", 10 * BlockFormat.BLOCK_SIZE + 100);
+    int nextOffset = 11 * BlockFormat.PAYLOAD_SIZE;
+
+    for (int i = 0; i < 2; i++) {
+      restartNode();
+      assertThat(store.findReplica(new ReplicaId(1, 0)).getLength())
+          .isEqualTo(10L * BlockFormat.PAYLOAD_SIZE);
+      assertThat(readPrefix(0, nextOffset)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+      assertThat(readRange(0, nextOffset, LARGE_BYTES + SMALL_BYTES - nextOffset))
+          .isEqualTo(ReadStatus.READ_STATUS_OK);
+    }
+  }
+
+  @Test
+  void restoresADamagedBlockFromTheJournal() {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    appendSuccessfully(0, SMALL_BYTES, LARGE_BYTES);
+    disks.get(findDiskIndex(0)).flipBit("open-1-0", 100);
+
+    restartNode();
+
+    assertThat(readPrefix(0, SMALL_BYTES + LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @Test
+  void keepsJournalEntriesWhileTheDataDisksAreUnmounted() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    appendSuccessfully(1, 0, SMALL_BYTES);
+    List<InMemoryDisk> unmountedDisks =
+        List.of(disks.set(1, createDisk()), disks.set(2, createDisk()));
+    restartNode();
+    restartNode();
+
+    disks.set(1, unmountedDisks.getFirst());
+    disks.set(2, unmountedDisks.getLast());
+    restartNode();
+
+    assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    assertThat(readPrefix(1, SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    store.deleteReplica(new ReplicaId(1, 1));
+    assertDeletionLeavesNoFile(0);
+  }
+
+  @Test
+  void deletesUnappliedEntriesWithTheirReplica() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    disks.set(findDiskIndex(0), createDisk());
+
+    restartNode();
+
+    assertThat(countFiles(JOURNAL, "unapplied-.*")).isOne();
+    assertThat(store.getReplicaCount()).isOne();
+    assertDeletionLeavesNoFile(0);
+  }
+
+  @Test
+  void deletesBothFilesOfAReplicaWhoseDiskWasAbsent() {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    appendSuccessfully(0, SMALL_BYTES, LARGE_BYTES);
+    InMemoryDisk absentDisk = disks.remove(findDiskIndex(0));
+    restartNode();
+    disks.add(absentDisk);
+    restartNode();
+    restartNode();
+
+    assertDeletionLeavesNoFile(0);
+  }
+
+  @Test
+  void replaysAJournalThatReturns() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    InMemoryDisk journalDisk = disks.set(JOURNAL, createDisk());
+    restartNode();
+
+    disks.set(JOURNAL, journalDisk);
+    restartNode();
+
+    assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @Test
+  void startsWithUnreadableBlocksAndKeepsTheOthers() {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    appendSuccessfully(1, 0, SMALL_BYTES);
+    appendSuccessfully(2, 0, LARGE_BYTES);
+    losePower();
+    disks.get(JOURNAL).setUnreadablePosition(disks.get(JOURNAL).getFileNames().getFirst(), 0);
+    disks.get(findDiskIndex(2)).setUnreadablePosition("open-1-2", 0);
+
+    startNode();
+
+    assertThat(readPrefix(0, SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+    assertThat(readPrefix(1, SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    assertThat(readRange(2, SMALL_BYTES, LARGE_BYTES - SMALL_BYTES))
+        .isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAFileThatCannotBeOpenedForTheNextStart(boolean isJournal) {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    losePower();
+    disks.get(isJournal ? JOURNAL : findDiskIndex(0)).setFailingOpens(true);
+    startNode();
+    assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+
+    restartNode();
+
+    assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
   }
 }
