@@ -1,5 +1,6 @@
 package io.homeward.consensus.disk;
 
+import io.homeward.common.SystemError;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -59,8 +60,7 @@ public final class DiskException extends IOException {
   /** Neither RocksDB nor the JDK reports {@code errno}, except as its message. */
   private static Kind classify(Throwable failure) {
     Throwable root = Throwables.getRootCause(failure);
-    String message = String.valueOf(root.getMessage());
-    if (message.contains("No space left on device") || message.contains("quota exceeded")) {
+    if (SystemError.ENOSPC.isReportedBy(root) || SystemError.EDQUOT.isReportedBy(root)) {
       return Kind.FULL;
     }
     boolean isCorruption =
@@ -70,8 +70,8 @@ public final class DiskException extends IOException {
                 || rocks.getStatus().getCode() == Status.Code.NotSupported);
     return isCorruption
             || root instanceof NoSuchFileException
-            || message.contains("No such file or directory")
-            || message.contains("Input/output error")
+            || SystemError.ENOENT.isReportedBy(root)
+            || SystemError.EIO.isReportedBy(root)
         ? Kind.DAMAGED
         : Kind.UNEXPLAINED;
   }

@@ -1,5 +1,6 @@
 package io.homeward.storage.disk;
 
+import java.util.function.BiConsumer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ public interface Disk {
      */
     CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder);
 
-    /** Truncates the file to {@code size}, closes it and renames it to {@code finalName}. */
+    /** Truncates the file to {@code size}, closes it and renames it to {@code finalName}. A repetition has no effect. */
     CompletableFuture<Void> finish(long size, String finalName);
 
     /** Makes durable what an earlier process wrote to the file. */
@@ -52,8 +53,21 @@ public interface Disk {
   /** Returns the free space of the device, which other programs may share. Fails if it is gone. */
   CompletableFuture<Long> getUsableBytes();
 
-  /** Has {@code listener} called with the name of each file whose device is found to be gone. */
-  default void setLossListener(Consumer<String> listener) {}
+  /** Has {@code listener} called with the name of each file whose device is lost, or no longer is. */
+  default void setLossListener(BiConsumer<String, Boolean> listener) {}
+
+  /** Describes each device that is absent, hangs or returns errors. */
+  default List<String> listFaults() {
+    return List.of();
+  }
+
+  /** Returns whether a device without a fault takes new replicas. */
+  default boolean isWritable() {
+    return true;
+  }
+
+  /** Fails unless the device can create and sync a file. */
+  CompletableFuture<Void> probeDevice();
 
   /** Returns a writer that opens or creates the file on its first operation. */
   FileWriter openWriter(String name, WriteMode mode);

@@ -2,6 +2,8 @@ package io.homeward.storage.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import java.io.IOException;
@@ -25,10 +27,16 @@ import org.slf4j.LoggerFactory;
  * {@link #listFiles} first.
  */
 public final class DiskSet implements Disk {
-  /** One disk. If it takes neither kind of new file, its files are only read and deleted. */
-  public record Member(String name, Disk disk, boolean takesReplicas, boolean takesJournal) {}
-
-  private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+  /**
+   * One disk. If it takes neither kind of new file, its files are only read and deleted.
+   *
+   * @param disk null if it could not be opened, for the reason {@code absenceCause}
+   */
+  public record Member(String name, @Nullable Disk disk, boolean takesReplicas, boolean takesJournal, String absenceCause) {
+    public Member(String name, Disk disk, boolean takesReplicas, boolean takesJournal) {
+      this(name, disk, takesReplicas, takesJournal, "");
+    }
+  }
 
   /** How long a disk gets no new file after a failed write, if another disk can take it. */
   private static final Duration FAILURE_PENALTY = Duration.ofSeconds(30);
@@ -36,40 +44,60 @@ public final class DiskSet implements Disk {
   /** Room for a disk's open files to grow. It gets new files only when no disk has more. */
   private static final long GROWTH_MARGIN_BYTES = 1L << 30;
 
-  private static final class Device {
+  private final class Device {
     final Member member;
+    final DiskHealth health;
     final Disk disk;
+    final List<Supplier<CompletableFuture<Void>>> deferredDeletions = new ArrayList<>();
     long usableBytes;
-    long penaltyEndNanos;
-    boolean isLost;
+    long penaltyEndNanos = scheduler.getNanoTime();
 
     /** The share of new files that this disk is owed, as in smooth weighted round robin. */
     double credit;
 
-    Device(Member member, long nowNanos) {
+    Device(Member member) {
       this.member = member;
-      disk = member.disk();
-      penaltyEndNanos = nowNanos;
+      health = new DiskHealth(member.name(), scheduler, this::reportFiles);
+      disk = new MonitoredDisk(member.disk(), scheduler, health);
+    }
+
+    private void reportFiles() {
+      devicesByFile.keySet().stream()
+          .filter(name -> equals(devicesByFile.get(name)))
+          .toList()
+          .forEach(name -> lossListener.accept(name, health.isLost()));
+    }
+
+    /** A deletion that fails during a fault is repeated after it. */
+    CompletableFuture<Void> runDeletion(Supplier<CompletableFuture<Void>> deletion) {
+      return deletion
+          .get()
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null && health.hasFault()) {
+                  deferredDeletions.add(deletion);
+                }
+              });
     }
   }
 
   private final Scheduler scheduler;
   private final List<Device> devices = new ArrayList<>();
   private final Map<String, Device> devicesByFile = new LinkedHashMap<>();
-  private Consumer<String> onFileLost = _ -> {};
+  private BiConsumer<String, Boolean> lossListener = (_, _) -> {};
 
   public DiskSet(List<Member> members, Scheduler scheduler) {
     checkArgument(members.stream().anyMatch(Member::takesReplicas), "No member takes replicas");
     this.scheduler = scheduler;
-    members.forEach(member -> devices.add(new Device(member, scheduler.getNanoTime())));
+    members.forEach(member -> devices.add(new Device(member)));
   }
 
   @Override
-  public void setLossListener(Consumer<String> listener) {
-    onFileLost = listener;
+  public void setLossListener(BiConsumer<String, Boolean> listener) {
+    lossListener = listener;
   }
 
-  /** A disk that cannot be listed is left out for good, unless no other one takes replicas. */
+  /** A disk that cannot be listed is left out for good. */
   @Override
   public CompletableFuture<List<String>> listFiles() {
     return Futures.collectAll(devices.stream().map(this::registerFiles).toList())
@@ -78,24 +106,39 @@ public final class DiskSet implements Disk {
   }
 
   private CompletableFuture<Void> registerFiles(Device device) {
+    if (device.member.disk() == null) {
+      device.health.recordAbsence(device.member.absenceCause());
+      return CompletableFuture.completedFuture(null);
+    }
     return device
         .disk
         .listFiles()
         .thenAccept(names -> names.forEach(name -> devicesByFile.putIfAbsent(name, device)))
-        .exceptionallyCompose(
+        .exceptionally(
             failure -> {
-              LOG.error(
-                  "Cannot list disk={}: {}",
-                  device.member.name(),
-                  Futures.unwrap(failure).toString());
-              devices.remove(device);
-              return devices.stream().anyMatch(other -> other.member.takesReplicas())
-                  ? CompletableFuture.completedFuture(null)
-                  : CompletableFuture.failedFuture(failure);
+              device.health.recordAbsence(Futures.unwrap(failure).toString());
+              return null;
             });
   }
 
-  /** Also finds the disks that have disappeared. */
+  @Override
+  public List<String> listFaults() {
+    return devices.stream()
+        .flatMap(device -> device.health.findFault().map(fault -> device.member.name() + ": " + fault).stream())
+        .toList();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return devices.stream().anyMatch(device -> device.member.takesReplicas() && !device.health.hasFault());
+  }
+
+  @Override
+  public CompletableFuture<Void> probeDevice() {
+    return Futures.collectAll(devices.stream().map(device -> device.disk.probeDevice()).toList()).thenApply(_ -> null);
+  }
+
+  /** Also finds the disks that have failed or recovered. */
   @Override
   public CompletableFuture<Long> getUsableBytes() {
     return Futures.collectAll(devices.stream().map(this::measureDevice).toList())
@@ -109,29 +152,25 @@ public final class DiskSet implements Disk {
         .getUsableBytes()
         .handle(
             (bytes, failure) -> {
-              device.usableBytes = failure == null ? bytes : 0;
-              if (failure != null && !device.isLost) {
-                LOG.error(
-                    "Lost disk={}: {}", device.member.name(), Futures.unwrap(failure).toString());
-                device.isLost = true;
-                devicesByFile.keySet().stream()
-                    .filter(name -> device.equals(devicesByFile.get(name)))
-                    .toList()
-                    .forEach(onFileLost);
+              device.usableBytes = failure == null && !device.health.hasFault() ? bytes : 0;
+              while (!device.health.hasFault() && !device.deferredDeletions.isEmpty()) {
+                device.runDeletion(device.deferredDeletions.removeLast());
               }
-              device.isLost = failure != null;
               return null;
             });
   }
 
   private boolean isHealthy(Device device) {
-    return !device.isLost && scheduler.getNanoTime() - device.penaltyEndNanos >= 0;
+    return !device.health.hasFault() && scheduler.getNanoTime() - device.penaltyEndNanos >= 0;
   }
 
   private List<Device> listReplicaDevices() {
     List<Device> all = devices.stream().filter(device -> device.member.takesReplicas()).toList();
     List<Device> healthy = all.stream().filter(this::isHealthy).toList();
-    return healthy.isEmpty() ? all : healthy;
+    if (!healthy.isEmpty()) {
+      return healthy;
+    }
+    return isWritable() ? all.stream().filter(device -> !device.health.hasFault()).toList() : all;
   }
 
   private Device selectDevice(WriteMode mode) {
@@ -178,9 +217,12 @@ public final class DiskSet implements Disk {
   @Override
   public CompletableFuture<Void> rename(String name, String newName) {
     Device device = findDevice(name);
-    return listReplicaDevices().contains(device)
-        ? device.disk.rename(name, newName).thenRun(() -> recordRename(device, name, newName))
-        : failLater("disk=%s takes no new file".formatted(device.member.name()));
+    if (!listReplicaDevices().contains(device)) {
+      return failLater("disk=%s takes no new file".formatted(device.member.name()));
+    }
+    // A rename that times out may still take effect, so no other disk may get the new name.
+    devicesByFile.put(newName, device);
+    return device.disk.rename(name, newName).thenRun(() -> devicesByFile.remove(name));
   }
 
   private void recordRename(Device device, String name, String newName) {
@@ -190,7 +232,8 @@ public final class DiskSet implements Disk {
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    return findDevice(name).disk.delete(name).thenRun(() -> devicesByFile.remove(name));
+    Device device = findDevice(name);
+    return device.runDeletion(() -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
   }
 
   private CompletableFuture<Void> failLater(String message) {
@@ -228,10 +271,6 @@ public final class DiskSet implements Disk {
     @Override
     public CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder) {
       Device device = getTarget().device();
-      if (device.isLost) {
-        // An open file accepts writes even after its directory is gone.
-        return failLater("disk=%s is lost".formatted(device.member.name()));
-      }
       return getTarget()
           .writer()
           .write(position, length, encoder)
@@ -259,7 +298,7 @@ public final class DiskSet implements Disk {
 
     @Override
     public CompletableFuture<Void> delete() {
-      return getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name));
+      return getTarget().device().runDeletion(() -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
     }
   }
 }

@@ -1,10 +1,12 @@
 package io.homeward.storage.disk;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.homeward.common.SystemError;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.Scheduler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -45,21 +47,16 @@ public final class FileSystemDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemDisk.class);
   private static final int WRITER_THREAD_COUNT = 6;
   private static final int READER_THREAD_COUNT = 8;
-
-  /** A longer or slower write outweighs the two wake-ups that another thread costs. */
-  private static final int MAX_INLINE_BYTES = 512 << 10;
-
-  private static final long MAX_INLINE_NANOS = Duration.ofMillis(2).toNanos();
-
+  private static final String PROBE_FILE_NAME = "direct-io-probe";
   private static final OpenOption DIRECT = findDirectOption();
+  private static final List<SystemError> SPACE_ERRORS = List.of(SystemError.ENOSPC, SystemError.EDQUOT);
+  private static final List<SystemError> RESOURCE_ERRORS = List.of(SystemError.EMFILE, SystemError.ENFILE, SystemError.ENOMEM);
 
   private final Path directory;
   private final Scheduler scheduler;
   private final boolean usesDirectIo;
   private final @Nullable Object directoryKey;
   private volatile LongUnaryOperator spaceLimit = LongUnaryOperator.identity();
-  private volatile boolean allowsInlineWrites;
-  private final AtomicLong meanUrgentWriteNanos = new AtomicLong();
   private final Executor urgentExecutor = createExecutor("disk-journal", 1);
   private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
   private final Executor readExecutor = createExecutor("disk-read", READER_THREAD_COUNT);
@@ -145,28 +142,16 @@ public final class FileSystemDisk implements Disk {
     spaceLimit = limit;
   }
 
-  /**
-   * Lets short urgent writes block the scheduler's thread for as long as the device is fast. That
-   * thread must serve nothing but this node's replicas.
-   */
-  public void allowInlineWrites() {
-    allowsInlineWrites = true;
-  }
-
-  private Executor selectUrgentExecutor(int length) {
-    if (!allowsInlineWrites || length > MAX_INLINE_BYTES) {
-      return urgentExecutor;
-    }
-    return meanUrgentWriteNanos.get() <= MAX_INLINE_NANOS
-        ? this::runTimedWrite
-        : write -> urgentExecutor.execute(() -> runTimedWrite(write));
-  }
-
-  private void runTimedWrite(Runnable write) {
-    long startNanos = scheduler.getNanoTime();
-    write.run();
-    meanUrgentWriteNanos.accumulateAndGet(
-        scheduler.getNanoTime() - startNanos, (mean, sample) -> mean + (sample - mean) / 32);
+  @Override
+  public CompletableFuture<Void> probeDevice() {
+    return submit(
+        writeExecutor,
+        () -> {
+          try (FileChannel channel = FileChannel.open(directory.resolve(PROBE_FILE_NAME), CREATE, WRITE, DSYNC, DELETE_ON_CLOSE)) {
+            channel.write(ByteBuffer.allocate(1));
+          }
+          return null;
+        });
   }
 
   @Override
@@ -236,7 +221,7 @@ public final class FileSystemDisk implements Disk {
             T value = operation.call();
             scheduler.execute(() -> result.complete(value));
           } catch (Exception | OutOfMemoryError e) {
-            scheduler.execute(() -> result.completeExceptionally(e));
+            scheduler.execute(() -> result.completeExceptionally(classifyFailure(e)));
           } finally {
             AlignedBuffer.trim();
           }
@@ -244,10 +229,19 @@ public final class FileSystemDisk implements Disk {
     return result;
   }
 
+  private Throwable classifyFailure(Throwable failure) {
+    if (SPACE_ERRORS.stream().anyMatch(error -> error.isReportedBy(failure))) {
+      return new DiskFullException(directory.toString());
+    }
+    return RESOURCE_ERRORS.stream().anyMatch(error -> error.isReportedBy(failure))
+        ? new DiskUnavailableException(directory.toString(), failure.toString())
+        : failure;
+  }
+
   /** Operations run one after another, so the executors' queues publish its fields. */
   private final class ChannelWriter implements FileWriter {
-    private final Path path;
     private final WriteMode mode;
+    private Path path;
     private @Nullable FileChannel openChannel;
     private boolean isNameSynced;
 
@@ -259,7 +253,7 @@ public final class FileSystemDisk implements Disk {
     @Override
     public CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder) {
       return submit(
-          mode == WriteMode.SYNCED_URGENT ? selectUrgentExecutor(length) : writeExecutor,
+          mode == WriteMode.SYNCED_URGENT ? urgentExecutor : writeExecutor,
           () -> {
             ByteBuffer source = AlignedBuffer.acquire(length);
             encoder.accept(source);
@@ -270,17 +264,10 @@ public final class FileSystemDisk implements Disk {
 
     private void writeFully(long position, ByteBuffer source) throws IOException {
       int length = source.remaining();
-      try {
-        while (source.hasRemaining()) {
-          getChannel().write(source, position + length - source.remaining());
-        }
-        syncName();
-      } catch (IOException e) {
-        // Java exposes errno only as a localized message, so ask the device.
-        throw directory.toFile().getUsableSpace() < length + (1L << 20)
-            ? new DiskFullException(path.toString())
-            : e;
+      while (source.hasRemaining()) {
+        getChannel().write(source, position + length - source.remaining());
       }
+      syncName();
     }
 
     private void syncName() throws IOException {
@@ -311,7 +298,7 @@ public final class FileSystemDisk implements Disk {
           () -> {
             getChannel().truncate(size);
             closeChannel();
-            moveFile(path, finalName);
+            path = moveFile(path, finalName);
             return null;
           });
     }

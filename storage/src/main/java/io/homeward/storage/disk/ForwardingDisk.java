@@ -32,6 +32,11 @@ public record ForwardingDisk(Disk target, Scheduler owner, Scheduler caller) imp
   }
 
   @Override
+  public CompletableFuture<Void> probeDevice() {
+    return forward(target::probeDevice);
+  }
+
+  @Override
   public <T> CompletableFuture<T> read(
       String name,
       long position,

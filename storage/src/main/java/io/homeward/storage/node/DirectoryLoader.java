@@ -185,6 +185,7 @@ final class DirectoryLoader {
     StoredReplica replica = replicas.computeIfAbsent(id, StoredReplica::new);
     replayFlushes.add(
         journal.saveUnappliedEntries(replica, Math.max(replica.sealedLength, writer.getLength())));
+    System.out.println("DBG " + id + tail.getEndOffset() + tail.findGapOffset() + writer.getLength());
     if (replica.sealedLength > 0 && replica.sealedLength >= writer.getLength()) {
       writer.discard();
       return;

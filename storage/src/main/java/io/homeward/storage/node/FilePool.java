@@ -53,6 +53,8 @@ final class FilePool {
         .exceptionallyCompose(
             _ -> {
               pooledBytes -= size;
+              // A rename that has timed out may still take effect.
+              disk.delete(freeName);
               return disk.delete(name);
             });
   }

@@ -2,6 +2,7 @@ package io.homeward.storage.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.storage.disk.DiskUnavailableException;
 import io.homeward.common.ConcurrencyLimiter;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -138,17 +139,18 @@ final class ReplicaReadService {
             });
   }
 
-  /** A failure to open a file that exists, as for lack of descriptors, says nothing about it. */
   private static boolean indicatesDamage(Throwable cause) {
-    return cause instanceof FileSystemException
-        ? cause instanceof NoSuchFileException
-        : cause instanceof IOException || cause instanceof UncheckedIOException;
+    return cause instanceof IOException || cause instanceof UncheckedIOException;
   }
 
   private ReadStatus reportFailure(StoredReplica replica, Throwable failure) {
     Throwable cause = Futures.unwrap(failure);
     if (!replica.equals(store.findReplica(replica.id))) {
       return ReadStatus.READ_STATUS_MISSING;
+    }
+    if (cause instanceof DiskUnavailableException) {
+      LOG.debug("Cannot read replica={}: {}", replica.id, cause.toString());
+      return ReadStatus.READ_STATUS_UNAVAILABLE;
     }
     if (!indicatesDamage(cause)) {
       LOG.warn("Cannot read replica={}", replica.id, cause);
@@ -157,6 +159,7 @@ final class ReplicaReadService {
     if (!replica.isCorrupt) {
       replica.isCorrupt = true;
       corruptionCounter.increment();
+      System.out.println("DBG " + replica.toInfo().getLength() + " " + (replica.writer == null) + cause);
       LOG.error("Corrupt replica={}: {}", replica.id, cause.toString());
     }
     return ReadStatus.READ_STATUS_CORRUPT;

@@ -84,20 +84,20 @@ final class ReplicaStore {
     disk.setLossListener(this::handleLostFile);
   }
 
-  private void handleLostFile(String name) {
+  private void handleLostFile(String name, boolean isLost) {
     switch (FileName.parse(name)) {
-      case FileName.OpenReplica(var id) -> markReplicaLost(id);
-      case FileName.SealedReplica(var id, _) -> markReplicaLost(id);
+      case FileName.OpenReplica(var id) -> markReplicaLost(id, isLost);
+      case FileName.SealedReplica(var id, _) -> markReplicaLost(id, isLost);
       case FileName.JournalSegment _ -> journal.flushActiveSegment();
       default -> {}
     }
   }
 
   /** The inventory reports the replica as corrupt, and so has it repaired. */
-  private void markReplicaLost(ReplicaId id) {
+  private void markReplicaLost(ReplicaId id, boolean isLost) {
     StoredReplica replica = replicas.get(id);
     if (replica != null) {
-      replica.isCorrupt = true;
+      replica.isOnLostDisk = isLost;
       if (replica.writer != null) {
         replica.writer.seal(AppendStatus.APPEND_STATUS_IO_ERROR);
       }
@@ -192,7 +192,15 @@ final class ReplicaStore {
       writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
     }
     unsyncedBytes += byteCount;
-    return outcome.whenComplete((_, _) -> unsyncedBytes -= byteCount);
+    return outcome.whenComplete(
+        (status, _) -> {
+          if (status == AppendStatus.APPEND_STATUS_CLOSED) {
+            // A discarded writer holds the bytes until its file operations have ended.
+            writer.whenClosed().thenRun(() -> unsyncedBytes -= byteCount);
+          } else {
+            unsyncedBytes -= byteCount;
+          }
+        });
   }
 
   private static CompletableFuture<AppendStatus> refuseAppend(ByteBuf data, AppendStatus status) {
@@ -281,7 +289,7 @@ final class ReplicaStore {
   private void deleteSealedFile(StoredReplica replica) {
     filePool
         .releaseFile(replica.getFile(disk).name(), BlockFormat.getFileSize(replica.sealedLength))
-        .thenRun(() -> setReservation(replica, 0));
+        .whenComplete((_, _) -> setReservation(replica, 0));
   }
 
   ListReplicasResponse listReplicas(ListReplicasRequest request) {
@@ -294,7 +302,7 @@ final class ReplicaStore {
             : replicas;
     ListReplicasResponse.Builder page = ListReplicasResponse.newBuilder();
     for (StoredReplica replica : remaining.values()) {
-      if (replica.isCorrupt || !request.getOnlyCorrupt()) {
+      if (replica.needsRepair() || !request.getOnlyCorrupt()) {
         if (page.getReplicasCount() == limit) {
           return page.setHasMore(true).build();
         }

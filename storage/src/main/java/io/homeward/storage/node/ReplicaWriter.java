@@ -271,6 +271,8 @@ final class ReplicaWriter {
         failure instanceof DiskFullException
             ? AppendStatus.APPEND_STATUS_NO_SPACE
             : AppendStatus.APPEND_STATUS_IO_ERROR);
+    // Releases the bytes of the failed appends, which no limit counts any more.
+    buffer.capacity(buffer.readerIndex() + (int) (length - getBufferOffset()));
     completeFlushes();
     flush();
     // The retry writes every block again from memory, so it trusts nothing of the failed write.

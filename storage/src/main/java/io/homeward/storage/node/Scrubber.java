@@ -1,5 +1,7 @@
 package io.homeward.storage.node;
 
+import java.util.function.Consumer;
+import java.io.IOException;
 import com.google.common.collect.Comparators;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -48,10 +50,16 @@ final class Scrubber {
     isStopped = true;
   }
 
-  /** Checks every block of {@code replica} without a rate limit. */
+  /** Checks every block of {@code replica} without a rate limit. Fails if it can tell neither that the replica is intact nor that it needs repair. */
   CompletableFuture<Void> verifyReplica(StoredReplica replica) {
     var done = new CompletableFuture<Void>();
-    verifyFrom(replica, 0, /* isPaced= */ false, () -> done.complete(null));
+    verifyFrom(replica, 0, /* isPaced= */ false, isIntact -> {
+          if (isIntact || replica.needsRepair() || !isPresent(replica)) {
+            done.complete(null);
+          } else {
+            done.completeExceptionally(new IOException("The disk of replica=%s is unavailable".formatted(replica.id)));
+          }
+        });
     return done;
   }
 
@@ -66,10 +74,10 @@ final class Scrubber {
     while (!isStopped && !remaining.isEmpty()) {
       StoredReplica replica = remaining.remove();
       if (isPresent(replica)
-          && !replica.isCorrupt
+          && !replica.needsRepair()
           && replica.writer == null
           && replica.getLength() > 0) {
-        verifyFrom(replica, 0, /* isPaced= */ true, () -> continuePass(remaining, startNanos));
+        verifyFrom(replica, 0, /* isPaced= */ true, _ -> continuePass(remaining, startNanos));
         return;
       }
     }
@@ -84,10 +92,10 @@ final class Scrubber {
     return replica.equals(store.findReplica(replica.id));
   }
 
-  private void verifyFrom(StoredReplica replica, long offset, boolean isPaced, Runnable onDone) {
+  private void verifyFrom(StoredReplica replica, long offset, boolean isPaced, Consumer<Boolean> onDone) {
     long length = Math.min(CHUNK_BYTES, replica.getLength() - offset);
     if (length <= 0 || isStopped || !isPresent(replica)) {
-      onDone.run();
+      onDone.accept(true);
       return;
     }
     long delayNanos =
@@ -100,7 +108,7 @@ final class Scrubber {
               if (isIntact) {
                 verifyFrom(replica, offset + length, isPaced, onDone);
               } else {
-                onDone.run();
+                onDone.accept(false);
               }
             });
   }

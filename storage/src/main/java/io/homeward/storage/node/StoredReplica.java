@@ -26,6 +26,7 @@ final class StoredReplica {
   OptionalLong firstAppendNanos = OptionalLong.empty();
 
   boolean isCorrupt;
+  boolean isOnLostDisk;
 
   /** Further files that may hold bytes of this replica, and are deleted with it. */
   List<FileName> extraFiles = List.of();
@@ -36,6 +37,10 @@ final class StoredReplica {
 
   void addExtraFile(FileName name) {
     extraFiles = Stream.concat(extraFiles.stream(), Stream.of(name)).toList();
+  }
+
+  boolean needsRepair() {
+    return isCorrupt || isOnLostDisk;
   }
 
   /** Returns how many bytes are durable and readable. */
@@ -56,7 +61,7 @@ final class StoredReplica {
         .setKey(id.toKey())
         .setLength(getLength())
         .setOpen(writer != null && writer.getRefusal() == null)
-        .setCorrupt(isCorrupt)
+        .setCorrupt(needsRepair())
         .build();
   }
 }

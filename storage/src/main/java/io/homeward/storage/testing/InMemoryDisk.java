@@ -66,6 +66,7 @@ public final class InMemoryDisk implements Disk {
   private boolean hasPower = true;
   private boolean hasDirectory = true;
   private int syncCount;
+  private CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
 
   public InMemoryDisk(Scheduler scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -115,6 +116,12 @@ public final class InMemoryDisk implements Disk {
   /** Makes reads, renames and size queries fail as if their file could not be opened. */
   public void setFailingOpens(boolean isFailingOpens) {
     this.isFailingOpens = isFailingOpens;
+  }
+
+  /** Keeps all operations from completing until the returned action runs. */
+  public Runnable suspendOperations() {
+    resumed = new CompletableFuture<>();
+    return () -> resumed.complete(null);
   }
 
   /** Deletes all files with their directory. Writes still succeed, as they do to an open file. */
@@ -173,6 +180,17 @@ public final class InMemoryDisk implements Disk {
   @Override
   public CompletableFuture<Long> getUsableBytes() {
     return runLater(() -> requireDirectory(deviceSize - getUsedBytes()));
+  }
+
+  @Override
+  public CompletableFuture<Void> probeDevice() {
+    return runLater(
+        () -> {
+          if (isFailingWrites || isFailingOpens || !hasDirectory) {
+            throw new IOException("Input/output error");
+          }
+          return null;
+        });
   }
 
   @Override
@@ -286,7 +304,7 @@ public final class InMemoryDisk implements Disk {
     var result = new CompletableFuture<T>();
     scheduler.schedule(
         LATENCY.plusNanos(random.nextLong(LATENCY.toNanos() / 2 + 1)),
-        () -> {
+        () -> resumed.thenRun(() -> {
           if (hasPower) {
             try {
               result.complete(operation.call());
@@ -294,7 +312,7 @@ public final class InMemoryDisk implements Disk {
               result.completeExceptionally(e);
             }
           }
-        });
+        }));
     return result;
   }
 }

@@ -30,28 +30,28 @@ class FileSystemDiskTest {
   @TempDir private Path directory;
 
   @Test
-  void blocksSchedulerOnlyForShortWritesToFastDevice() {
+  void neverWritesOnTheSchedulersThread() {
     Scheduler scheduler = loops.getScheduler(0);
-    var disk = new FileSystemDisk(directory, scheduler);
-    Disk.FileWriter writer = disk.openWriter("journal", Disk.WriteMode.SYNCED_URGENT);
+    Disk.FileWriter writer = new FileSystemDisk(directory, scheduler).openWriter("journal", Disk.WriteMode.SYNCED_URGENT);
+    var isInline = new AtomicBoolean(true);
 
-    assertThat(isWrittenInline(writer, 4096, Duration.ZERO)).isFalse();
-    disk.allowInlineWrites();
-    assertThat(isWrittenInline(writer, 1 << 20, Duration.ZERO)).isFalse();
-    assertThat(isWrittenInline(writer, 4096, Duration.ofMillis(100))).isTrue();
-    assertThat(isWrittenInline(writer, 4096, Duration.ZERO)).isFalse();
+    Futures.startOn(scheduler, () -> writer.write(0, 4096, _ -> isInline.set(scheduler.isCurrentThread()))).join();
+
+    assertThat(isInline).isFalse();
   }
 
-  private boolean isWrittenInline(Disk.FileWriter writer, int length, Duration writeDuration) {
-    Scheduler scheduler = loops.getScheduler(0);
-    var isInline = new AtomicBoolean();
-    Consumer<ByteBuffer> encoder =
-        _ -> {
-          isInline.set(scheduler.isCurrentThread());
-          Uninterruptibles.sleepUninterruptibly(writeDuration);
-        };
-    Futures.startOn(scheduler, () -> writer.write(0, length, encoder)).join();
-    return isInline.get();
+  @Test
+  void keepsAFileWhoseFinishIsRepeated() {
+    var disk = new FileSystemDisk(directory, loops.getScheduler(0));
+    Disk.FileWriter writer = disk.openWriter("open", Disk.WriteMode.SYNCED);
+    writer.write(0, 4096, _ -> {}).join();
+
+    writer.finish(4096, "sealed").join();
+    writer.finish(4096, "sealed").join();
+    disk.probeDevice().join();
+
+    assertThat(disk.listFiles().join()).containsExactly("sealed");
+    assertThat(directory.resolve("sealed")).hasSize(4096);
   }
 
   @ParameterizedTest

@@ -382,4 +382,89 @@ class MultipleDisksTest {
 
     assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
   }
+
+  private void runTicks(int secondCount) {
+    IntStream.range(0, secondCount).forEach(_ -> runPeriodicTasks());
+  }
+
+  private List<Long> listCorruptIds() {
+    var request = ListReplicasRequest.newBuilder().setOnlyCorrupt(true).build();
+    return store.listReplicas(request).getReplicasList().stream().map(replica -> replica.getKey().getReplicaId()).toList();
+  }
+
+  /** Seals replicas 0 and 1 on different disks, and returns the disk of the first. */
+  private InMemoryDisk sealTwoReplicas() {
+    for (int id = 0; id < 2; id++) {
+      appendSuccessfully(id, 0, LARGE_BYTES);
+      store.sealReplica(new ReplicaId(1, id));
+    }
+    runPeriodicTasks();
+    return disks.get(findDiskIndex(0));
+  }
+
+  @Test
+  void reportsAReplicaThatCannotBeOpenedAsCorrupt() {
+    sealTwoReplicas().setFailingOpens(true);
+
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_CORRUPT);
+    assertThat(listCorruptIds()).containsExactly(0L);
+  }
+
+  @Test
+  void findsAFailedDiskThatNothingReads() {
+    sealTwoReplicas().setFailingOpens(true);
+
+    runTicks(35);
+
+    assertThat(listCorruptIds()).containsExactly(0L);
+  }
+
+  @Test
+  void reportsTheReplicasOfAHungDiskUntilItRecovers() {
+    Runnable resume = sealTwoReplicas().suspendOperations();
+
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_UNAVAILABLE);
+    assertThat(listCorruptIds()).isEmpty();
+    assertThat(readPrefix(1, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    IntStream.range(2, 6).forEach(id -> appendSuccessfully(id, 0, LARGE_BYTES));
+    runTicks(21);
+    assertThat(listCorruptIds()).containsExactly(0L);
+
+    resume.run();
+    runTicks(2);
+    assertThat(listCorruptIds()).isEmpty();
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @Test
+  void repeatsADeletionOnceItsDiskRecovers() {
+    InMemoryDisk disk = sealTwoReplicas();
+    Runnable resume = disk.suspendOperations();
+    store.deleteReplica(new ReplicaId(1, 0));
+    runTicks(15);
+
+    resume.run();
+    runTicks(3);
+
+    assertThat(disk.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsAndReleasesTheBuffersOfAHungDisk(boolean deletesReplicas) {
+    disks.forEach(InMemoryDisk::suspendOperations);
+    List<ByteBuf> buffers = new ArrayList<>();
+    for (int id = 0; id < 600; id++) {
+      buffers.add(Unpooled.wrappedBuffer(content, 0, 1 << 20));
+      store.append(AppendRequest.newBuilder().setExtentId(1).setReplicaId(id).build(), buffers.getLast());
+      if (deletesReplicas) {
+        store.deleteReplica(new ReplicaId(1, id));
+      }
+    }
+    assertThat(buffers.stream().filter(buffer -> buffer.refCnt() > 0).count()).isBetween(1L, 512L);
+
+    runTicks(15);
+
+    assertThat(buffers.stream().filter(buffer -> buffer.refCnt() > 0).count()).isZero();
+  }
 }
