@@ -67,6 +67,11 @@ groups:
         expr: increase(homeward_consensus_disk_faults_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "An index file on {{ $labels.instance }} was damaged or not writable."}
+      - alert: HomewardStorageDiskFailed
+        expr: homeward_storage_failed_disks > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "A storage disk of {{ $labels.instance }} is absent, hangs or returns errors."}
       - alert: HomewardNodeDown
         expr: max by (node) (homeward_cluster_node_alive) == 0
         for: 5m

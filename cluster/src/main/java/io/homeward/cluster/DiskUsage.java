@@ -1,21 +1,33 @@
 package io.homeward.cluster;
 
+import java.util.List;
+
 /**
  * The extent storage of one node.
  *
  * @param freeBytes what can still be reserved
  * @param storedBytes written extent bytes, without preallocated space or the read cache
  * @param isIndexFull whether the free space is below the reserve of the node's index replicas
+ * @param faults describes each failed storage directory. Heartbeats do not carry it.
  */
-public record DiskUsage(long capacityBytes, long freeBytes, long storedBytes, boolean isIndexFull) {
+public record DiskUsage(
+    long capacityBytes,
+    long freeBytes,
+    long storedBytes,
+    boolean isIndexFull,
+    List<String> faults) {
   /** The usage of a node without the storage role, or of one that has not reported yet. */
   public static final DiskUsage NONE = new DiskUsage(0, 0, 0);
 
   public DiskUsage(long capacityBytes, long freeBytes, long storedBytes) {
-    this(capacityBytes, freeBytes, storedBytes, false);
+    this(capacityBytes, freeBytes, storedBytes, false, List.of());
   }
 
   public DiskUsage withIndexFull(boolean isFull) {
-    return new DiskUsage(capacityBytes, freeBytes, storedBytes, isFull);
+    return new DiskUsage(capacityBytes, freeBytes, storedBytes, isFull, faults);
+  }
+
+  public DiskUsage withFaults(List<String> newFaults) {
+    return new DiskUsage(capacityBytes, freeBytes, storedBytes, isIndexFull, newFaults);
   }
 }

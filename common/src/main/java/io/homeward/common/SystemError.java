@@ -1,10 +1,10 @@
 package io.homeward.common;
 
-import java.nio.ByteBuffer;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 
 /**

@@ -27,8 +27,8 @@ record IndexFileCheck(OperationsContext context) {
 
   /** What the index nodes answered. */
   record Findings(List<String> faults, List<String> uncheckedNodes) {
-    FsckReport addTo(FsckReport report) {
-      return report.withIndexFindings(faults, uncheckedNodes);
+    FsckReport addTo(FsckReport report, List<String> storageFaults) {
+      return report.withIndexFindings(faults, uncheckedNodes, storageFaults);
     }
   }
 

@@ -15,6 +15,7 @@ import io.homeward.operations.online.NodeOperations;
 import io.homeward.operations.online.RegionOperations;
 import io.homeward.operations.online.RollingRestart;
 import io.homeward.operations.status.LocalState;
+import io.homeward.operations.status.NodeSurvey;
 import io.homeward.operations.status.StatusCollector;
 import io.homeward.operations.status.StatusGauges;
 import io.homeward.protocol.operations.ForceResumeResponse;
@@ -111,7 +112,8 @@ public final class OperationsNode {
   private FsckReport checkConsistency(boolean verifiesBlocks) {
     IndexFileCheck.Findings findings = new IndexFileCheck(context).checkNodes(verifiesBlocks);
     return findings.addTo(
-        context.callReplication(admin -> admin.checkConsistency(verifiesBlocks)).join());
+        context.callReplication(admin -> admin.checkConsistency(verifiesBlocks)).join(),
+        NodeSurvey.collect(context).listStorageFaults());
   }
 
   private HttpReply scrapeClusterMetrics() {

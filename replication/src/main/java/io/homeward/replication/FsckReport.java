@@ -41,8 +41,12 @@ public record FsckReport(
         && unreachable.isEmpty();
   }
 
-  /** Adds one description for each faulty index replica, and what could not be checked. */
-  public FsckReport withIndexFindings(List<String> faults, List<String> unchecked) {
+  /**
+   * Adds one description for each faulty index replica, and what could not be checked. {@code
+   * storageFaults} are only described: their replicas are counted until repaired.
+   */
+  public FsckReport withIndexFindings(
+      List<String> faults, List<String> unchecked, List<String> storageFaults) {
     return new FsckReport(
         checkedReplicaCount,
         missingExtentCount,
@@ -53,6 +57,6 @@ public record FsckReport(
         leakedBytes,
         faults.size(),
         Stream.concat(unreachable.stream(), unchecked.stream()).toList(),
-        Stream.concat(faults.stream(), problems.stream()).toList());
+        Stream.of(faults, storageFaults, problems).flatMap(List::stream).toList());
   }
 }

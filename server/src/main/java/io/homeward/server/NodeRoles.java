@@ -45,21 +45,9 @@ final class NodeRoles {
     health = services.cluster().getHealth();
   }
 
-  Supplier<DiskUsage> startStorage() throws IOException {
+  Supplier<DiskUsage> startStorage(StorageDirectories directories) {
     NodeLoop loop = services.copyLoop();
-    Disk disk =
-        shutdown
-            .add(
-                "storage directories",
-                new StorageDirectories(
-                    services.directory(),
-                    config.storage(),
-                    services.replicaScheduler(),
-                    /* hasOwnThread= */ !services
-                        .eventLoops()
-                        .getSchedulers()
-                        .contains(services.replicaScheduler())))
-            .openDisk(() -> services.groupHost().getDiskSpace().getProtectedBytes());
+    Disk disk = directories.openDisk(() -> services.groupHost().getDiskSpace().getProtectedBytes());
     StorageNode storage =
         StorageNode.start(
                 disk,

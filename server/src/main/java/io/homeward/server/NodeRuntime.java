@@ -39,6 +39,7 @@ import io.homeward.storage.read.ClusterExtentReader;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -85,7 +86,7 @@ public final class NodeRuntime implements AutoCloseable {
             services.getControlLoop().router(), services.rpcServer(), config.dataDirectory()));
     var roles = new NodeRoles(config, services, shutdown);
     Supplier<DiskUsage> extentUsage =
-        config.hasRole(NodeRole.STORAGE) ? roles.startStorage() : () -> DiskUsage.NONE;
+        services.storageDirectories().map(roles::startStorage).orElse(() -> DiskUsage.NONE);
     Supplier<DiskUsage> diskUsage =
         () -> extentUsage.get().withIndexFull(services.groupHost().getDiskSpace().isFull());
     if (config.hasRole(NodeRole.INDEX)) {
@@ -162,9 +163,8 @@ public final class NodeRuntime implements AutoCloseable {
         shutdown.add(
             "data directory",
             DataDirectory.open(config.dataDirectory(), initialMap.getClusterId(), nodeId));
-    var mapCopy =
-        new MapCopy(
-            new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME)), initialMap);
+    var mapStore = new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME));
+    var mapCopy = new MapCopy(mapStore, initialMap);
     int loopCount = config.network().getEventLoopCount();
     EventLoops eventLoops = startLoops("loop", loopCount);
     // Their threads start with their first task, so a node without the index role has none of them.
@@ -175,6 +175,14 @@ public final class NodeRuntime implements AutoCloseable {
     boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
     EventLoops replicaLoops = hasStorageThreads ? startLoops("storage", 1) : eventLoops;
     EventLoops copyLoops = hasStorageThreads ? startLoops("copy", 1) : eventLoops;
+    Optional<StorageDirectories> storageDirectories = Optional.empty();
+    if (config.hasRole(NodeRole.STORAGE)) {
+      var directories =
+          new StorageDirectories(directory, config.storage(), replicaLoops.getScheduler(0));
+      shutdown.add("storage directories", directories).openDirectories(mapCopy.getHistoryId());
+      mapStore.setHistoryListener(historyId -> bindHistory(directories, historyId));
+      storageDirectories = Optional.of(directories);
+    }
     PeerDirectory peers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
     RpcNodeOptions rpcOptions = createRpcOptions();
     var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot);
@@ -230,6 +238,9 @@ public final class NodeRuntime implements AutoCloseable {
                     directory::raiseFormatVersion,
                     onFatalError),
                 createRandom()));
+    if (storageDirectories.filter(StorageDirectories::holdsData).isPresent()) {
+      cluster.getFounding().recordExistingData();
+    }
     cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
 
     var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
@@ -242,7 +253,7 @@ public final class NodeRuntime implements AutoCloseable {
             cluster,
             topology);
     return new NodeServices(
-        directory,
+        storageDirectories,
         eventLoops,
         loops,
         replicaLoops.getScheduler(0),
@@ -262,6 +273,15 @@ public final class NodeRuntime implements AutoCloseable {
         cluster,
         topology,
         meters);
+  }
+
+  /** After a failure, the next start leaves the directory out. */
+  private void bindHistory(StorageDirectories directories, long historyId) {
+    try {
+      directories.bindHistory(historyId);
+    } catch (IOException | UncheckedIOException e) {
+      onFatalError.accept(e);
+    }
   }
 
   private EventLoops startLoops(String name, int count) {

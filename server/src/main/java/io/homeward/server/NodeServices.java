@@ -8,6 +8,7 @@ import io.homeward.rpc.RpcServer;
 import io.homeward.storage.StorageTopology;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What every node has, whatever its roles.
@@ -18,7 +19,7 @@ import java.util.List;
  * @param listingLoop merges the listings of an index node
  */
 record NodeServices(
-    DataDirectory directory,
+    Optional<StorageDirectories> storageDirectories,
     EventLoops eventLoops,
     List<NodeLoop> loops,
     Scheduler replicaScheduler,

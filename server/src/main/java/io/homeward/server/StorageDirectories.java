@@ -1,5 +1,6 @@
 package io.homeward.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Scheduler;
 import io.homeward.server.config.Section;
@@ -7,20 +8,29 @@ import io.homeward.server.config.YamlFiles;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.DiskSet;
-import io.homeward.storage.disk.FileSystemDisk;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,27 +41,21 @@ import org.slf4j.LoggerFactory;
 public final class StorageDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
   private static final String LIST_FILE_NAME = "storage-directories.yaml";
-  private static final String EXTENTS_NAME = "extents";
+  private static final String MOUNTS_FILE_NAME = "storage-mounts.yaml";
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The content of the list file: every directory besides the data directory ever configured. */
+  /** The content of the list file, with every directory ever opened, and of the mounts file. */
   public record KnownDirectories(List<Path> paths) {}
-
-  private record OpenDisk(DiskSet.Member member, FileSystemDisk disk, Object deviceId) {}
 
   private final DataDirectory dataDirectory;
   private final Scheduler scheduler;
-  private final boolean hasOwnThread;
   private final List<Path> replicaPaths;
   private final List<Path> journalPaths;
-  private final List<DataDirectory> openDirectories = new ArrayList<>();
+  private final Map<Object, StorageDirectory> directoriesByFileKey = new ConcurrentHashMap<>();
+  private final Map<StorageDirectory, List<Path>> pathsByDirectory = new LinkedHashMap<>();
+  private final List<DiskSet.Member> absentMembers = new ArrayList<>();
 
-  /** With {@code hasOwnThread}, {@code scheduler} serves no other role. */
-  StorageDirectories(
-      DataDirectory dataDirectory,
-      StorageSettings settings,
-      Scheduler scheduler,
-      boolean hasOwnThread) {
-    this.hasOwnThread = hasOwnThread;
+  StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
     this.scheduler = scheduler;
     replicaPaths =
@@ -65,84 +69,198 @@ public final class StorageDirectories implements Closeable {
     return path.toAbsolutePath().normalize();
   }
 
-  /** Opens all directories as one disk, which leaves {@code indexBytes} on the index's device. */
-  Disk openDisk(LongSupplier indexBytes) throws IOException {
-    List<OpenDisk> disks = new ArrayList<>(List.of(createDisk(dataDirectory)));
-    for (Path path : recordDirectories()) {
-      boolean isConfigured = replicaPaths.contains(path) || journalPaths.contains(path);
+  /**
+   * Locks the directories, and binds them to {@code historyId} unless the node has none yet. One
+   * that this node has used before never stops it. A mistake in the configuration of a new one
+   * does.
+   */
+  void openDirectories(long historyId) throws IOException {
+    Path dataPath = normalize(dataDirectory.getPath());
+    var first = StorageDirectory.openDirectory(dataDirectory, scheduler);
+    directoriesByFileKey.put(readFileKey(dataPath), first);
+    pathsByDirectory.put(first, new ArrayList<>(List.of(dataPath)));
+
+    List<Path> knownPaths = readPaths(LIST_FILE_NAME);
+    List<Path> knownMounts = readPaths(MOUNTS_FILE_NAME);
+    Set<Path> paths = new LinkedHashSet<>(knownPaths);
+    paths.addAll(replicaPaths);
+    paths.addAll(journalPaths);
+    paths.remove(dataPath);
+    for (Path path : paths) {
+      boolean isKnown = knownPaths.contains(path);
       try {
-        if (isConfigured || Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME))) {
-          openDirectories.add(dataDirectory.openSibling(path));
-          disks.add(createDisk(openDirectories.getLast()));
-        }
+        runWithTimeout(() -> openSibling(path, isKnown, knownMounts, historyId))
+            .ifPresent(
+                found -> pathsByDirectory.computeIfAbsent(found, _ -> new ArrayList<>()).add(path));
       } catch (IOException e) {
-        // A failed device must not stop the node. A mistake in the configuration must.
-        if (isConfigured
+        if (!isKnown
             && (!(e instanceof FileSystemException) || e instanceof AccessDeniedException)) {
           throw e;
         }
         LOG.error("Starting without the storage directory={}: {}", path, e.toString());
+        absentMembers.add(createMember(List.of(path), null, String.valueOf(e.getMessage())));
       }
     }
-    List<Object> replicaDeviceIds =
-        disks.stream()
-            .filter(open -> open.member().takesReplicas())
-            .map(OpenDisk::deviceId)
-            .toList();
-    if (replicaDeviceIds.isEmpty()) {
+    if (Collections.disjoint(knownPaths, replicaPaths) && listReplicaDeviceIds().isEmpty()) {
       throw new IOException("None of storage.directories=" + replicaPaths + " is usable");
     }
-    Object indexDeviceId = disks.getFirst().deviceId();
-    for (OpenDisk open : disks) {
-      LongSupplier reservedBytes = open.deviceId().equals(indexDeviceId) ? indexBytes : () -> 0;
-      int sharerCount = Math.max(1, Collections.frequency(replicaDeviceIds, open.deviceId()));
-      open.disk().setSpaceLimit(freeBytes -> (freeBytes - reservedBytes.getAsLong()) / sharerCount);
-    }
-    return new DiskSet(disks.stream().map(OpenDisk::member).toList(), scheduler);
+    recordDirectories();
   }
 
-  /** Durably adds the configured directories to the known ones, and returns them all. */
-  private Set<Path> recordDirectories() throws IOException {
-    Path file = dataDirectory.getPath().resolve(LIST_FILE_NAME);
-    List<Path> knownPaths =
-        Files.exists(file) ? YamlFiles.read(file, KnownDirectories.class).paths() : List.of();
-    Set<Path> paths = new LinkedHashSet<>(knownPaths);
-    paths.addAll(replicaPaths);
-    paths.addAll(journalPaths);
-    paths.remove(normalize(dataDirectory.getPath()));
-    if (!knownPaths.containsAll(paths)) {
+  /** Returns nothing for a directory that has left both the configuration and its path. */
+  private Optional<StorageDirectory> openSibling(
+      Path path, boolean isKnown, List<Path> knownMounts, long historyId) throws IOException {
+    if (!Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME))) {
+      if (!replicaPaths.contains(path) && !journalPaths.contains(path)) {
+        return Optional.empty();
+      }
+      if (isKnown) {
+        checkMounted(path, knownMounts);
+      }
+    }
+    StorageDirectory directory =
+        Files.exists(path) ? directoriesByFileKey.get(readFileKey(path)) : null;
+    if (directory == null) {
+      DataDirectory sibling = dataDirectory.openSibling(path);
+      try {
+        directory = StorageDirectory.openDirectory(sibling, scheduler);
+        directory.bindHistory(historyId);
+      } catch (IOException | RuntimeException e) {
+        sibling.close();
+        throw e;
+      }
+      directoriesByFileKey.put(readFileKey(path), directory);
+    }
+    return Optional.of(directory);
+  }
+
+  /** A later mount would hide whatever was written in place of an unmounted disk. */
+  private static void checkMounted(Path path, List<Path> knownMounts) throws IOException {
+    if (!Files.isDirectory(path)) {
+      throw new IOException(
+          "The directory is missing. Mount its disk, or create the directory on a new disk, and restart the node");
+    }
+    for (Path mount : knownMounts) {
+      if (path.toRealPath().startsWith(mount) && !listMountPoints(path).contains(mount)) {
+        throw new IOException(
+            "Nothing is mounted at %s. Mount a disk there, and restart the node".formatted(mount));
+      }
+    }
+  }
+
+  private static List<Path> listMountPoints(Path path) throws IOException {
+    List<Path> mounts = new ArrayList<>();
+    for (Path child = path.toRealPath(); child.getParent() != null; child = child.getParent()) {
+      if (!Files.getAttribute(child, "unix:dev")
+          .equals(Files.getAttribute(child.getParent(), "unix:dev"))) {
+        mounts.add(child);
+      }
+    }
+    return mounts;
+  }
+
+  /** Paths that lead to one directory, through links or bind mounts, have equal keys. */
+  private static Object readFileKey(Path path) throws IOException {
+    return Files.getAttribute(path, "fileKey");
+  }
+
+  private static <T> T runWithTimeout(Callable<T> operation) throws IOException {
+    var task = new FutureTask<>(operation);
+    Thread.ofPlatform().name("disk-open").daemon().start(task);
+    try {
+      return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task, OPEN_TIMEOUT));
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException(
+          "The disk has not answered within %d s".formatted(OPEN_TIMEOUT.toSeconds()), e);
+    }
+  }
+
+  /** Durably adds the open directories and their mount points to the known ones. */
+  private void recordDirectories() throws IOException {
+    for (StorageDirectory sibling : listSiblings()) {
       // Release 0.1.0 would start without the other directories.
       dataDirectory.raiseFormatVersion(FeatureVersion.V2);
-      YamlFiles.write(
-          file,
+      addPaths(
+          LIST_FILE_NAME,
           "The directories that may hold this node's replicas or journal. Do not edit.",
-          Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
+          pathsByDirectory.getOrDefault(sibling, List.of()));
+      addPaths(
+          MOUNTS_FILE_NAME,
+          "The mount points of this node's storage directories.",
+          listMountPoints(sibling.directory().getPath()));
     }
-    return paths;
   }
 
-  private OpenDisk createDisk(DataDirectory directory) throws IOException {
-    Path path = normalize(directory.getPath());
-    Path extents = directory.createSubdirectory(EXTENTS_NAME);
-    try {
-      var disk = new FileSystemDisk(extents, scheduler);
-      if (hasOwnThread) {
-        disk.allowInlineWrites();
-      }
-      return new OpenDisk(
-          new DiskSet.Member(
-              path.toString(), disk, replicaPaths.contains(path), journalPaths.contains(path)),
-          disk,
-          Files.getAttribute(extents, "unix:dev"));
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
+  private List<Path> readPaths(String fileName) throws IOException {
+    Path file = dataDirectory.getPath().resolve(fileName);
+    return Files.exists(file) ? YamlFiles.read(file, KnownDirectories.class).paths() : List.of();
+  }
+
+  private void addPaths(String fileName, String comment, List<Path> newPaths) throws IOException {
+    Set<Path> paths = new LinkedHashSet<>(readPaths(fileName));
+    if (paths.addAll(newPaths)) {
+      YamlFiles.write(
+          dataDirectory.getPath().resolve(fileName),
+          comment,
+          Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
     }
+  }
+
+  private List<StorageDirectory> listSiblings() {
+    return pathsByDirectory.keySet().stream().skip(1).toList();
+  }
+
+  /** Returns whether a directory besides the data directory held data at the start. */
+  boolean holdsData() {
+    return listSiblings().stream().anyMatch(StorageDirectory::holdsData);
+  }
+
+  /** Binds the directories to the history that this node is about to join. */
+  void bindHistory(long historyId) throws IOException {
+    for (StorageDirectory sibling : listSiblings()) {
+      sibling.bindHistory(historyId);
+    }
+  }
+
+  /** Returns all directories as one disk, which leaves {@code indexBytes} on the index's device. */
+  Disk openDisk(LongSupplier indexBytes) {
+    List<Object> replicaDeviceIds = listReplicaDeviceIds();
+    Object indexDeviceId = pathsByDirectory.keySet().iterator().next().deviceId();
+    List<DiskSet.Member> members = new ArrayList<>();
+    pathsByDirectory.forEach(
+        (open, paths) -> {
+          LongSupplier reservedBytes = open.deviceId().equals(indexDeviceId) ? indexBytes : () -> 0;
+          int sharerCount = Math.max(1, Collections.frequency(replicaDeviceIds, open.deviceId()));
+          open.disk()
+              .setSpaceLimit(freeBytes -> (freeBytes - reservedBytes.getAsLong()) / sharerCount);
+          members.add(createMember(paths, open.disk(), ""));
+        });
+    members.addAll(absentMembers);
+    return new DiskSet(members, scheduler);
+  }
+
+  private List<Object> listReplicaDeviceIds() {
+    return pathsByDirectory.entrySet().stream()
+        .filter(entry -> !Collections.disjoint(entry.getValue(), replicaPaths))
+        .map(entry -> entry.getKey().deviceId())
+        .toList();
+  }
+
+  private DiskSet.Member createMember(List<Path> paths, @Nullable Disk disk, String absenceCause) {
+    return new DiskSet.Member(
+        paths.getFirst().toString(),
+        disk,
+        !Collections.disjoint(paths, replicaPaths),
+        !Collections.disjoint(paths, journalPaths),
+        absenceCause);
   }
 
   @Override
   public void close() throws IOException {
-    for (DataDirectory directory : openDirectories) {
-      directory.close();
+    for (StorageDirectory sibling : listSiblings()) {
+      sibling.directory().close();
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
 import io.homeward.storage.StorageSettings;
@@ -22,16 +23,22 @@ import org.junit.jupiter.api.io.TempDir;
 class StorageDirectoriesTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
   @TempDir private Path root;
+  private long historyId = 7;
+  private boolean holdsData;
+  private List<String> faults;
 
   private List<String> listFiles(Map<String, String> values) throws IOException {
     Scheduler scheduler = loops.getScheduler(0);
     StorageSettings settings =
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
     try (var data = DataDirectory.open(root.resolve("data"), "cluster", 1);
-        var directories =
-            new StorageDirectories(data, settings, scheduler, /* hasOwnThread= */ true)) {
+        var directories = new StorageDirectories(data, settings, scheduler)) {
+      directories.openDirectories(historyId);
+      holdsData = directories.holdsData();
       Disk disk = directories.openDisk(() -> 0);
-      return Futures.startOn(scheduler, disk::listFiles).join();
+      List<String> names = Futures.startOn(scheduler, disk::listFiles).join();
+      faults = disk.listFaults();
+      return names;
     }
   }
 
@@ -74,5 +81,52 @@ class StorageDirectoriesTest {
     assertThat(listFiles(Map.of("directories", "file/a,b"))).isEmpty();
     assertThatThrownBy(() -> listFiles(Map.of("directories", "file/a")))
         .hasMessageContaining("None of storage.directories");
+  }
+
+  @Test
+  void leavesOutADirectoryWithDataOfAnotherHistory() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+
+    historyId = HistoryGuard.NO_HISTORY;
+    listFiles(settings);
+    assertThat(holdsData).isTrue();
+
+    historyId = 8;
+    assertThat(listFiles(settings)).isEmpty();
+    assertThat(faults).singleElement().asString().contains("holds data of history=7");
+
+    historyId = 7;
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  void startsWithoutItsOnlyDiskAndDoesNotRecreateIt() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Files.write(root.resolve("a").resolve(DataDirectory.IDENTITY_FILE_NAME), new byte[99]);
+    listFiles(settings);
+    assertThat(faults).singleElement().asString().startsWith(root.resolve("a").toString());
+
+    Files.move(root.resolve("a"), root.resolve("unmounted"));
+    listFiles(settings);
+    assertThat(faults).singleElement().asString().contains("The directory is missing");
+    assertThat(root.resolve("a")).doesNotExist();
+
+    Files.createDirectory(root.resolve("a"));
+    listFiles(settings);
+    assertThat(faults).isEmpty();
+  }
+
+  @Test
+  void opensADirectoryOnceUnderSeveralPaths() throws IOException {
+    listFiles(Map.of());
+    Files.createSymbolicLink(root.resolve("link"), root.resolve("data"));
+    Files.createFile(root.resolve("data/extents/file"));
+
+    assertThat(listFiles(Map.of("directories", "link"))).containsExactly("file");
+    assertThat(faults).isEmpty();
+    assertThat(listFiles(Map.of())).containsExactly("file");
   }
 }

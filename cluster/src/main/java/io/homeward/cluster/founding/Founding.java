@@ -43,6 +43,8 @@ public final class Founding {
   /** The history that this process has begun to found. */
   private long startedHistoryId = HistoryGuard.NO_HISTORY;
 
+  private volatile boolean hasExistingData;
+
   public Founding(
       MapCopy copy, ClusterView view, RpcClient client, RpcServer server, RandomGenerator random) {
     this.copy = copy;
@@ -70,6 +72,11 @@ public final class Founding {
                 .thenCompose(_ -> view.refresh()));
   }
 
+  /** Makes every founding that reaches this node fail, because its disks hold a history's data. */
+  public void recordExistingData() {
+    hasExistingData = true;
+  }
+
   private CompletableFuture<Map<Node, HistoryResponse>> surveyNodes() {
     Map<Node, HistoryResponse> histories = new LinkedHashMap<>();
     return Futures.collectAll(
@@ -95,6 +102,12 @@ public final class Founding {
     for (var entry : histories.entrySet()) {
       HistoryResponse history = entry.getValue();
       if (history.getHistoryId() == HistoryGuard.NO_HISTORY) {
+        if (history.getHasFoundedMap()) {
+          throw new ClusterException(
+              ClusterException.Reason.ALREADY_EXISTS,
+              "The cluster has already been founded: the storage directories of node=%s hold its data. Mount that node's data directory"
+                  .formatted(entry.getKey().getName()));
+        }
         continue;
       }
       boolean isInterrupted =
@@ -150,7 +163,7 @@ public final class Founding {
   private CompletableFuture<HistoryResponse> describeHistory() {
     return completedFuture(
         HistoryResponse.newBuilder()
-            .setHasFoundedMap(copy.isFounded())
+            .setHasFoundedMap(copy.isFounded() || hasExistingData)
             .setHistoryId(copy.getHistoryId())
             .build());
   }

@@ -147,7 +147,8 @@ public final class HealthBoard implements ClusterHealth {
                 node.getCapacityBytes(),
                 node.getFreeBytes(),
                 node.getStoredBytes(),
-                node.getIsIndexFull()));
+                node.getIsIndexFull(),
+                List.of()));
     entries.put(node.getNodeId(), new Entry(health, node.getLedGroupIdsList()));
     if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {
       if (previous.isAlive() && liveness == Liveness.DOWN) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * Stores the {@code ClusterMap} message, which carries the format version, in a {@link
@@ -25,6 +26,7 @@ public final class FileMapStore implements MapStore {
   private final Path file;
   private final ChecksummedFile mapFile;
   private volatile long savedVersion;
+  private volatile LongConsumer historyListener = _ -> {};
 
   public FileMapStore(Path file) {
     this.file = file;
@@ -76,5 +78,11 @@ public final class FileMapStore implements MapStore {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot save the history id to file=" + historyFile, e);
     }
+    historyListener.accept(historyId);
+  }
+
+  /** Has {@code listener} called with a saved history id before the node acts in that history. */
+  public void setHistoryListener(LongConsumer listener) {
+    historyListener = listener;
   }
 }

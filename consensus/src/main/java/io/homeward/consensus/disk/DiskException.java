@@ -1,7 +1,7 @@
 package io.homeward.consensus.disk;
 
-import io.homeward.common.SystemError;
 import com.google.common.base.Throwables;
+import io.homeward.common.SystemError;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;

@@ -17,7 +17,7 @@ final class DiskWarnings {
   private DiskWarnings() {}
 
   static List<String> listWarnings(NodeSurvey survey, ClusterHealth health) {
-    List<String> warnings = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(survey.listStorageFaults());
     survey
         .states()
         .forEach(

@@ -59,6 +59,7 @@ public final class LocalState {
             .setMapVersion(snapshot.getVersion())
             .setCapacityBytes(disk.capacityBytes())
             .setFreeBytes(disk.freeBytes())
+            .addAllStorageFaults(disk.faults())
             .setStoredBytes(disk.storedBytes())
             .setIsReadyForUploads(isReadyForUploads(/* homeSelector= */ ""))
             .setIsReadyForReads(isReadyForReads(/* homeSelector= */ ""));

@@ -15,6 +15,7 @@ import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,20 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
     return snapshot.getNodes(region).stream()
         .flatMap(node -> findState(node.getId()).stream())
         .toList();
+  }
+
+  /** Describes each storage directory that is absent, hangs or returns errors. */
+  public List<String> listStorageFaults() {
+    List<String> faults = new ArrayList<>();
+    states.forEach(
+        (nodeId, state) -> {
+          for (String fault : state.getStorageFaultsList()) {
+            faults.add(
+                "A storage disk of %s has failed: %s"
+                    .formatted(snapshot.getNode(nodeId).getName(), fault));
+          }
+        });
+    return faults;
   }
 
   /** Returns what each replica of a group reported, by node id. */

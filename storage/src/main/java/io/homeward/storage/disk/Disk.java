@@ -1,9 +1,9 @@
 package io.homeward.storage.disk;
 
-import java.util.function.BiConsumer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -36,7 +36,10 @@ public interface Disk {
      */
     CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder);
 
-    /** Truncates the file to {@code size}, closes it and renames it to {@code finalName}. A repetition has no effect. */
+    /**
+     * Truncates the file to {@code size}, closes it and renames it to {@code finalName}. A
+     * repetition has no effect.
+     */
     CompletableFuture<Void> finish(long size, String finalName);
 
     /** Makes durable what an earlier process wrote to the file. */
@@ -53,17 +56,14 @@ public interface Disk {
   /** Returns the free space of the device, which other programs may share. Fails if it is gone. */
   CompletableFuture<Long> getUsableBytes();
 
-  /** Has {@code listener} called with the name of each file whose device is lost, or no longer is. */
+  /**
+   * Has {@code listener} called with the name of each file whose device is lost, or no longer is.
+   */
   default void setLossListener(BiConsumer<String, Boolean> listener) {}
 
   /** Describes each device that is absent, hangs or returns errors. */
   default List<String> listFaults() {
     return List.of();
-  }
-
-  /** Returns whether a device without a fault takes new replicas. */
-  default boolean isWritable() {
-    return true;
   }
 
   /** Fails unless the device can create and sync a file. */

@@ -1,20 +1,21 @@
 package io.homeward.storage.disk;
 
+import io.homeward.common.Scheduler;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.homeward.common.Scheduler;
-import java.util.Set;
+
 /**
  * Decides whether one disk works. A disk has a <em>fault</em> from an operation's timeout or a
  * failed probe until a probe succeeds, and takes no write meanwhile. It is <em>lost</em> once the
- * fault has lasted, and then counts as no copy. Time is counted in checks, so a pause of the process
- * is no timeout.
+ * fault has lasted, and then counts as no copy. Time is counted in checks, so a pause of the
+ * process is no timeout.
  */
 final class DiskHealth {
   /** Operations that start in the order of their submission. */
@@ -44,7 +45,8 @@ final class DiskHealth {
   private final String name;
   private final Scheduler scheduler;
   private final Runnable onLossChanged;
-  private final Map<OperationQueue, LinkedHashSet<Operation>> operationsByQueue = new EnumMap<>(OperationQueue.class);
+  private final Map<OperationQueue, LinkedHashSet<Operation>> operationsByQueue =
+      new EnumMap<>(OperationQueue.class);
   private @Nullable String fault;
   private int faultCheckCount;
   private int operationCount;
@@ -83,7 +85,8 @@ final class DiskHealth {
   /** Returns what to run when the operation ends, even after {@code onTimeout} has run. */
   Runnable startOperation(OperationQueue queue, Runnable onTimeout) {
     var operation = new Operation(onTimeout);
-    Set<Operation> operations = operationsByQueue.computeIfAbsent(queue, _ -> new LinkedHashSet<>());
+    Set<Operation> operations =
+        operationsByQueue.computeIfAbsent(queue, _ -> new LinkedHashSet<>());
     operations.add(operation);
     operationCount++;
     scheduleCheck();
@@ -145,14 +148,18 @@ final class DiskHealth {
     }
     boolean hasTimeout = false;
     for (LinkedHashSet<Operation> operations : operationsByQueue.values()) {
-      hasTimeout |= !operations.isEmpty() && ++operations.getFirst().checkCount > TIMEOUT_CHECK_COUNT;
+      hasTimeout |=
+          !operations.isEmpty() && ++operations.getFirst().checkCount > TIMEOUT_CHECK_COUNT;
     }
     if (hasTimeout && !isHung) {
       isHung = true;
       recordFault(
           "An operation has not completed within %d s"
               .formatted(CHECK_INTERVAL.multipliedBy(TIMEOUT_CHECK_COUNT).toSeconds()));
-      operationsByQueue.values().stream().flatMap(Set::stream).toList().forEach(operation -> operation.onTimeout.run());
+      operationsByQueue.values().stream()
+          .flatMap(Set::stream)
+          .toList()
+          .forEach(operation -> operation.onTimeout.run());
     }
   }
 }

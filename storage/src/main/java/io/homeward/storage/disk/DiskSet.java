@@ -2,8 +2,6 @@ package io.homeward.storage.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import java.io.IOException;
@@ -15,11 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Presents several disks as one directory. A file stays on the disk where it was created. New files
@@ -32,7 +30,12 @@ public final class DiskSet implements Disk {
    *
    * @param disk null if it could not be opened, for the reason {@code absenceCause}
    */
-  public record Member(String name, @Nullable Disk disk, boolean takesReplicas, boolean takesJournal, String absenceCause) {
+  public record Member(
+      String name,
+      @Nullable Disk disk,
+      boolean takesReplicas,
+      boolean takesJournal,
+      String absenceCause) {
     public Member(String name, Disk disk, boolean takesReplicas, boolean takesJournal) {
       this(name, disk, takesReplicas, takesJournal, "");
     }
@@ -124,18 +127,25 @@ public final class DiskSet implements Disk {
   @Override
   public List<String> listFaults() {
     return devices.stream()
-        .flatMap(device -> device.health.findFault().map(fault -> device.member.name() + ": " + fault).stream())
+        .flatMap(
+            device ->
+                device
+                    .health
+                    .findFault()
+                    .map(fault -> device.member.name() + ": " + fault)
+                    .stream())
         .toList();
   }
 
-  @Override
-  public boolean isWritable() {
-    return devices.stream().anyMatch(device -> device.member.takesReplicas() && !device.health.hasFault());
+  private boolean isWritable() {
+    return devices.stream()
+        .anyMatch(device -> device.member.takesReplicas() && !device.health.hasFault());
   }
 
   @Override
   public CompletableFuture<Void> probeDevice() {
-    return Futures.collectAll(devices.stream().map(device -> device.disk.probeDevice()).toList()).thenApply(_ -> null);
+    return Futures.collectAll(devices.stream().map(device -> device.disk.probeDevice()).toList())
+        .thenApply(_ -> null);
   }
 
   /** Also finds the disks that have failed or recovered. */
@@ -233,7 +243,8 @@ public final class DiskSet implements Disk {
   @Override
   public CompletableFuture<Void> delete(String name) {
     Device device = findDevice(name);
-    return device.runDeletion(() -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
+    return device.runDeletion(
+        () -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
   }
 
   private CompletableFuture<Void> failLater(String message) {
@@ -298,7 +309,10 @@ public final class DiskSet implements Disk {
 
     @Override
     public CompletableFuture<Void> delete() {
-      return getTarget().device().runDeletion(() -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
+      return getTarget()
+          .device()
+          .runDeletion(
+              () -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
     }
   }
 }

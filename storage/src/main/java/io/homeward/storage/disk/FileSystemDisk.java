@@ -1,14 +1,14 @@
 package io.homeward.storage.disk;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.homeward.common.SystemError;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.Scheduler;
+import io.homeward.common.SystemError;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +19,6 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +29,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -49,8 +47,10 @@ public final class FileSystemDisk implements Disk {
   private static final int READER_THREAD_COUNT = 8;
   private static final String PROBE_FILE_NAME = "direct-io-probe";
   private static final OpenOption DIRECT = findDirectOption();
-  private static final List<SystemError> SPACE_ERRORS = List.of(SystemError.ENOSPC, SystemError.EDQUOT);
-  private static final List<SystemError> RESOURCE_ERRORS = List.of(SystemError.EMFILE, SystemError.ENFILE, SystemError.ENOMEM);
+  private static final List<SystemError> SPACE_ERRORS =
+      List.of(SystemError.ENOSPC, SystemError.EDQUOT);
+  private static final List<SystemError> RESOURCE_ERRORS =
+      List.of(SystemError.EMFILE, SystemError.ENFILE, SystemError.ENOMEM);
 
   private final Path directory;
   private final Scheduler scheduler;
@@ -147,7 +147,9 @@ public final class FileSystemDisk implements Disk {
     return submit(
         writeExecutor,
         () -> {
-          try (FileChannel channel = FileChannel.open(directory.resolve(PROBE_FILE_NAME), CREATE, WRITE, DSYNC, DELETE_ON_CLOSE)) {
+          try (FileChannel channel =
+              FileChannel.open(
+                  directory.resolve(PROBE_FILE_NAME), CREATE, WRITE, DSYNC, DELETE_ON_CLOSE)) {
             channel.write(ByteBuffer.allocate(1));
           }
           return null;

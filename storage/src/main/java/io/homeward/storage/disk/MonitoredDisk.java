@@ -1,25 +1,25 @@
 package io.homeward.storage.disk;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.function.Function;
+import com.google.common.base.Suppliers;
 import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.storage.disk.DiskHealth.OperationQueue;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import io.homeward.common.Scheduler;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import io.homeward.storage.disk.DiskHealth.OperationQueue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reports a disk's operations to its {@link DiskHealth}, and fails them while the disk hangs, so that
- * their callers release buffers and permits. An operation that has timed out may still take effect,
- * but its encoder or decoder no longer runs.
+ * Reports a disk's operations to its {@link DiskHealth}, and fails them while the disk hangs, so
+ * that their callers release buffers and permits. An operation that has timed out may still take
+ * effect, but its encoder or decoder no longer runs.
  */
 final class MonitoredDisk implements Disk {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(10);
@@ -90,7 +90,8 @@ final class MonitoredDisk implements Disk {
             (_, failure) -> {
               if (failure != null) {
                 findDeviceError(failure).ifPresent(health::recordLoss);
-              } else if (!isProbing && (health.hasFault() || scheduler.getNanoTime() - probeDueNanos >= 0)) {
+              } else if (!isProbing
+                  && (health.hasFault() || scheduler.getNanoTime() - probeDueNanos >= 0)) {
                 probeDevice();
               }
             });
@@ -120,11 +121,21 @@ final class MonitoredDisk implements Disk {
 
   @Override
   public <T> CompletableFuture<T> read(
-      String name, long position, int length, boolean usesPageCache, Function<ByteBuffer, T> decoder) {
+      String name,
+      long position,
+      int length,
+      boolean usesPageCache,
+      Function<ByteBuffer, T> decoder) {
     return submit(
         OperationQueue.READ,
         call ->
-            getTarget().read(name, position, length, usesPageCache, bytes -> call.runDecoder(decoder, bytes)));
+            getTarget()
+                .read(
+                    name,
+                    position,
+                    length,
+                    usesPageCache,
+                    bytes -> call.runDecoder(decoder, bytes)));
   }
 
   @Override
@@ -142,7 +153,8 @@ final class MonitoredDisk implements Disk {
     Supplier<FileWriter> writer = Suppliers.memoize(() -> getTarget().openWriter(name, mode));
     return new FileWriter() {
       @Override
-      public CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder) {
+      public CompletableFuture<Void> write(
+          long position, int length, Consumer<ByteBuffer> encoder) {
         if (health.hasFault()) {
           // An open file accepts writes even after its directory is gone.
           return refuseOperation();
@@ -169,7 +181,8 @@ final class MonitoredDisk implements Disk {
     };
   }
 
-  private <T> CompletableFuture<T> submit(OperationQueue queue, Function<Call<T>, CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> submit(
+      OperationQueue queue, Function<Call<T>, CompletableFuture<T>> operation) {
     if (!health.isResponsive()) {
       return refuseOperation();
     }

@@ -151,7 +151,7 @@ final class DirectoryLoader {
     FileWriter file = disk.openWriter(name, WriteMode.SYNCED);
     return file.sync()
         .thenCompose(_ -> disk.getFileSize(name))
-        .thenCompose(size -> ReplicaTail.readTail(disk, id, Math.ceilDiv(size, BLOCK_SIZE)))
+        .thenCompose(size -> ReplicaTail.readTail(disk, id, size / BLOCK_SIZE))
         .thenCompose(
             tail ->
                 tail.fillGaps(file, journal.listEntries(id, 0))
@@ -185,7 +185,6 @@ final class DirectoryLoader {
     StoredReplica replica = replicas.computeIfAbsent(id, StoredReplica::new);
     replayFlushes.add(
         journal.saveUnappliedEntries(replica, Math.max(replica.sealedLength, writer.getLength())));
-    System.out.println("DBG " + id + tail.getEndOffset() + tail.findGapOffset() + writer.getLength());
     if (replica.sealedLength > 0 && replica.sealedLength >= writer.getLength()) {
       writer.discard();
       return;

@@ -2,7 +2,6 @@ package io.homeward.storage.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.homeward.storage.disk.DiskUnavailableException;
 import io.homeward.common.ConcurrencyLimiter;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -16,12 +15,12 @@ import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
 import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.DiskUnavailableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,7 +158,6 @@ final class ReplicaReadService {
     if (!replica.isCorrupt) {
       replica.isCorrupt = true;
       corruptionCounter.increment();
-      System.out.println("DBG " + replica.toInfo().getLength() + " " + (replica.writer == null) + cause);
       LOG.error("Corrupt replica={}: {}", replica.id, cause.toString());
     }
     return ReadStatus.READ_STATUS_CORRUPT;

@@ -128,7 +128,8 @@ final class ReplicaStore {
       storedBytes += replica.getLength();
     }
     return new DiskUsage(
-        space.getUploadCapacityBytes(), Math.max(0, space.getFreeBytes()), storedBytes);
+            space.getUploadCapacityBytes(), Math.max(0, space.getFreeBytes()), storedBytes)
+        .withFaults(disk.listFaults());
   }
 
   /** Takes ownership of {@code data}. */

@@ -1,12 +1,11 @@
 package io.homeward.storage.node;
 
-import java.util.function.Consumer;
-import java.io.IOException;
 import com.google.common.collect.Comparators;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Verifies every sealed replica, again and again, at a limited rate. The pause between passes grows
@@ -50,14 +50,22 @@ final class Scrubber {
     isStopped = true;
   }
 
-  /** Checks every block of {@code replica} without a rate limit. Fails if it can tell neither that the replica is intact nor that it needs repair. */
+  /**
+   * Checks every block of {@code replica} without a rate limit. Fails if it can tell neither that
+   * the replica is intact nor that it needs repair.
+   */
   CompletableFuture<Void> verifyReplica(StoredReplica replica) {
     var done = new CompletableFuture<Void>();
-    verifyFrom(replica, 0, /* isPaced= */ false, isIntact -> {
+    verifyFrom(
+        replica,
+        0,
+        /* isPaced= */ false,
+        isIntact -> {
           if (isIntact || replica.needsRepair() || !isPresent(replica)) {
             done.complete(null);
           } else {
-            done.completeExceptionally(new IOException("The disk of replica=%s is unavailable".formatted(replica.id)));
+            done.completeExceptionally(
+                new IOException("The disk of replica=%s is unavailable".formatted(replica.id)));
           }
         });
     return done;
@@ -92,7 +100,8 @@ final class Scrubber {
     return replica.equals(store.findReplica(replica.id));
   }
 
-  private void verifyFrom(StoredReplica replica, long offset, boolean isPaced, Consumer<Boolean> onDone) {
+  private void verifyFrom(
+      StoredReplica replica, long offset, boolean isPaced, Consumer<Boolean> onDone) {
     long length = Math.min(CHUNK_BYTES, replica.getLength() - offset);
     if (length <= 0 || isStopped || !isPresent(replica)) {
       onDone.accept(true);

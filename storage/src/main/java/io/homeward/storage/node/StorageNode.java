@@ -132,6 +132,14 @@ public final class StorageNode implements AutoCloseable {
             replicaScheduler);
   }
 
+  /** Returns whether a file with this name may hold acknowledged bytes. */
+  public static boolean isDataFile(String name) {
+    return switch (FileName.parse(name)) {
+      case FileName.Format _, FileName.Free _, FileName.Cache _, FileName.Unknown _ -> false;
+      default -> true;
+    };
+  }
+
   /** Any thread may call it. */
   public DiskUsage getDiskUsage() {
     return diskUsage;
@@ -242,6 +250,9 @@ public final class StorageNode implements AutoCloseable {
         .register(meters);
     Gauge.builder("homeward.storage.capacity.bytes", () -> diskUsage.capacityBytes())
         .description("Disk space that replicas may use")
+        .register(meters);
+    Gauge.builder("homeward.storage.failed.disks", () -> diskUsage.faults().size())
+        .description("Storage directories that are absent, hang or return errors")
         .register(meters);
     Gauge.builder("homeward.storage.replicas", store::getReplicaCount)
         .description("Extent replicas on this node")

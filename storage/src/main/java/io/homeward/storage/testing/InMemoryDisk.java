@@ -304,15 +304,17 @@ public final class InMemoryDisk implements Disk {
     var result = new CompletableFuture<T>();
     scheduler.schedule(
         LATENCY.plusNanos(random.nextLong(LATENCY.toNanos() / 2 + 1)),
-        () -> resumed.thenRun(() -> {
-          if (hasPower) {
-            try {
-              result.complete(operation.call());
-            } catch (Exception e) {
-              result.completeExceptionally(e);
-            }
-          }
-        }));
+        () ->
+            resumed.thenRun(
+                () -> {
+                  if (hasPower) {
+                    try {
+                      result.complete(operation.call());
+                    } catch (Exception e) {
+                      result.completeExceptionally(e);
+                    }
+                  }
+                }));
     return result;
   }
 }

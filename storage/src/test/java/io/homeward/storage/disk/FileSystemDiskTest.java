@@ -3,7 +3,6 @@ package io.homeward.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -13,12 +12,10 @@ import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,10 +29,14 @@ class FileSystemDiskTest {
   @Test
   void neverWritesOnTheSchedulersThread() {
     Scheduler scheduler = loops.getScheduler(0);
-    Disk.FileWriter writer = new FileSystemDisk(directory, scheduler).openWriter("journal", Disk.WriteMode.SYNCED_URGENT);
+    Disk.FileWriter writer =
+        new FileSystemDisk(directory, scheduler)
+            .openWriter("journal", Disk.WriteMode.SYNCED_URGENT);
     var isInline = new AtomicBoolean(true);
 
-    Futures.startOn(scheduler, () -> writer.write(0, 4096, _ -> isInline.set(scheduler.isCurrentThread()))).join();
+    Futures.startOn(
+            scheduler, () -> writer.write(0, 4096, _ -> isInline.set(scheduler.isCurrentThread())))
+        .join();
 
     assertThat(isInline).isFalse();
   }

@@ -389,7 +389,9 @@ class MultipleDisksTest {
 
   private List<Long> listCorruptIds() {
     var request = ListReplicasRequest.newBuilder().setOnlyCorrupt(true).build();
-    return store.listReplicas(request).getReplicasList().stream().map(replica -> replica.getKey().getReplicaId()).toList();
+    return store.listReplicas(request).getReplicasList().stream()
+        .map(replica -> replica.getKey().getReplicaId())
+        .toList();
   }
 
   /** Seals replicas 0 and 1 on different disks, and returns the disk of the first. */
@@ -454,9 +456,13 @@ class MultipleDisksTest {
   void boundsAndReleasesTheBuffersOfAHungDisk(boolean deletesReplicas) {
     disks.forEach(InMemoryDisk::suspendOperations);
     List<ByteBuf> buffers = new ArrayList<>();
-    for (int id = 0; id < 600; id++) {
-      buffers.add(Unpooled.wrappedBuffer(content, 0, 1 << 20));
-      store.append(AppendRequest.newBuilder().setExtentId(1).setReplicaId(id).build(), buffers.getLast());
+    for (int id = 0; id < 20; id++) {
+      for (long offset = 0; offset < 30 << 20; offset += 1 << 20) {
+        buffers.add(Unpooled.wrappedBuffer(content, 0, 1 << 20));
+        store.append(
+            AppendRequest.newBuilder().setExtentId(1).setReplicaId(id).setOffset(offset).build(),
+            buffers.getLast());
+      }
       if (deletesReplicas) {
         store.deleteReplica(new ReplicaId(1, id));
       }
