@@ -1,0 +1,19 @@
+# A hung disk was never repaired
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** The node stayed `ALIVE` without a warning, and its replicas counted as copies.
+
+**Cause.** Disk operations had no timeout, and kept read permits that all disks share. Short journal
+writes ran on the thread that owns the replicas, which a hung disk would block.
+
+**Fix.** `DiskHealth` declares a fault when one operation has been the oldest of its queue for 10 s,
+so a long queue alone is none. Waiting and new operations then fail. After 20 s more the replicas
+are reported for repair, until a probe succeeds. All writes run on the disk's own threads.
+
+**Test.** `MultipleDisksTest.reportsTheReplicasOfAHungDiskUntilItRecovers`, `DiskHealthTest`, and
+`FileSystemDiskTest.neverWritesOnTheSchedulersThread`, which replaces the test of inline writes.
+
+**Cost.** Two more thread wake-ups per journal write on a fast device; not measured. To gateways, a
+node without any working disk looks full, so a region left with fewer than three working nodes
+refuses uploads instead of sending them to another region.
