@@ -14,6 +14,6 @@ are reported for repair, until a probe succeeds. All writes run on the disk's ow
 **Test.** `MultipleDisksTest.reportsTheReplicasOfAHungDiskUntilItRecovers`, `DiskHealthTest`, and
 `FileSystemDiskTest.neverWritesOnTheSchedulersThread`, which replaces the test of inline writes.
 
-**Cost.** Two more thread wake-ups per journal write on a fast device; not measured. To gateways, a
-node without any working disk looks full, so a region left with fewer than three working nodes
-refuses uploads instead of sending them to another region.
+**Cost.** Two more thread wake-ups per journal write on a fast device; not measured.
+From feature version 3 on, heartbeats say that a node has no working data disk, so that a region with
+fewer than three others sends its uploads to the next one (`FailedStorageTest`).

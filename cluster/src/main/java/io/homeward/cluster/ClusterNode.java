@@ -246,6 +246,8 @@ public final class ClusterNode implements AutoCloseable {
         .setBootId(bootId)
         .setCapacityBytes(disk.capacityBytes())
         .setIsIndexFull(disk.isIndexFull())
+        .setIsStorageFailed(
+            disk.isStorageFailed() && getView().getSnapshot().featureVersion() >= FeatureVersion.V3)
         .setFreeBytes(disk.freeBytes())
         .setStoredBytes(disk.storedBytes())
         .addAllLedGroupIds(groups.getLedGroupIds());

@@ -148,6 +148,7 @@ public final class HealthBoard implements ClusterHealth {
                 node.getFreeBytes(),
                 node.getStoredBytes(),
                 node.getIsIndexFull(),
+                node.getIsStorageFailed(),
                 List.of()));
     entries.put(node.getNodeId(), new Entry(health, node.getLedGroupIdsList()));
     if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {

@@ -41,6 +41,7 @@ final class PartialReports {
   private static boolean isHealthy(NodeReport node) {
     return node.getBootId() != 0
         && node.getSilentRoundCount() <= MAX_HEALTHY_SILENT_ROUND_COUNT
-        && !node.getIsIndexFull();
+        && !node.getIsIndexFull()
+        && !node.getIsStorageFailed();
   }
 }

@@ -102,7 +102,7 @@ public final class RegionStatus {
       if (isActive && isLive && node.getState() == NodeState.NODE_STATE_ACTIVE) {
         NodeStatus status = getNode(node.getId());
         status.markLive(node, health.disk(), nowNanos);
-        if (node.getRolesList().contains(Role.ROLE_STORAGE)) {
+        if (node.getRolesList().contains(Role.ROLE_STORAGE) && !health.disk().isStorageFailed()) {
           storageNodes.add(status);
         }
         if (node.getRolesList().contains(Role.ROLE_GATEWAY)) {

@@ -66,6 +66,11 @@ public interface Disk {
     return List.of();
   }
 
+  /** Returns whether a device without a fault takes new replicas. */
+  default boolean isWritable() {
+    return true;
+  }
+
   /** Fails unless the device can create and sync a file. */
   CompletableFuture<Void> probeDevice();
 

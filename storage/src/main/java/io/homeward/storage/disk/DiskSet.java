@@ -137,7 +137,8 @@ public final class DiskSet implements Disk {
         .toList();
   }
 
-  private boolean isWritable() {
+  @Override
+  public boolean isWritable() {
     return devices.stream()
         .anyMatch(device -> device.member.takesReplicas() && !device.health.hasFault());
   }

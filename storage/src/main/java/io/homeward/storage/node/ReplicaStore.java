@@ -129,7 +129,7 @@ final class ReplicaStore {
     }
     return new DiskUsage(
             space.getUploadCapacityBytes(), Math.max(0, space.getFreeBytes()), storedBytes)
-        .withFaults(disk.listFaults());
+        .withFaults(!disk.isWritable(), disk.listFaults());
   }
 
   /** Takes ownership of {@code data}. */
