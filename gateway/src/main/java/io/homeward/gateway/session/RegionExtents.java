@@ -45,6 +45,12 @@ public final class RegionExtents {
   /** Open extents cannot drain, so each may take only this fraction of a disk. */
   private static final int MIN_EXTENTS_PER_DISK = 32;
 
+  /**
+   * While a registration is unanswered for this long, no extent expires: home could neither log its
+   * seal nor replace the standby extent that the next chunk would take.
+   */
+  private static final long LATE_REGISTRATION_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final GatewaySettings settings;
   private final Session session;
   private final RegionStatus region;
@@ -195,7 +201,9 @@ public final class RegionExtents {
    * Seals the extents that are old or idle, reports the others, and tops up the standby extents.
    */
   public void maintainExtents(long nowNanos) {
-    closeMatching(extent -> extent.isExpired(settings, nowNanos));
+    if (session.getRegistrationWaitNanos(nowNanos) < LATE_REGISTRATION_NANOS) {
+      closeMatching(extent -> extent.isExpired(settings, nowNanos));
+    }
     if (!region.getName().equals(session.getHomeRegion())) {
       session.reportOpenExtents(
           extentsByKind.values().stream()
