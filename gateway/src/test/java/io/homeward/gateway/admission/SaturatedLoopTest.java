@@ -8,6 +8,7 @@ import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -47,6 +48,18 @@ class SaturatedLoopTest {
     offerLoad(2000, 1);
     offerLoad(2000, 5);
     assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "requests without an answer")
+  void answersEveryRequestWithinFiveSecondsOfSpike() {
+    offerLoad(45_000, 15);
+    int answeredCount = admittedCount + refusals.size();
+
+    offerLoad(0, 5);
+    answeredCount += admittedCount + refusals.size();
+
+    assertThat(45_000 * 15 - answeredCount).as("requests without an answer").isZero();
   }
 
   /** Forgets the results so far. */
