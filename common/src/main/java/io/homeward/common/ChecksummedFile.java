@@ -56,15 +56,19 @@ public final class ChecksummedFile {
     if (save == null) {
       return;
     }
-    byte[] content = save.getContent().get();
-    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
-    bytes.putInt(computeChecksum(ByteBuffer.wrap(content))).put(content);
     try {
-      PrivateFiles.write(file, bytes.array());
+      saveContent(save.getContent().get());
       save.onSaved().run();
     } catch (IOException e) {
       LOG.warn("Cannot save file={}", file, e);
     }
+  }
+
+  /** Blocks until {@code content} is durable. */
+  public void saveContent(byte[] content) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
+    bytes.putInt(computeChecksum(ByteBuffer.wrap(content))).put(content);
+    PrivateFiles.write(file, bytes.array());
   }
 
   private static int computeChecksum(ByteBuffer bytes) {

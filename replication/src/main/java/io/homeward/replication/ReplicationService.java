@@ -7,6 +7,8 @@ import io.homeward.extents.ExtentMethods;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.TaskHintResponse;
 import io.homeward.replication.inventory.InventoryReconciler;
+import io.homeward.replication.placement.PlacementRecords;
+import io.homeward.replication.placement.PlacementStore;
 import io.homeward.replication.worker.RelocationWorker;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
@@ -25,6 +27,7 @@ public final class ReplicationService implements AutoCloseable {
 
   private final RpcServer server;
   private final Scheduler scheduler;
+  private final PlacementRecords placements;
   private final RelocationWorker worker;
   private final InventoryReconciler inventory;
   private volatile Cancellable ticker = () -> {};
@@ -35,13 +38,15 @@ public final class ReplicationService implements AutoCloseable {
       RpcClient rpc,
       ShardRouter router,
       ExtentCopier copier,
+      PlacementStore placementStore,
       ClusterView view,
       RandomGenerator random,
       MeterRegistry registry) {
     this.server = server;
     scheduler = rpc.getScheduler();
-    worker = new RelocationWorker(nodeId, scheduler, router, copier, registry);
-    inventory = new InventoryReconciler(nodeId, rpc, router, view, random, registry);
+    placements = new PlacementRecords(nodeId, placementStore, rpc, router, view);
+    worker = new RelocationWorker(nodeId, scheduler, router, copier, placements, registry);
+    inventory = new InventoryReconciler(nodeId, rpc, router, placements, view, random, registry);
   }
 
   /** Call it once this node's storage role serves requests. */
@@ -53,6 +58,7 @@ public final class ReplicationService implements AutoCloseable {
           worker.handleHint(hint);
           return CompletableFuture.completedFuture(TaskHintResponse.getDefaultInstance());
         });
+    placements.registerHandler(server);
     scheduler.execute(inventory::tick);
     ticker =
         scheduler.scheduleRepeatedly(
@@ -60,6 +66,7 @@ public final class ReplicationService implements AutoCloseable {
             () -> {
               worker.renewLeases();
               inventory.tick();
+              placements.deleteObsoleteRecords();
             });
   }
 

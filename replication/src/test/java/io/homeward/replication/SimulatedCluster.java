@@ -24,6 +24,8 @@ import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.replication.placement.PlacementStore;
+import io.homeward.replication.testing.InMemoryPlacementStore;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
@@ -93,6 +95,7 @@ final class SimulatedCluster {
   boolean isFencingPossible = true;
 
   private final Map<Integer, SimulatedShard> shards = new TreeMap<>();
+  private final Map<Integer, PlacementStore> placementStores = new TreeMap<>();
   private final Map<Integer, NodeProcess> processes = new TreeMap<>();
   private Predicate<SimulatedNetwork.Message> dropFilter = _ -> false;
 
@@ -211,7 +214,15 @@ final class SimulatedCluster {
                 StorageSettings.DEFAULTS.withCapacityBytes(capacityBytes),
                 meters));
     new ReplicationService(
-            nodeId, rpc, rpc, createRouter(rpc), process.storage.getCopier(), view, random, meters)
+            nodeId,
+            rpc,
+            rpc,
+            createRouter(rpc),
+            process.storage.getCopier(),
+            getPlacementStore(nodeId),
+            view,
+            random,
+            meters)
         .start();
   }
 
@@ -240,6 +251,17 @@ final class SimulatedCluster {
 
   void setDropFilter(Predicate<SimulatedNetwork.Message> dropFilter) {
     this.dropFilter = dropFilter;
+  }
+
+  PlacementStore getPlacementStore(int nodeId) {
+    return placementStores.computeIfAbsent(nodeId, _ -> new InMemoryPlacementStore());
+  }
+
+  /** Returns a task that resumes every shard without the commits that follow this call. */
+  Runnable prepareRollback() {
+    List<Runnable> rollbacks =
+        shards.values().stream().map(SimulatedShard::prepareRollback).toList();
+    return () -> rollbacks.forEach(Runnable::run);
   }
 
   void replaceLeaders() {

@@ -31,7 +31,7 @@ final class SimulatedShard implements ShardHandle {
   private final int shardId;
   private final LeaderEnvironment environment;
   private final Scheduler scheduler;
-  private final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+  private InMemoryKeyValueStore store = new InMemoryKeyValueStore();
   private final ExtentCatalog catalog;
   private final Set<ByteBuffer> cachedKeys = new HashSet<>();
   private CatalogLeader leader;
@@ -49,6 +49,23 @@ final class SimulatedShard implements ShardHandle {
   void replaceLeader() {
     leader.close();
     scheduler.schedule(LOG_DELAY, () -> leader = new CatalogLeader(shardId, this, environment));
+  }
+
+  /** Returns a task that resumes the shard from its present rows. */
+  Runnable prepareRollback() {
+    var backup = new InMemoryKeyValueStore();
+    KeyValueBatch batch = backup.createBatch();
+    try (var cursor = store.openCursor(new byte[] {0}, new byte[] {-1})) {
+      for (; cursor.isValid(); cursor.next()) {
+        batch.put(cursor.getKey(), cursor.getValue());
+      }
+    }
+    catalog.skipIds(batch, new EntryContext(1, 1, 0, 0), /* seed= */ 0);
+    backup.write(batch);
+    return () -> {
+      scheduler.schedule(LOG_DELAY, () -> store = backup);
+      replaceLeader();
+    };
   }
 
   CompletableFuture<CatalogResponse> handle(CatalogRequest request) {

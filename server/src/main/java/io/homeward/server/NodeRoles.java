@@ -17,6 +17,7 @@ import io.homeward.index.host.ReadLoops;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.operations.console.UploadSurvey;
 import io.homeward.replication.ReplicationService;
+import io.homeward.replication.placement.FilePlacementStore;
 import io.homeward.s3.S3Server;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
@@ -24,6 +25,8 @@ import io.homeward.storage.disk.Disk;
 import io.homeward.storage.node.StorageNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -66,12 +69,22 @@ final class NodeRoles {
             loop.rpc(),
             loop.router(),
             storage.getCopier(),
+            new FilePlacementStore(this::findPlacementDirectory),
             view,
             loop.random(),
             services.meters());
     replication.start();
     shutdown.add("replication", replication);
     return storage::getDiskUsage;
+  }
+
+  /** Prefers a mounted data disk, which a rollback of the index's disk does not affect. */
+  private Path findPlacementDirectory() {
+    return config.storage().directories().stream()
+        .filter(path -> Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME)))
+        .findFirst()
+        .orElse(config.dataDirectory())
+        .resolve(FilePlacementStore.DIRECTORY_NAME);
   }
 
   void startIndex() {

@@ -29,6 +29,7 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.replication.ReplicationAdmin;
 import io.homeward.replication.ReplicationService;
+import io.homeward.replication.testing.InMemoryPlacementStore;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.node.StorageNode;
@@ -177,7 +178,15 @@ final class SimulatedNode {
       startIndex(rpc, member, router, storage);
     }
     new ReplicationService(
-            self.getId(), rpc, rpc, router, storage.getCopier(), view, cluster.random, METERS)
+            self.getId(),
+            rpc,
+            rpc,
+            router,
+            storage.getCopier(),
+            new InMemoryPlacementStore(),
+            view,
+            cluster.random,
+            METERS)
         .start();
     var services = member.startServices(router.getShardControl(), storage::getDiskUsage);
     var catalog = new ExtentCatalogClient(router, view, cluster.random);

@@ -2,6 +2,7 @@ package io.homeward.extents.catalog;
 
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.extents.ExtentIds;
 import io.homeward.extents.catalog.CatalogKeys.Table;
 import io.homeward.protocol.extents.CatalogHeader;
 
@@ -15,7 +16,6 @@ final class CatalogIds {
   // of an extent number last for about 15,000 resumes.
   private static final long MIN_EXTENT_SKIP = 1L << 30;
   private static final long MAX_EXTENT_SKIP = 1L << 35;
-  private static final long MIN_REPLICA_SKIP = 1L << 40;
   private static final long MAX_REPLICA_SKIP = 1L << 49;
 
   private final KeyValueBatch batch;
@@ -55,7 +55,7 @@ final class CatalogIds {
                 nextExtentNumber + MIN_EXTENT_SKIP + Math.floorMod(seed, MAX_EXTENT_SKIP))
             .setNextNumber(
                 getNextNumber(header)
-                    + MIN_REPLICA_SKIP
+                    + ExtentIds.MIN_REPLICA_SKIP
                     + Math.floorMod(Long.reverse(seed), MAX_REPLICA_SKIP)));
   }
 

@@ -6,8 +6,10 @@ import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.GrantLease;
 import io.homeward.protocol.extents.LeaseRef;
+import io.homeward.protocol.extents.RestorePlacement;
 import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
@@ -21,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * The commands that change where an extent is stored. None of them changes which bytes are live.
+ * The commands that change where an extent is stored. Only a restore changes which bytes are live.
  */
 final class RelocationCommands {
   private final CatalogTransaction transaction;
@@ -156,6 +158,44 @@ final class RelocationCommands {
               : target);
     }
     return placement.build();
+  }
+
+  /** Repeats a lost swap. The ranges that its placement omits were released by lost commits. */
+  void restorePlacement(RestorePlacement restore) {
+    ExtentLocation location = restore.getRecord().getLocation();
+    List<ByteRange> ranges =
+        restore.getRecord().getRangesCount() > 0
+            ? restore.getRecord().getRangesList()
+            : location.getPlacement().getPacking().getRangesList();
+    updateIf(
+        location.getExtentId(),
+        row -> row.getSealed() && row.getLocation().getEpoch() == restore.getEpoch(),
+        row -> {
+          long epoch = Math.max(restore.getEpoch(), location.getEpoch()) + 1;
+          row.setLocation(location.toBuilder().setEpoch(epoch))
+              .clearLease()
+              .clearDisplacedLease()
+              .clearLost()
+              .clearUnreadable()
+              .clearEvictedReplicaIds()
+              .clearDamagedReplicaIds()
+              .addAllDamagedReplicaIds(restore.getDamagedReplicaIdsList());
+          row.setNeedsCoding(transaction.needsCoding(row));
+          if (!ranges.isEmpty()) {
+            releaseOmittedRanges(row, ranges);
+          }
+        });
+  }
+
+  private void releaseOmittedRanges(ExtentRow.Builder row, List<ByteRange> storedRanges) {
+    var released = new ReleasedSet(transaction, row);
+    long offset = 0;
+    for (ByteRange stored : storedRanges) {
+      released.add(offset, stored.getOffset(), transaction.getNowMillis());
+      offset = Placements.getEndOffset(stored);
+    }
+    long endOffset = row.getLostOffset() > 0 ? row.getLostOffset() : row.getLength();
+    released.add(offset, endOffset, transaction.getNowMillis());
   }
 
   /** A damaged replica stays in the placement until its replacement is swapped in. */

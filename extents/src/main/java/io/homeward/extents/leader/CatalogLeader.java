@@ -42,6 +42,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final RedundancyChecker redundancy;
   private final OpenExtentReports reports;
   private final StreamCoordinator streams;
+  private final PlacementRestorer restorer;
   private final ReplicaDeleter deleter;
   private final SpreadScanner spreadScanner;
   private final Cancellable ticker;
@@ -68,6 +69,7 @@ public final class CatalogLeader implements AutoCloseable {
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
     streams = new StreamCoordinator(log, tasks, reports);
     redundancy = new RedundancyChecker(environment, log, tasks);
+    restorer = new PlacementRestorer(environment, log);
     deleter = new ReplicaDeleter(environment, log);
     spreadScanner = new SpreadScanner(environment, log, tasks, homeRegion);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
@@ -103,6 +105,10 @@ public final class CatalogLeader implements AutoCloseable {
       case REPORT_OPEN_EXTENTS -> streams.handleReports(request.getReportOpenExtents());
       case ADVANCE_STREAM -> streams.advanceStream(request.getAdvanceStream());
       case COMPLETE_TASK -> completeTask(request.getCompleteTask());
+      case OFFER_PLACEMENT ->
+          restorer
+              .handleOffer(request.getOfferPlacement())
+              .thenApply(CatalogLeader::createResponse);
       case ABANDON_TASK -> abandonTask(request.getAbandonTask());
       case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
       case LIST_REFERENCES ->

@@ -1,5 +1,8 @@
 package io.homeward.extents.leader;
 
+import io.homeward.extents.ExtentIds;
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.RetiredReplica;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.storage.StorageClient;
@@ -32,7 +35,29 @@ final class ReplicaDeleter {
     this.environment = environment;
     this.nodes = new NodeStates(environment.view(), environment.health());
     this.storage = new StorageClient(environment.rpc());
-    log.addListener(response -> response.getRetiredReplicasList().forEach(this::add));
+    log.addListener(
+        response ->
+            response.getRetiredReplicasList().stream()
+                .filter(
+                    replica ->
+                        !mayBeLastCopy(
+                            replica.getKey(), response, log.getLocalState().getNextNumber()))
+                .forEach(this::add));
+  }
+
+  /**
+   * The target of a lease from before a resume may have been swapped in by a lost commit. Unless
+   * the extent has been copied since, the inventory decides about it.
+   */
+  private static boolean mayBeLastCopy(ReplicaKey key, CatalogResponse response, long nextNumber) {
+    return ExtentIds.predatesResume(key.getReplicaId(), nextNumber)
+        && response.getRowsList().stream()
+            .filter(row -> ExtentRows.getId(row) == key.getExtentId())
+            .anyMatch(
+                row ->
+                    ExtentRows.getPlacement(row).getReplicasList().stream()
+                        .allMatch(
+                            each -> ExtentIds.predatesResume(each.getReplicaId(), nextNumber)));
   }
 
   private void add(RetiredReplica replica) {

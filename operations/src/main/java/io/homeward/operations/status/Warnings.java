@@ -50,7 +50,12 @@ final class Warnings {
     }
     for (GroupStatus group : groups) {
       if (group.state().equals(State.AWAITING_VOTERS.name())) {
-        warnings.add(describeAwaitingGroup(group));
+        warnings.add(
+            group.unavailableVoters().isEmpty()
+                ? describeGroupWithoutLog(group)
+                : describeAwaitingGroup(group));
+      } else if (group.state().equals(State.AWAITING_WITNESS.name())) {
+        warnings.add(describeUnwitnessedGroup(group));
       } else if (group.state().equals(State.AWAITING_CONSENT.name())) {
         warnings.add(describeIncompleteGroup(group));
       } else if (group.leader() == null) {
@@ -106,6 +111,23 @@ final class Warnings {
         Group %d may have lost acknowledged writes: at least three of its voters have an empty or \
         old disk. Restore their disks, or accept the loss with `homeward shard force-resume \
         --accept-data-loss`.\
+        """
+        .formatted(group.id());
+  }
+
+  private static String describeUnwitnessedGroup(GroupStatus group) {
+    return """
+        Group %d resumes by itself once a node outside %s confirms that its disks are current. \
+        To resume without one, run `homeward shard force-resume --accept-data-loss`: acknowledged \
+        writes would be lost only if three or more voters have an old disk.\
+        """
+        .formatted(group.id(), group.region());
+  }
+
+  private static String describeGroupWithoutLog(GroupStatus group) {
+    return """
+        Group %d has not resumed, although all its voters run. If this lasts, none of them has \
+        its log: stop them, mount their data disks, and start them.\
         """
         .formatted(group.id());
   }

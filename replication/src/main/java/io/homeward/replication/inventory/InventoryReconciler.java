@@ -15,12 +15,14 @@ import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.replication.inventory.ReplicaComparison.Findings;
+import io.homeward.replication.placement.PlacementRecords;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.StorageClient;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +67,7 @@ public final class InventoryReconciler {
   private final Scheduler scheduler;
   private final StorageClient storage;
   private final ShardRouter router;
+  private final PlacementRecords placements;
   private final ExtentCatalogClient catalog;
   private final ClusterView view;
   private final RandomGenerator random;
@@ -76,6 +79,7 @@ public final class InventoryReconciler {
       int nodeId,
       RpcClient rpc,
       ShardRouter router,
+      PlacementRecords placements,
       ClusterView view,
       RandomGenerator random,
       MeterRegistry registry) {
@@ -83,6 +87,7 @@ public final class InventoryReconciler {
     this.scheduler = rpc.getScheduler();
     this.storage = new StorageClient(rpc);
     this.router = router;
+    this.placements = placements;
     this.catalog = new ExtentCatalogClient(router, view, random);
     this.view = view;
     this.random = random;
@@ -117,7 +122,8 @@ public final class InventoryReconciler {
         .run(
             findings -> {
               schedule.referenceCount += findings.referenceCount();
-              return applyFindings(findings);
+              return listNeededKeys(findings.unresolvedKeys())
+                  .thenCompose(neededKeys -> applyFindings(findings, neededKeys));
             })
         .whenComplete(
             (_, failure) -> {
@@ -142,8 +148,31 @@ public final class InventoryReconciler {
     schedule.intervalNanos = Math.min(steadyNanos, 2 * schedule.intervalNanos);
   }
 
-  private CompletableFuture<Void> applyFindings(Findings findings) {
-    List<ReplicaKey> retired = findings.retired().stream().map(ReplicaInfo::getKey).toList();
+  /** Returns those of {@code keys} that may restore a lost swap, or whose offer has failed. */
+  private CompletableFuture<Set<ReplicaKey>> listNeededKeys(List<ReplicaKey> keys) {
+    Set<ReplicaKey> neededKeys = new HashSet<>(keys);
+    return Futures.collectAll(
+            keys.stream()
+                .map(
+                    key ->
+                        placements
+                            .offerReplica(key)
+                            .thenAccept(
+                                isNeeded -> {
+                                  if (!isNeeded) {
+                                    neededKeys.remove(key);
+                                  }
+                                }))
+                .toList())
+        .handle((_, _) -> neededKeys);
+  }
+
+  private CompletableFuture<Void> applyFindings(Findings findings, Set<ReplicaKey> neededKeys) {
+    List<ReplicaKey> retired =
+        findings.retired().stream()
+            .map(ReplicaInfo::getKey)
+            .filter(key -> !neededKeys.contains(key))
+            .toList();
     List<ReplicaKey> damaged =
         findings.defective().stream()
             .filter(reference -> !reference.getIsDamaged())

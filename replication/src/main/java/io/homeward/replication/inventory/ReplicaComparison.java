@@ -35,9 +35,14 @@ public final class ReplicaComparison {
    *
    * @param retired on the node, but no row refers to them
    * @param defective required by a row, but absent, short or corrupt
+   * @param unresolvedKeys on the node and in no placement, but from before a resume, which may have
+   *     lost their swap
    */
   public record Findings(
-      int referenceCount, List<ReplicaInfo> retired, List<ReplicaReference> defective) {}
+      int referenceCount,
+      List<ReplicaInfo> retired,
+      List<ReplicaReference> defective,
+      List<ReplicaKey> unresolvedKeys) {}
 
   private static final int PAGE_SIZE = 128;
   private static final Comparator<ReplicaKey> KEY_ORDER =
@@ -128,16 +133,30 @@ public final class ReplicaComparison {
             .filter(replica -> !referencesByKey.containsKey(replica.getKey()))
             .filter(replica -> replica.getKey().getReplicaId() < index.getNextNumber())
             .toList();
+    List<ReplicaKey> unresolvedKeys =
+        disk.getReplicasList().stream()
+            .map(ReplicaInfo::getKey)
+            .filter(key -> isAtOrBefore(key, end))
+            .filter(key -> ExtentIds.predatesResume(key.getReplicaId(), index.getNextNumber()))
+            .filter(
+                key ->
+                    referencesByKey
+                            .getOrDefault(key, ReplicaReference.getDefaultInstance())
+                            .getRequiredLength()
+                        == 0)
+            .toList();
     List<ReplicaReference> suspects =
         listDefective(references, verifiesBlocks ? List.of() : disk.getReplicasList());
     if (suspects.isEmpty()) {
-      return completedFuture(new Findings(references.size(), retired, suspects));
+      return completedFuture(new Findings(references.size(), retired, suspects, unresolvedKeys));
     }
     return storage
         .inspectReplicas(
             nodeId, suspects.stream().map(ReplicaReference::getKey).toList(), verifiesBlocks)
         .thenApply(
-            found -> new Findings(references.size(), retired, listDefective(suspects, found)));
+            found ->
+                new Findings(
+                    references.size(), retired, listDefective(suspects, found), unresolvedKeys));
   }
 
   private static List<ReplicaReference> listDefective(

@@ -3,6 +3,7 @@ package io.homeward.replication.worker;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.TaskHint;
+import io.homeward.replication.placement.PlacementRecords;
 import io.homeward.storage.CopyQueue;
 import io.homeward.storage.ExtentCopier;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -28,13 +29,14 @@ public final class RelocationWorker {
       Scheduler scheduler,
       ShardRouter router,
       ExtentCopier copier,
+      PlacementRecords placements,
       MeterRegistry registry) {
     this.nodeId = nodeId;
     this.scheduler = scheduler;
     this.router = router;
     this.copier = copier;
     this.registry = registry;
-    this.runner = new TaskRunner(scheduler, router, copier, registry);
+    this.runner = new TaskRunner(scheduler, router, copier, placements, registry);
   }
 
   public void handleHint(TaskHint hint) {

@@ -14,6 +14,7 @@ import io.homeward.protocol.extents.RelocationTask;
 import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.replication.placement.PlacementRecords;
 import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
@@ -53,10 +54,17 @@ final class TaskRunner {
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final ExtentCopier copier;
+  private final PlacementRecords placements;
   private final MeterRegistry registry;
   private final Map<LeaseRef, CompletableFuture<?>> copiesByLease = new LinkedHashMap<>();
 
-  TaskRunner(Scheduler scheduler, ShardRouter router, ExtentCopier copier, MeterRegistry registry) {
+  TaskRunner(
+      Scheduler scheduler,
+      ShardRouter router,
+      ExtentCopier copier,
+      PlacementRecords placements,
+      MeterRegistry registry) {
+    this.placements = placements;
     this.scheduler = scheduler;
     this.router = router;
     this.copier = copier;
@@ -87,7 +95,9 @@ final class TaskRunner {
         task.getLease().getKind(),
         getSize(task));
     CompletableFuture<CompleteTask> copy = copy(task, lease);
-    return copy.thenCompose(completion -> complete(completion, MAX_COMPLETION_ATTEMPTS))
+    return copy.thenCompose(
+            completion -> placements.recordOnTargets(task, completion).thenApply(_ -> completion))
+        .thenCompose(completion -> complete(completion, MAX_COMPLETION_ATTEMPTS))
         .exceptionally(failure -> abandon(lease, Futures.unwrap(failure)))
         .thenApply(
             outcome -> {

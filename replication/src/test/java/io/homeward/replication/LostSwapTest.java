@@ -1,0 +1,98 @@
+package io.homeward.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.extents.ExtentIds;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.OpenExtentReport;
+import io.homeward.protocol.extents.ReportOpenExtents;
+import io.homeward.replication.placement.PlacementStore;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A shard resumes without the swap of an extent whose former replicas are deleted. */
+class LostSwapTest {
+  private final SimulatedCluster cluster = new SimulatedCluster();
+  private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
+
+  @ParameterizedTest(name = "length={0}, keepsLease={1}")
+  @CsvSource({"10000,false", "10000,true", "1000000,false", "1000000,true"})
+  void restoresACopyHome(int length, boolean keepsLease) {
+    long extentId = writer.writeOpenExtent(length, 11, 12, 13);
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    writer.sealExtent(extentId, length);
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, true);
+    cluster.runUntil(() -> cluster.getRow(extentId).hasLease() == keepsLease, 10);
+    Runnable rollback = cluster.prepareRollback();
+    assertThat(cluster.isAtHome(extentId)).isFalse();
+    cluster.assertHealthyAfter(10);
+
+    rollback.run();
+
+    cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void restoresAStreamOfWhichOnlyAPrefixIsKnown() {
+    long extentId = writer.writeOpenExtent(2_000_000, 11, 12, 13);
+    int length = 0;
+    while (!cluster.getRow(extentId).getLocation().hasHomePrefix()) {
+      length = writer.appendBytes(extentId, 200_000);
+      assertThat(length).isLessThan(10_000_000);
+      var report =
+          OpenExtentReport.newBuilder()
+              .setExtentId(extentId)
+              .setLength(length)
+              .setBytesPerSecond(400_000);
+      cluster
+          .createRouter(cluster.getRpc(20))
+          .callCatalog(
+              ExtentIds.getShardId(extentId),
+              CatalogRequest.newBuilder()
+                  .setReportOpenExtents(ReportOpenExtents.newBuilder().addExtents(report))
+                  .build());
+      cluster.scheduler.runFor(Duration.ofMillis(500));
+    }
+    writer.sealExtent(extentId, writer.appendBytes(extentId, 10_000_000 - length));
+    Runnable rollback = cluster.prepareRollback();
+    assertThat(cluster.isAtHome(extentId)).isFalse();
+    cluster.assertHealthyAfter(10);
+
+    rollback.run();
+
+    cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void restoresACompactionAndReleasesTheRangesThatItOmitted() {
+    long extentId = writer.writeExtent(1_000_000, 11, 12, 13);
+    cluster.assertHealthyAfter(10);
+    Runnable rollback = cluster.prepareRollback();
+    for (int offset = 0; offset < 1_000_000; offset += 10_000) {
+      writer.release(extentId, offset, 5000);
+    }
+    cluster.assertHealthyAfter(300);
+
+    rollback.run();
+
+    cluster.assertHealthyAfter(40);
+    assertThat(cluster.getRow(extentId).getReleasedBytes()).isEqualTo(500_000);
+    writer.assertReadable(1, extentId, 995_000, 5000);
+  }
+
+  @Test
+  void deletesARecordAfterItsReplica() {
+    long extentId = writer.writeExtent(10_000, 11, 12, 13);
+    cluster.assertHealthyAfter(10);
+    PlacementStore store = cluster.getPlacementStore(cluster.getNodeIds(extentId).getFirst());
+    assertThat(store.listNextKeys(10).join()).hasSize(1);
+
+    writer.release(extentId, 0, 10_000);
+
+    cluster.runUntil(() -> store.listNextKeys(10).join().isEmpty(), 60);
+  }
+}
