@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -173,6 +174,20 @@ class PacerModelTest {
     assertFull(cluster.runFor(20), 0.95, 12);
     assertThat(IntStream.rangeClosed(1, SENDER_COUNT).mapToObj(cluster::getSentFraction))
         .allMatch(fraction -> fraction > 0.05);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "utilization after the link has healed")
+  void fillsAHealedLinkWithinFiveSeconds() {
+    ModelCluster cluster = PacerScenario.JITTER.start(SEED);
+    cluster.link.bytesPerSecond = 2.5e6;
+    cluster.runFor(30);
+    cluster.link.bytesPerSecond = 125e6;
+    cluster.runFor(5);
+
+    assertThat(cluster.runFor(5).utilization())
+        .as("utilization after the link has healed")
+        .isGreaterThan(0.85);
   }
 
   private static ModelCluster startSteadyCluster() {
