@@ -41,6 +41,7 @@ async function checkLocate(page) {
   await result.getByText("spaces").waitFor();
   await route.continue();
   await (await route.request().response()).finished();
+  await page.unrouteAll();
   await waitForRefresh(page);
   assert.match(await result.innerText(), /two {2}spaces/);
 
@@ -103,6 +104,46 @@ async function checkDemoFailures(page) {
   }
 }
 
+async function checkPausedNode(page) {
+  const disks = page.locator("#regions section", { hasText: /^usw/ }).locator("meter");
+  await disks.waitFor();
+  runDevCommand("pause", "usw-2");
+  try {
+    await disks.waitFor({ state: "detached" });
+    const status = await (await page.waitForResponse(/\/api\/status/)).json();
+    assert.equal(status.regions.usw.uploaded_bytes, null);
+    assert.equal(status.links.find((link) => link.from === "usw").transferred_bytes, null);
+    const groupsLed = page.locator("#nodes tr", { hasText: "usw-2" }).locator("td").nth(3);
+    assert.doesNotMatch(await groupsLed.innerText(), /\d/);
+  } finally {
+    runDevCommand("resume", "usw-2");
+  }
+}
+
+async function checkUnreachableHolder(page) {
+  const fetchExtent = () =>
+    page.evaluate(
+      async () => (await (await fetch("/api/locate?bucket=clips&key=late")).json()).extents?.[0],
+    );
+  async function waitForExtent(predicate) {
+    for (let attemptIndex = 0; attemptIndex < 60; attemptIndex++) {
+      const extent = await fetchExtent();
+      if (extent && predicate(extent)) return extent;
+      await page.waitForRequest(/\/api\/status/);
+    }
+    assert.fail(`The extent did not satisfy predicate=${predicate}`);
+  }
+  const [holder] = (await waitForExtent((extent) => extent.region === "sin")).nodes;
+  runDevCommand("pause", holder);
+  try {
+    await waitForExtent((extent) => extent.unreachable_nodes.includes(holder));
+    await locateObject(page, Bucket, "late");
+    await page.locator("#location").getByText(`${holder} (unreachable)`).waitFor();
+  } finally {
+    runDevCommand("resume", holder);
+  }
+}
+
 async function checkServingNodeDown(page) {
   await page.locator("#nodes .good").first().waitFor();
   runDevCommand("kill", SERVING_NODE);
@@ -131,6 +172,8 @@ try {
   await checkCutLink(page, "fra", "sin");
   await checkCutLink(page, "fra", "usw");
   await checkDemoFailures(page);
+  await checkPausedNode(page);
+  await checkUnreachableHolder(page);
   await checkServingNodeDown(page);
   assert.deepEqual(problems, []);
 } finally {

@@ -34,9 +34,9 @@ test("takes the rate from recent samples only", () => {
 });
 
 /** Samples every 2 s a burst of 220 MB in 10 s, which leaves at 2.5 MB/s as two extents. */
-function estimateAfterBurst(seconds) {
+function estimateAfterBurst(seconds, firstSampleSeconds = 0) {
   const [backlog, sent, uploaded] = [new History(), new History(), new History()];
-  for (let time = 0; time <= seconds; time += 2) {
+  for (let time = firstSampleSeconds; time <= seconds; time += 2) {
     const uploadedBytes = Math.min(time, 10) * 22e6;
     const sentBytes = Math.max(0, time - 10) * 2.5e6;
     backlog.add(time, uploadedBytes - Math.floor(sentBytes / 110e6) * 110e6);
@@ -52,6 +52,15 @@ test("estimates the drain from the link's rate while no extent has arrived", () 
     assert.equal(estimateAfterBurst(seconds), 98 - seconds);
   }
   assert.equal(estimateAfterBurst(98), 0);
+});
+
+// Expected to fail: see the README's known issues.
+test("known bug: a reload does not change the drain estimate", () => {
+  assert.throws(() => assert.equal(estimateAfterBurst(46, 40), estimateAfterBurst(46)), {
+    code: "ERR_ASSERTION",
+    actual: 82,
+    expected: 52,
+  });
 });
 
 test("gives no drain estimate after a counter was reset", () => {

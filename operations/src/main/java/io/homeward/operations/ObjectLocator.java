@@ -1,6 +1,7 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.ExtentTails;
@@ -118,17 +119,25 @@ final class ObjectLocator {
     String id = "%016x".formatted(fragments.getFirst().getExtentId());
     long bytes = fragments.stream().mapToLong(Fragment::getLength).sum();
     if (extent == null) {
-      return new ObjectLocation.Extent(id, "", List.of(), "", bytes, /* isLost= */ true);
+      return new ObjectLocation.Extent(id, "", List.of(), List.of(), "", bytes, /* isLost= */ true);
     }
     ExtentLocation location =
         Placements.preferHomePrefix(
             extent, fragments.stream().mapToLong(Placements::getFragmentEnd).max().orElseThrow());
+    List<Integer> nodeIds =
+        location.getPlacement().getReplicasList().stream()
+            .map(replica -> replica.getNodeId())
+            .toList();
     Layout layout = location.getPlacement().getLayout();
     return new ObjectLocation.Extent(
         id,
         location.getRegion(),
-        location.getPlacement().getReplicasList().stream()
-            .map(replica -> context.getNodeName(replica.getNodeId()))
+        nodeIds.stream().map(context::getNodeName).toList(),
+        nodeIds.stream()
+            .filter(
+                nodeId ->
+                    context.cluster().getHealth().getHealth(nodeId).liveness() != Liveness.ALIVE)
+            .map(context::getNodeName)
             .toList(),
         Placements.isCoded(layout)
             ? layout.getDataCount() + "+" + layout.getParityCount()

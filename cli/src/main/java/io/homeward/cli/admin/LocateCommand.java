@@ -26,14 +26,15 @@ public final class LocateCommand extends QueryCommand<ObjectLocation> {
     output.println(
         "%s (%s, home region %s)"
             .formatted(location.state(), Units.formatSize(location.size()), location.homeRegion()));
-    var table = new TextTable("EXTENT", "REGION", "LAYOUT", "BYTES", "NODES");
+    var table = new TextTable("EXTENT", "REGION", "LAYOUT", "BYTES", "NODES", "UNREACHABLE");
     for (ObjectLocation.Extent extent : location.extents()) {
       table.addRow(
           extent.id(),
           extent.isLost() ? ObjectLocation.LOST : extent.region(),
           extent.layout(),
           extent.bytes(),
-          extent.nodes());
+          extent.nodes(),
+          extent.unreachableNodes());
     }
     table.print(output);
   }

@@ -26,13 +26,12 @@ public record ClusterStatus(
     List<String> warnings) {
 
   /**
-   * One region.
+   * One region. A sum over its nodes is null unless all of them have answered.
    *
    * @param state ACTIVE or DRAINING
    * @param pendingBytes live bytes here that are not home yet, once each, with open extents
    * @param storedBytes written extent bytes on the region's disks, with all copies
-   * @param capacityBytes of the nodes that answered, like {@code freeBytes}
-   * @param uploadedBytes accepted by the gateways that answered, since their start
+   * @param uploadedBytes accepted by the gateways since their start
    */
   public record RegionStatus(
       String state,

@@ -8,6 +8,7 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateRequest;
@@ -16,6 +17,7 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +168,9 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         target,
         true,
         roundTripMillis,
-        activities.stream().mapToLong(LinkActivity::getSentBytes).sum(),
+        haveAllAnswered(source, Role.ROLE_STORAGE, Role.ROLE_GATEWAY, Role.ROLE_INDEX)
+            ? activities.stream().mapToLong(LinkActivity::getSentBytes).sum()
+            : null,
         activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000,
         senders.stream()
             .mapToInt(state -> state.getQuicPathCountsByRegionOrDefault(target, 0))
@@ -174,6 +178,13 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         senders.stream()
             .mapToInt(state -> state.getTcpPathCountsByRegionOrDefault(target, 0))
             .sum());
+  }
+
+  /** Returns whether each node of {@code region} that has any of {@code roles} has answered. */
+  boolean haveAllAnswered(String region, Role... roles) {
+    return snapshot.getNodes(region).stream()
+        .filter(node -> Arrays.stream(roles).anyMatch(node.getRolesList()::contains))
+        .allMatch(node -> findState(node.getId()).isPresent());
   }
 
   private Optional<Double> findRoundTripMillis(String source, String target) {

@@ -106,25 +106,25 @@ public final class StatusCollector {
 
   private RegionStatus describeRegion(String name) {
     Optional<Backlog> backlog = Optional.ofNullable(replication.backlogsByRegion().get(name));
-    boolean hasEveryDisk =
-        snapshot.getNodes(name).stream()
-            .filter(node -> node.getRolesList().contains(Role.ROLE_STORAGE))
-            .allMatch(node -> survey.findState(node.getId()).isPresent());
     return new RegionStatus(
         stripPrefix(snapshot.findRegion(name).orElseThrow().getState()),
         !snapshot.getShards(name).isEmpty(),
         !survey.getStates(name).isEmpty(),
         backlog.map(Backlog::pendingBytes).orElse(null),
-        hasEveryDisk ? sumOverRegion(name, NodeStateResponse::getStoredBytes) : null,
-        sumOverRegion(name, NodeStateResponse::getCapacityBytes),
-        sumOverRegion(name, NodeStateResponse::getFreeBytes),
+        sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getStoredBytes),
+        sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getCapacityBytes),
+        sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getFreeBytes),
         backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null),
-        sumOverRegion(name, NodeStateResponse::getUploadedBytes));
+        sumOverRegion(name, Role.ROLE_GATEWAY, NodeStateResponse::getUploadedBytes));
   }
 
-  private @Nullable Long sumOverRegion(String region, ToLongFunction<NodeStateResponse> getValue) {
+  /** Returns null unless every node with {@code role} has answered. */
+  private @Nullable Long sumOverRegion(
+      String region, Role role, ToLongFunction<NodeStateResponse> getValue) {
     List<NodeStateResponse> states = survey.getStates(region);
-    return states.isEmpty() ? null : states.stream().mapToLong(getValue).sum();
+    return states.isEmpty() || !survey.haveAllAnswered(region, role)
+        ? null
+        : states.stream().mapToLong(getValue).sum();
   }
 
   private NodeStatus describeNode(Node node) {

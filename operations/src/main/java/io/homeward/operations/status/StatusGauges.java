@@ -3,10 +3,14 @@ package io.homeward.operations.status;
 import io.homeward.operations.api.ClusterStatus;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
+import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Registers one {@link ClusterStatus} as gauges. A figure that is unknown has no gauge. */
@@ -39,7 +43,14 @@ public final class StatusGauges {
         "Extents with live bytes that no copy holds",
         Tags.empty(),
         status.lostExtentCount());
-    status.regions().forEach((name, region) -> gauges.addRegion(Tags.of("region", name), region));
+    status
+        .regions()
+        .forEach(
+            (name, region) ->
+                gauges.addRegion(
+                    Tags.of("region", name),
+                    region,
+                    status.nodes().stream().filter(node -> node.region().equals(name)).toList()));
     status
         .nodes()
         .forEach(
@@ -63,7 +74,7 @@ public final class StatusGauges {
     }
   }
 
-  private void addRegion(Tags tags, RegionStatus region) {
+  private void addRegion(Tags tags, RegionStatus region, List<NodeStatus> nodes) {
     addFlag("region.reachable", "1 if a node of the region answered", tags, region.isReachable());
     add(
         "region.pending.bytes",
@@ -84,12 +95,18 @@ public final class StatusGauges {
         "region.free.bytes",
         "Free disk space of the region's nodes that answered",
         tags,
-        region.freeBytes());
+        sumKnownValues(nodes, NodeStatus::freeBytes));
     add(
         "region.capacity.bytes",
         "Disk capacity of the region's nodes that answered",
         tags,
-        region.capacityBytes());
+        sumKnownValues(nodes, NodeStatus::capacityBytes));
+  }
+
+  /** The alerts on disk space must work while a node is down. */
+  private static @Nullable Long sumKnownValues(
+      List<NodeStatus> nodes, Function<NodeStatus, @Nullable Long> getValue) {
+    return nodes.stream().map(getValue).filter(Objects::nonNull).reduce(Long::sum).orElse(null);
   }
 
   private void addGroup(GroupStatus group) {

@@ -12,7 +12,9 @@ function describeLocation(key, { state, size, extents }) {
     .slice(0, MAX_EXTENT_ROW_COUNT)
     .map((extent) => [
       extent.region,
-      extent.nodes.join(", "),
+      extent.nodes
+        .map((name) => (extent.unreachable_nodes?.includes(name) ? `${name} (unreachable)` : name))
+        .join(", "),
       extent.layout,
       formatBytes(extent.bytes),
     ]);

@@ -55,11 +55,7 @@ function sumBytesSentHome(name, status) {
 function describeRegion(name, status, uploads) {
   const region = status.regions[name];
   const backlog = recordSample(`backlog ${name}`, region.pending_bytes);
-  // stored_bytes is null while a node is silent, and free_bytes would then seem to drop.
-  const freeSpace = recordSample(
-    `free ${name}`,
-    region.stored_bytes === null ? null : region.free_bytes,
-  );
+  const freeSpace = recordSample(`free ${name}`, region.free_bytes);
   const drainSeconds = estimateDrainSeconds(
     backlog,
     recordSample(`sent ${name}`, sumBytesSentHome(name, status)),
@@ -129,7 +125,9 @@ function describeNode(node, groups) {
     node.name,
     createElement("span", "", ...badges.filter(Boolean)),
     node.roles.join(", "),
-    formatNumber(groups.filter((group) => group.leader === node.name).length),
+    formatNumber(
+      node.health === "ALIVE" ? groups.filter((group) => group.leader === node.name).length : null,
+    ),
     formatNumber(node.replica_count),
     formatBytes(node.stored_bytes),
     describeDiskUse(node),

@@ -1,0 +1,19 @@
+# The console showed wrong figures (partly open)
+
+Found in a browser by an independent tester, a model that wrote none of the code.
+
+**How it showed.** A node that returned from a pause showed as 405 Mbps on an idle link of 20 Mbps.
+Disks and "Groups led" showed partial sums as totals. Locate did not say that an object's nodes were
+down. The time to drain nearly doubled after a reload, and was noise under a light load.
+
+**Cause.** `status` summed over the nodes that answered, so a returning node's whole counter looked
+like new traffic. The backlog falls only by whole extents, and the page infers the progress of the
+running copies from its own samples, which a reload discards.
+
+**Fix.** A region's disk space, uploaded bytes and sent bytes are null in `status` unless every node
+that contributes has answered. `locate` names the unreachable nodes.
+
+**Open.** The time to drain. It needs the workers to report how much of each running copy is done.
+
+**Tests.** `checkPausedNode` and `checkUnreachableHolder` in `client-tests/console-check.js`. The
+reload has an expected failure in `console-estimates.test.js`.
