@@ -73,11 +73,15 @@ class FoundingIT {
         .contains("is an index node");
     CLUSTER.run("init").assertSuccess();
     // The second history issues the ids of the first again, so it takes the replicas for retired.
-    // Each start of a gateway registers extents.
+    // Each start of a gateway registers extents. The nodes restart in turn, because a resume
+    // would wait for a witness in usw.
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       waitUntil("an upload", () -> CLUSTER.putObject("sin", "second", new byte[1000]));
-      CLUSTER.kill("sin");
-      CLUSTER.start("sin");
+      for (String name : CLUSTER.listNodeNames("sin")) {
+        CLUSTER.kill(name);
+        CLUSTER.start(name);
+        CLUSTER.waitForHealthyGroups();
+      }
     }
     CLUSTER.setBandwidth("sin", "usw", "1Gbps");
     CLUSTER.heal();

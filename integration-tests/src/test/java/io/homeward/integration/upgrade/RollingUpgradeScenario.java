@@ -123,7 +123,16 @@ abstract class RollingUpgradeScenario {
     assertThat(withData.errors()).contains("has format_version=" + FeatureVersion.LATEST);
 
     cluster.wipe(LAST_NODE);
-    runOldRelease(cluster.getDirectory(), "dev", "start", LAST_NODE).assertSuccess();
+    CommandResult withoutData = runOldRelease(cluster.getDirectory(), "dev", "start", LAST_NODE);
+    if (getOldRelease().featureVersion() == FeatureVersion.V1) {
+      withoutData.assertSuccess();
+    } else {
+      waitUntil(
+          "the old release to refuse the map",
+          () ->
+              assertThat(cluster.readLog(LAST_NODE))
+                  .contains("featureVersion=" + FeatureVersion.LATEST));
+    }
     assertThat(cluster.getDataDirectory(LAST_NODE).resolve(FileMapStore.FILE_NAME)).doesNotExist();
     assertThat(cluster.getStatus().required("nodes"))
         .filteredOn(node -> node.required("health").asText().equals("ALIVE"))
