@@ -2,6 +2,7 @@ package io.homeward.consensus;
 
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs one node's replicas of all groups. Any thread may call it. */
 public interface GroupHost {
@@ -14,6 +15,11 @@ public interface GroupHost {
    */
   <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
       GroupOptions options, Scheduler scheduler, StateMachine<C, R> stateMachine);
+
+  /** Removes deleted log entries from the files. All groups of the node wait meanwhile. */
+  default CompletableFuture<Void> eraseDeletedEntries() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Returns the latest measurement. */
   default DiskSpace getDiskSpace() {

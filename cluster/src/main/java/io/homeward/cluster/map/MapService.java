@@ -28,6 +28,8 @@ import io.homeward.rpc.RpcServer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a replica of the map group while the map places one here, and serves it as its leader. */
 public final class MapService {
@@ -36,6 +38,7 @@ public final class MapService {
       MapStateMachine stateMachine,
       Cancellable registration) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(MapService.class);
   private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(100);
 
   /** A node has many requests in flight, and each response would carry the same map. */
@@ -50,6 +53,7 @@ public final class MapService {
   private final Scheduler scheduler;
   private @Nullable Replica replica;
   private boolean isDestroying;
+  private boolean hasErasedLog;
   private boolean isRecovering;
 
   public MapService(
@@ -78,7 +82,21 @@ public final class MapService {
 
   private void followPlacement() {
     GroupPlacement placement = copy.getSnapshot().getMap().getMapPlacement();
-    boolean isHost = ClusterSnapshot.getHostNodeIds(placement).contains(nodeId);
+    boolean isRemoved = copy.getSnapshot().isRemoved(nodeId);
+    // A voter learns of its removal from its own log, and not from a refusal.
+    if (isRemoved && copy.getSnapshot().getMap().getAccessKeysCount() > 0) {
+      copy.recordRemoval(copy.getSnapshot().getNode(nodeId));
+    }
+    if (isRemoved && replica == null && !isDestroying && !hasErasedLog) {
+      hasErasedLog = true;
+      host.eraseDeletedEntries()
+          .exceptionally(
+              failure -> {
+                LOG.error("Cannot erase the access keys from the Raft log", failure);
+                return null;
+              });
+    }
+    boolean isHost = !isRemoved && ClusterSnapshot.getHostNodeIds(placement).contains(nodeId);
     if (isHost && replica == null && !isDestroying) {
       var stateMachine = new MapStateMachine(copy);
       ReplicatedGroup<MapReplacement, ClusterMap> group =

@@ -108,6 +108,13 @@ public final class NodeDisk implements AutoCloseable {
     return sharedLog == null ? Duration.ZERO : sharedLog.getWriteStall();
   }
 
+  /** Removes deleted entries from the shared log's files, if the log is open. */
+  public synchronized void eraseDeletedEntries() throws IOException {
+    if (log != null) {
+      log.eraseDeletedEntries();
+    }
+  }
+
   private static DiskSpace measureDevice(Path path, long neededBytes) {
     File device = path.toFile();
     long baseBytes =

@@ -1,11 +1,14 @@
 package io.homeward.consensus.disk;
 
+import com.google.common.io.MoreFiles;
 import io.homeward.common.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +19,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -141,6 +145,35 @@ final class SharedLog implements AutoCloseable {
               .toList();
     } finally {
       closeLock.readLock().unlock();
+    }
+  }
+
+  /**
+   * Removes deleted entries from the tables and the write-ahead files. Excludes all other calls.
+   */
+  void eraseDeletedEntries() throws IOException {
+    closeLock.writeLock().lock();
+    try (var compaction = new CompactRangeOptions()) {
+      compaction.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+      // A flush switches to a recycled write-ahead file, whose old content the second round erases.
+      for (int round = 0; round < 2 && !isClosed; round++) {
+        database.put(syncedWrite, FORMAT_KEY, FORMAT_VERSION);
+        database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
+        List<Path> files =
+            Directories.listChildren(directory).stream()
+                .filter(file -> file.getFileName().toString().matches("[0-9]+\\.log"))
+                .sorted(
+                    Comparator.comparingLong(
+                        file -> Long.parseLong(MoreFiles.getNameWithoutExtension(file))))
+                .toList();
+        for (Path obsolete : files.subList(0, files.size() - 1)) {
+          DurableFiles.syncPath(Files.write(obsolete, new byte[0]));
+        }
+      }
+    } catch (RocksDBException e) {
+      throw fail(DiskException.wrap(directory, e));
+    } finally {
+      closeLock.writeLock().unlock();
     }
   }
 

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.Utils;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.SnapshotFiles;
@@ -29,6 +30,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   private final int nodeId;
   private final RaftListener listener;
+  private volatile boolean isStarted;
   private long term;
 
   ListenerStateMachine(int nodeId, RaftListener listener) {
@@ -86,7 +88,17 @@ final class ListenerStateMachine extends StateMachineAdapter {
     } catch (IOException | UncheckedIOException e) {
       listener.onFailure(e);
       return false;
+    } finally {
+      // JRaft closes only the reader that it opens at the start. An open one keeps its snapshot.
+      if (isStarted) {
+        Utils.closeQuietly(reader);
+      }
     }
+  }
+
+  /** Call it once the node has loaded its own snapshot. */
+  void markStarted() {
+    isStarted = true;
   }
 
   @Override

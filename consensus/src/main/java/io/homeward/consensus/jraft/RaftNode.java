@@ -43,6 +43,7 @@ public final class RaftNode {
   private final GroupDisk disk;
   private final RaftListener listener;
   private final NodeImpl node;
+  private final ListenerStateMachine stateMachine;
   private final NodeOptions options;
   private final RaftReceiver receiver;
   private final ReadIndexRequest readIndexRequest;
@@ -72,7 +73,8 @@ public final class RaftNode {
             .setServerId(node.getServerId().toString())
             .build();
     options = new RaftSender.RoutedNodeOptions(runtime, groupId, listener::isStalled);
-    options.setFsm(new ListenerStateMachine(member.getNodeId(), listener));
+    stateMachine = new ListenerStateMachine(member.getNodeId(), listener);
+    options.setFsm(stateMachine);
     options.setServiceFactory(new SharedLogServices(disk.getLog(), listener::onFailure, meters));
     options.setSnapshotUri(disk.getSnapshotDirectory().toString());
     options.setSnapshotIntervalSecs(0);
@@ -109,6 +111,7 @@ public final class RaftNode {
           "JRaft cannot start " + node.getNodeId() + "; see its log messages",
           null);
     }
+    stateMachine.markStarted();
   }
 
   /** Blocks until the node acknowledges nothing more and has finished with the disk. */

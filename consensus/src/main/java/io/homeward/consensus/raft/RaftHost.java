@@ -112,6 +112,11 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> eraseDeletedEntries() {
+    return context.disk().thenCompose(disk -> context.runBlocking(disk::eraseDeletedEntries));
+  }
+
+  @Override
   public DiskSpace getDiskSpace() {
     return context.spaceMonitor().getSpace();
   }

@@ -94,6 +94,23 @@ class DamagedReplicaTest {
   }
 
   @Test
+  void aDownloadedSnapshotIsDeletedAfterTheNextOne() throws IOException {
+    cluster.stopNode(1);
+    cluster.deleteDisk(1);
+    takeSnapshots(List.of(2, 3, 4, 5), 3);
+    cluster.startNode(1, false);
+    cluster.awaitVoters(FIVE_NODES);
+    Path downloaded =
+        awaitWithTimeout()
+            .ignoreExceptions()
+            .until(() -> listSnapshots(List.of(1)).getFirst().getFirst(), _ -> true);
+
+    takeSnapshots(List.of(1), 1);
+
+    assertThat(downloaded).doesNotExist();
+  }
+
+  @Test
   void verificationFindsDamageInTheLeadersLog() throws IOException {
     cluster.writeValues(50);
     // A start turns the log's write-ahead file into a table.

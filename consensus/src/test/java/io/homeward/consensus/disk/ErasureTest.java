@@ -1,0 +1,86 @@
+package io.homeward.consensus.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.testkit.KnownBug;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deleted entries and rows leave the files. */
+class ErasureTest {
+  private static final String SECRET = "q8vnc04mzx7tkd1h";
+
+  @TempDir Path directory;
+
+  @Test
+  void entriesOfAnErasedGroupLeaveTheSharedLog() throws IOException {
+    try (var node = new NodeDisk(directory, ConsensusSettings.DEFAULTS)) {
+      GroupDisk erased = node.openGroup(0, _ -> {});
+      GroupLog kept = node.openGroup(1, _ -> {}).getLog();
+      appendEntry(erased.getLog(), "x".repeat(1000) + SECRET);
+      appendEntry(kept, "kept");
+      erased.erase();
+      assertThat(listFilesWithSecret()).isNotEmpty();
+
+      node.eraseDeletedEntries();
+
+      assertThat(listFilesWithSecret()).isEmpty();
+      assertThat(kept.findLastEntry()).isNotNull();
+    }
+  }
+
+  @Test
+  @KnownBug(failureMessage = "files with the deleted key")
+  void aDeletedKeyLeavesTheRowsByTheNextSnapshot() throws IOException {
+    try (var node = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore rows = node.openGroup(1, _ -> {}).openRows()) {
+      KeyValueBatch put = rows.createBatch();
+      put.put(SECRET.getBytes(ISO_8859_1), new byte[1]);
+      rows.write(put);
+      rows.createCheckpoint(directory.resolve("first"));
+      Directories.deleteIfExists(directory.resolve("first"));
+      KeyValueBatch delete = rows.createBatch();
+      delete.delete(SECRET.getBytes(ISO_8859_1));
+      rows.write(delete);
+
+      rows.createCheckpoint(directory.resolve("second"));
+
+      assertThat(listFilesWithSecret()).as("files with the deleted key").isEmpty();
+    }
+  }
+
+  private static void appendEntry(GroupLog log, String data) {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(1, 1));
+    entry.setData(ByteBuffer.wrap(data.getBytes(ISO_8859_1)));
+    log.appendEntries(List.of(entry));
+  }
+
+  private List<Path> listFilesWithSecret() throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile())) {
+      try {
+        if (file.isFile() && Files.readString(file.toPath(), ISO_8859_1).contains(SECRET)) {
+          found.add(file.toPath());
+        }
+      } catch (NoSuchFileException _) {
+        // RocksDB has deleted an obsolete file in the background.
+      }
+    }
+    return found;
+  }
+}
