@@ -1,0 +1,64 @@
+package io.homeward.storage.read;
+
+import static io.homeward.storage.Placements.REPLICATED;
+import static io.homeward.storage.SimulatedStorageCluster.HOME_CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.ExtentStream;
+import io.homeward.storage.SimulatedStorageCluster;
+import io.homeward.testkit.KnownBug;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RemoteReadFailureTest {
+  private static final int READ_BYTES = 200_000;
+
+  private final SimulatedStorageCluster cluster = new SimulatedStorageCluster(1);
+
+  @Test
+  @KnownBug(failureMessage = "the read within 10 s")
+  void servesReadSoonAfterOverloadingClientsHaveClosed() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(101 * READ_BYTES));
+    cluster.setReadTransmissionTime(Duration.ofMillis(500));
+
+    for (long i = 1; i <= 100; i++) {
+      try (ExtentStream stream =
+          cluster.openStream(HOME_CLIENT, extent, i * READ_BYTES, READ_BYTES)) {
+        stream.readNext().thenAccept(ByteBuf::release);
+        cluster.scheduler.runFor(Duration.ofMillis(200));
+      }
+    }
+
+    assertReadCompletes(extent);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "the read within 10 s")
+  void bypassesCacheNodeThatCannotReachTheSourceRegion() {
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(READ_BYTES));
+
+    // All cache nodes lose the link, so the test does not depend on which one is selected.
+    for (int cacheNodeId = 1; cacheNodeId <= 10; cacheNodeId++) {
+      for (Replica replica : extent.getPlacement().getReplicasList()) {
+        cluster.network.block(cacheNodeId, replica.getNodeId());
+      }
+    }
+
+    assertReadCompletes(extent);
+  }
+
+  private void assertReadCompletes(ExtentLocation extent) {
+    try (ExtentStream stream = cluster.openStream(HOME_CLIENT, extent, 0, READ_BYTES)) {
+      CompletableFuture<Void> read = stream.readNext().thenAccept(ByteBuf::release);
+      cluster.scheduler.runFor(Duration.ofSeconds(10));
+      assertThat(read).as("the read within 10 s").isCompleted();
+    } finally {
+      // Delivers the queued responses, which releases their buffers.
+      cluster.scheduler.runFor(Duration.ofMinutes(5));
+    }
+  }
+}
