@@ -36,6 +36,7 @@ import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
+import io.homeward.storage.read.ReadAheadBudget;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -63,6 +64,7 @@ public final class NodeRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final SecureRandom SEEDS = new SecureRandom();
 
+  private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
   private final NodeConfig config;
   private final Consumer<Throwable> onFatalError;
   private final WallClock wallClock;
@@ -307,7 +309,7 @@ public final class NodeRuntime implements AutoCloseable {
               random,
               router,
               new ExtentCatalogClient(router, cluster.getView(), random),
-              new ClusterExtentReader(client, topology)));
+              new ClusterExtentReader(client, topology, readAheadBudget)));
     }
     return loops;
   }

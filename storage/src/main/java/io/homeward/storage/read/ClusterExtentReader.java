@@ -34,10 +34,17 @@ public final class ClusterExtentReader implements ExtentReader {
   private final StorageTopology topology;
   private final SourceHealth health;
   private final PlacementReader placementReader;
-  private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
+  private final ReadAheadBudget readAheadBudget;
 
   /** The reader belongs to the scheduler of {@code rpc}. */
   public ClusterExtentReader(RpcClient rpc, StorageTopology topology) {
+    this(rpc, topology, new ReadAheadBudget());
+  }
+
+  /** Creates one of several readers that share {@code readAheadBudget}. */
+  public ClusterExtentReader(
+      RpcClient rpc, StorageTopology topology, ReadAheadBudget readAheadBudget) {
+    this.readAheadBudget = readAheadBudget;
     this.rpc = rpc;
     this.topology = topology;
     health = new SourceHealth(rpc, topology);

@@ -1,26 +1,34 @@
 package io.homeward.storage.read;
 
 import io.homeward.storage.MemoryLimits;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that the streams of one reader share for bytes that nobody has asked for yet. */
-final class ReadAheadBudget {
-  private final long maxBytes = MemoryLimits.getDirectMemoryShare(8, 256 << 20);
-  private long availableBytes = maxBytes;
+/** The memory that the streams of a node's event loops share for read-ahead. Thread-safe. */
+public final class ReadAheadBudget {
+  private final long maxBytes;
+  private final AtomicLong availableBytes;
+
+  public ReadAheadBudget() {
+    this(MemoryLimits.getDirectMemoryShare(8, 1 << 30));
+  }
+
+  ReadAheadBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+    availableBytes = new AtomicLong(maxBytes);
+  }
 
   /** Returns whether so many streams are open that a new one should not read ahead on trust. */
   boolean isContended() {
-    return availableBytes < maxBytes / 4 * 3;
+    return availableBytes.get() < maxBytes / 4 * 3;
   }
 
   boolean tryAcquire(int bytes) {
-    if (bytes > availableBytes) {
-      return false;
-    }
-    availableBytes -= bytes;
-    return true;
+    return availableBytes.getAndUpdate(
+            available -> available >= bytes ? available - bytes : available)
+        >= bytes;
   }
 
   void release(int bytes) {
-    availableBytes += bytes;
+    availableBytes.addAndGet(bytes);
   }
 }
