@@ -44,6 +44,10 @@ public final class ReadService {
   private static final int MAX_INLINE_SOURCE_BYTES = 1 << 20;
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
 
+  /** Per event loop, so the default maximum of 16 loops uses at most an eighth of the heap. */
+  private static final long MAX_FRAGMENT_LIST_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
+
   private record CacheKey(long bucketId, String key, ByteSelection selection) {}
 
   /** The bytes at the start of a fragment never change (I5), so the fragment validates them. */
@@ -60,6 +64,10 @@ public final class ReadService {
   private final IndexAccess indexAccess;
   private final SourceReader sources;
   private final Cache<CacheKey, FirstBytes> cache;
+  private final FragmentListBudget downloadBudget = new FragmentListBudget(MAX_FRAGMENT_LIST_BYTES);
+
+  /** A copy runs in its source's region only if it has the whole fragment list. */
+  private final FragmentListBudget copyBudget = new FragmentListBudget(Long.MAX_VALUE);
 
   /** The keys whose first bytes are on their way. */
   private final Set<CacheKey> fetchedKeys = new HashSet<>();
@@ -116,6 +124,7 @@ public final class ReadService {
               .thenApply(
                   response ->
                       createReader(
+                          intent == ReadIntent.LOCATE ? copyBudget : downloadBudget,
                           bucket,
                           cacheKey,
                           isInlined && cached == null ? cache.getIfPresent(cacheKey) : cached,
@@ -140,6 +149,7 @@ public final class ReadService {
   }
 
   private ObjectReader createReader(
+      FragmentListBudget budget,
       BucketRef bucket,
       CacheKey cacheKey,
       @Nullable FirstBytes cached,
@@ -147,11 +157,13 @@ public final class ReadService {
     LookupResult lookup = response.message();
     long version = lookup.getInfo().getVersion();
     ByteBuf firstBytes = response.payload();
+    // The callback lives as long as the reader, so it must not retain the whole lookup.
+    List<Fragment> firstFragments = lookup.getFragmentsList().stream().limit(1).toList();
     Consumer<ByteBuf> keepBytes =
         bytes ->
             cache.put(
                 cacheKey,
-                new FirstBytes(version, lookup.getFragments(0), ByteBufUtil.getBytes(bytes)));
+                new FirstBytes(version, firstFragments.getFirst(), ByteBufUtil.getBytes(bytes)));
     if (firstBytes.isReadable()) {
       keepBytes.accept(firstBytes);
       if (lookup.getIsPopular()) {
@@ -162,6 +174,7 @@ public final class ReadService {
     }
     return new VersionReader(
         sources,
+        budget,
         lookup,
         resolveSpan(cacheKey.selection(), lookup),
         firstBytes,

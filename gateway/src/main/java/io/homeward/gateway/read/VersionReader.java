@@ -21,7 +21,9 @@ public final class VersionReader implements ObjectReader {
   private static final long RESUMED_STREAM_BYTES = 128 << 10;
 
   private final SourceReader sources;
-  private final LookupResult lookup;
+  private final FragmentListBudget budget;
+  private final ObjectInfo info;
+  private final Optional<PartInfo> part;
   private final Optional<Span> span;
 
   /** Returns the fragments of a span of this same version, or of the span's beginning. */
@@ -37,6 +39,7 @@ public final class VersionReader implements ObjectReader {
   private LookupResult page;
 
   private long pagePosition;
+  private long reservedBytes;
   private long position;
 
   /** Bounds the read-ahead of a reader that was suspended, and is likely to be suspended again. */
@@ -47,27 +50,31 @@ public final class VersionReader implements ObjectReader {
   /** Takes ownership of {@code firstBytes}. */
   VersionReader(
       SourceReader sources,
+      FragmentListBudget budget,
       LookupResult lookup,
       Optional<Span> span,
       ByteBuf firstBytes,
       Consumer<ByteBuf> onFirstBytes,
       Function<Span, CompletableFuture<LookupResult>> lookUpSpan) {
     this.sources = sources;
-    this.lookup = lookup;
+    this.budget = budget;
+    info = lookup.getInfo();
+    part = lookup.getPartsList().stream().findFirst();
     this.span = span;
     this.firstBytes = firstBytes;
     this.onFirstBytes = onFirstBytes;
     this.lookUpSpan = lookUpSpan;
-    page = lookup;
+    replacePage(lookup);
   }
 
+  /** Returns the latest lookup, which begins at the span's start until the first read. */
   public LookupResult getLookup() {
-    return lookup;
+    return page;
   }
 
   @Override
   public ObjectInfo getInfo() {
-    return lookup.getInfo();
+    return info;
   }
 
   @Override
@@ -77,7 +84,7 @@ public final class VersionReader implements ObjectReader {
 
   @Override
   public Optional<PartInfo> getPart() {
-    return lookup.getPartsList().stream().findFirst();
+    return part;
   }
 
   @Override
@@ -103,6 +110,7 @@ public final class VersionReader implements ObjectReader {
   @Override
   public void close() {
     isClosed = true;
+    releaseReservation();
     firstBytes.release();
     firstBytes = Unpooled.EMPTY_BUFFER;
     closeStream();
@@ -125,7 +133,9 @@ public final class VersionReader implements ObjectReader {
         .apply(new Span(whole.offset() + position, whole.length() - position))
         .thenCompose(
             nextPage -> {
-              page = nextPage;
+              if (!isClosed) {
+                replacePage(nextPage);
+              }
               pagePosition = position;
               return readPage();
             });
@@ -141,6 +151,18 @@ public final class VersionReader implements ObjectReader {
     stream = sources.openStream(cursor.takeBytes(maxStreamBytes), page.getLocationsList());
     maxStreamBytes = LongMath.saturatedMultiply(maxStreamBytes, 4);
     return Failures.translate(stream.readNext());
+  }
+
+  private void replacePage(LookupResult nextPage) {
+    releaseReservation();
+    FragmentListBudget.Reservation reservation = budget.reservePage(nextPage);
+    page = reservation.page();
+    reservedBytes = reservation.reservedBytes();
+  }
+
+  private void releaseReservation() {
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
   }
 
   private void closeStream() {
