@@ -1,0 +1,46 @@
+package io.homeward.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.protocol.index.GetLeadersRequest;
+import io.homeward.protocol.index.ShardLeader;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.testkit.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** As after the restore of a cold copy, the map has voter moves that the shard's log lacks. */
+class RestoredReplicaTest {
+  private final SimulatedIndex cluster = new SimulatedIndex();
+  private final RpcClient client = cluster.network.addNode(6, cluster.scheduler);
+
+  @Test
+  @KnownBug(failureMessage = "shards of the former voter")
+  void keepsAReplicaWhileTheNewVotersHaveNoData() {
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(fetchShardIds(1)).contains(1);
+
+    cluster.view.update(
+        map ->
+            map.getShardsBuilder(0)
+                .getPlacementBuilder()
+                .clearVoterNodeIds()
+                .addAllVoterNodeIds(List.of(4, 5, 8, 9, 10)));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(fetchShardIds(1)).as("shards of the former voter").contains(1);
+  }
+
+  private List<Integer> fetchShardIds(int nodeId) {
+    var options = new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(5));
+    var response =
+        client.call(
+            nodeId, IndexMethods.GET_LEADERS, GetLeadersRequest.getDefaultInstance(), options);
+    return cluster.scheduler.await(response).getLeadersList().stream()
+        .map(ShardLeader::getShardId)
+        .toList();
+  }
+}
