@@ -125,9 +125,41 @@ public final class Topology {
         });
   }
 
-  /** Removes a node for good. Whatever it still holds counts as lost, and is repaired. */
+  /**
+   * Removes a node for good. Whatever it still holds counts as lost, and is repaired. Refuses if a
+   * group needs the node for its quorum, because a removed node can never vote again.
+   */
   public CompletableFuture<ClusterSnapshot> removeNode(int nodeId) {
-    return update(map -> setNodeState(map, nodeId, NodeState.NODE_STATE_REMOVED));
+    return update(
+        map -> {
+          var snapshot = new ClusterSnapshot(map.build());
+          if (!snapshot.isRemoved(nodeId)) {
+            for (int groupId : snapshot.getHostedGroupIds(nodeId)) {
+              requireQuorumWithout(snapshot, groupId, getPlacement(map, groupId), nodeId);
+            }
+          }
+          setNodeState(map, nodeId, NodeState.NODE_STATE_REMOVED);
+        });
+  }
+
+  /**
+   * Leaving nodes count, since their successors may not vote yet. If {@code nodeId} is down, its
+   * removal stops no group, so it suffices that the other nodes that are down can return.
+   */
+  private void requireQuorumWithout(
+      ClusterSnapshot snapshot, int groupId, GroupPlacement placement, int nodeId) {
+    boolean isRunning = !health.isDown(nodeId);
+    List<String> absentNames =
+        ClusterSnapshot.getHostNodeIds(placement).stream()
+            .filter(
+                id -> id == nodeId || snapshot.isRemoved(id) || (isRunning && health.isDown(id)))
+            .map(id -> snapshot.getNode(id).getName())
+            .toList();
+    require(
+        2 * absentNames.size() < placement.getVoterNodeIdsCount(),
+        Reason.INVALID_ARGUMENT,
+        "group=%d would have no quorum without %s. Start the nodes that are down, with empty disks if necessary, or add index nodes and wait until they vote"
+            .formatted(groupId, absentNames));
   }
 
   /** Creates {@code shardCount} shards in {@code region}, unless it already has shards. */
