@@ -44,6 +44,21 @@ public final class KeyCommands {
     output.println("AWS_SECRET_ACCESS_KEY=" + key.secretKey());
   }
 
+  static void checkExpiry(String accessKey, KeyInfo successor) {
+    checkState(
+        successor.unconfirmedBy() == null || successor.unconfirmedBy().isEmpty(),
+        "The new key is valid, but %s did not confirm the expiry of key=%s and may accept it until they are reachable",
+        successor.unconfirmedBy(),
+        accessKey);
+  }
+
+  static void checkRevocation(String accessKey, Revocation revocation) {
+    checkState(
+        revocation.isEnforced(),
+        "key=%s is removed from the cluster map, but an unreachable shard may still accept it",
+        accessKey);
+  }
+
   @Command(name = "create", description = "Create a key and print its secret, this one time.")
   static final class CreateKey extends QueryCommand<KeyInfo> {
     @Option(names = "--admin", description = "Allow the admin API and every S3 operation.")
@@ -146,6 +161,9 @@ public final class KeyCommands {
       name = "rotate",
       description = "Create a key with the same rights, and revoke the old one later.")
   static final class RotateKey extends QueryCommand<KeyInfo> {
+    /** With this grace period, the old key can still repeat a rotation whose answer was lost. */
+    private static final Duration MIN_REPEATABLE_GRACE_PERIOD = Duration.ofHours(24);
+
     @Parameters(paramLabel = "KEY", description = "The access key to replace.")
     private String accessKey;
 
@@ -158,6 +176,19 @@ public final class KeyCommands {
     private Duration gracePeriod;
 
     @Override
+    void run(AdminClient client, PrintWriter output) throws IOException {
+      checkArgument(
+          !gracePeriod.isNegative(), "--grace-period=%s must not be negative", gracePeriod);
+      AdminTarget caller = resolveTarget();
+      if (caller.accessKey().equals(accessKey)
+          && gracePeriod.compareTo(MIN_REPEATABLE_GRACE_PERIOD) < 0) {
+        new OwnKeyRotation(caller, gracePeriod).rotateKey(key -> deliverAnswer(key, output));
+      } else {
+        super.run(client, output);
+      }
+    }
+
+    @Override
     KeyInfo fetchAnswer(AdminClient client) {
       return client.call(
           AdminMethods.ROTATE_KEY, new KeyRotation(accessKey, gracePeriod.toMillis()));
@@ -166,11 +197,7 @@ public final class KeyCommands {
     @Override
     void checkAnswer(KeyInfo key) throws IOException {
       replaceStoredKey(accessKey, key.accessKey(), Objects.requireNonNull(key.secretKey()));
-      checkState(
-          key.unconfirmedBy() == null || key.unconfirmedBy().isEmpty(),
-          "The new key is valid, but %s did not confirm the expiry of key=%s and may accept it until they are reachable",
-          key.unconfirmedBy(),
-          accessKey);
+      checkExpiry(accessKey, key);
     }
 
     @Override
@@ -200,10 +227,7 @@ public final class KeyCommands {
     void checkAnswer(Revocation revocation) throws IOException {
       AdminTarget caller = resolveTarget();
       replaceStoredKey(accessKey, caller.accessKey(), caller.secretKey());
-      checkState(
-          revocation.isEnforced(),
-          "key=%s is removed from the cluster map, but an unreachable shard may still accept it",
-          accessKey);
+      checkRevocation(accessKey, revocation);
     }
   }
 }

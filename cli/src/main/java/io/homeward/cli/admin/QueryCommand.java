@@ -18,13 +18,17 @@ abstract class QueryCommand<R> extends AdminCommand {
   void checkAnswer(R answer) throws IOException {}
 
   @Override
-  final void run(AdminClient client, PrintWriter output) throws IOException {
-    R answer = fetchAnswer(client);
+  void run(AdminClient client, PrintWriter output) throws IOException {
+    deliverAnswer(fetchAnswer(client), output);
+  }
+
+  final void deliverAnswer(R answer, PrintWriter output) throws IOException {
     if (isJson) {
       printJson(output, answer);
     } else {
       printText(answer, output);
     }
+    output.flush();
     checkAnswer(answer);
   }
 }
