@@ -32,13 +32,28 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Objects cannot be read until nodes return; run homeward status."}
+      # A failed disk takes its free space with it, which is no trend.
+      - record: node:homeward_free_bytes:predicted30m
+        expr: >-
+          min by (region, node) (
+            (
+              predict_linear(homeward_cluster_node_free_bytes[5m], 1800)
+              unless resets(homeward_cluster_node_capacity_bytes[5m]) > 0
+            )
+            or homeward_cluster_node_free_bytes
+          )
+      # An extent needs three nodes with room.
       - alert: HomewardDisksFillWithin30Minutes
-        expr: min by (region) (predict_linear(homeward_cluster_region_free_bytes[5m], 1800)) < 0
+        expr: >-
+          sum by (region) (node:homeward_free_bytes:predicted30m > bool 0) < 3
+          and min by (region) (node:homeward_free_bytes:predicted30m) <= 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Region {{ $labels.region }} will refuse uploads soon."}
       - alert: HomewardUploadsRefused
-        expr: sum(rate(homeward_gateway_refused_uploads_total[5m])) > 1
+        expr: >-
+          (sum(rate(homeward_gateway_refused_uploads_total[5m])) or vector(0))
+          + (sum(rate(homeward_gateway_shed_requests_total[5m])) or vector(0)) > 1
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Gateways answer 503 SlowDown."}
@@ -63,8 +78,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.group }} lacks a voter; add an index node."}
+      # A fault that a start finds is counted before the first scrape.
       - alert: HomewardIndexDiskFault
-        expr: increase(homeward_consensus_disk_faults_total[1h]) > 0
+        expr: >-
+          increase(homeward_consensus_disk_faults_total[1h]) > 0
+          or (homeward_consensus_disk_faults_total > 0 and on (instance) process_uptime_seconds < 3600)
         labels: {severity: ticket}
         annotations: {summary: "An index file on {{ $labels.instance }} was damaged or not writable."}
       - alert: HomewardStorageDiskFailed
@@ -77,3 +95,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.node }} does not answer."}
+      - alert: HomewardCertificateExpiresWithin180Days
+        expr: homeward_certificate_expiry_seconds - time() < 180 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} or of its authority expires soon."}

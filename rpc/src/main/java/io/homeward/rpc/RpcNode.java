@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's end of all calls between nodes, over TCP and QUIC with mutual TLS. */
 public final class RpcNode implements RpcServer, AutoCloseable {
+  public static final String BBR_GAUGE_NAME = "homeward.link.bbr.refused";
   private static final int ACCEPT_BACKLOG = 4096;
 
   private final RpcNodeOptions options;
@@ -38,6 +39,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final EventLoops pacingLoop = new EventLoops("pacer", 1);
   private final LinkPacer pacer;
   private final QuicTransport quic;
+  private final SocketTuning socketTuning;
   private volatile int port;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
 
@@ -60,6 +62,8 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     this.options = options;
     this.peers = peers;
     this.eventLoops = eventLoops;
+    socketTuning = new SocketTuning("bbr", metrics);
+    options.tls().registerExpiryGauge(metrics);
     quic = new QuicTransport(options, this::getPort, authorizer, metrics);
     // It ends last, because connections on the other loops may still call it.
     eventLoops
@@ -181,7 +185,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     }
     boolean isDistant = !peerRegion.equals(options.region());
     boolean isPaced = isDistant && trafficClass.isPaced();
-    SocketTuning.configure(channel, isDistant, trafficClass);
+    socketTuning.configure(channel, isDistant, trafficClass);
     return new FrameWriter(
         channel,
         isPaced

@@ -3,6 +3,8 @@ package io.homeward.rpc;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.homeward.common.PayloadAllocator;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -25,7 +27,16 @@ final class SocketTuning {
   private static final int MAX_READ_BYTES = 256 << 10;
   private static final int MAX_READS_PER_PASS = 4;
 
-  private SocketTuning() {}
+  private final String bulkAlgorithm;
+  private volatile boolean isBulkAlgorithmRefused;
+
+  /** {@code bulkAlgorithm} is the kernel's name of the congestion control between regions. */
+  SocketTuning(String bulkAlgorithm, MeterRegistry meters) {
+    this.bulkAlgorithm = bulkAlgorithm;
+    Gauge.builder(RpcNode.BBR_GAUGE_NAME, () -> isBulkAlgorithmRefused ? 1 : 0)
+        .description("1 if the kernel refused BBR for the last bulk connection to another region")
+        .register(meters);
+  }
 
   /** Lets a bulk transfer take fewer, larger reads. It has no effect after the first read. */
   static void configureReads(Channel channel) {
@@ -37,7 +48,7 @@ final class SocketTuning {
                 .maxMessagesPerRead(MAX_READS_PER_PASS));
   }
 
-  static void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
+  void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
     boolean isDistantBulk = isDistant && trafficClass != TrafficClass.CONTROL;
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     if (isDistant && trafficClass.isPaced()) {
@@ -49,11 +60,15 @@ final class SocketTuning {
     // long link. Everything else avoids it, because it spreads bursts over time and regularly
     // shrinks its window to four packets. Reno is available to every user.
     if (channel instanceof EpollSocketChannel) {
-      selectCongestionControl(channel, isDistantBulk ? "bbr" : "reno");
+      boolean isSelected = selectCongestionControl(channel, isDistantBulk ? bulkAlgorithm : "reno");
+      // A closed socket refuses every option.
+      if (isDistantBulk && channel.isOpen()) {
+        isBulkAlgorithmRefused = !isSelected;
+      }
     }
   }
 
-  private static void selectCongestionControl(Channel channel, String name) {
+  private static boolean selectCongestionControl(Channel channel, String name) {
     try {
       channel
           .config()
@@ -61,8 +76,10 @@ final class SocketTuning {
               new RawUnixChannelOption(
                   "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length()),
               ByteBuffer.wrap(name.getBytes(US_ASCII)));
+      return true;
     } catch (ChannelException e) {
       LOG.debug("The kernel refuses congestion control {}; using its default", name, e);
+      return false;
     }
   }
 }

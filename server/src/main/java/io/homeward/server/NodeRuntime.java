@@ -37,6 +37,7 @@ import io.homeward.server.config.NodeRole;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
 import io.homeward.storage.read.ReadAheadBudget;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -159,6 +160,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   private NodeServices joinCluster() throws IOException {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    new UptimeMetrics().bindTo(meters);
     int nodeId = config.node().id();
     ClusterMap initialMap = config.cluster().readInitialMap();
     DataDirectory directory =

@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,25 @@ class AdminIT {
     assertThat(send(createAdminRequest("/metrics")).body()).contains("homeward_storage_free_bytes");
     assertThat(send(createAdminRequest("/metrics/cluster")).body())
         .contains("homeward_cluster_node_alive{node=\"sin-1\",region=\"sin\"} 1");
+  }
+
+  @Test
+  void exportsEveryMetricThatTheAlertsUse() throws Exception {
+    List<String> names =
+        Pattern.compile("(?<![:\\w])(homeward|process)_\\w+")
+            .matcher(Files.readString(Path.of("../packaging/alerts.yml")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    // A gauge is absent while its figure is unknown, as after another test's partition.
+    waitUntil(
+        "every metric to be exported",
+        () ->
+            assertThat(
+                    send(createAdminRequest("/metrics")).body()
+                        + send(createAdminRequest("/metrics/cluster")).body())
+                .contains(names));
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateResponse;
+import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.quic.QuicTransport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -71,6 +72,11 @@ public final class LocalState {
           .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
     }
     addLinks(state);
+    Gauge bbrRefusal = meters.find(RpcNode.BBR_GAUGE_NAME).gauge();
+    state.setIsBbrRefused(
+        snapshot.featureVersion() >= FeatureVersion.V3
+            && bbrRefusal != null
+            && bbrRefusal.value() > 0);
     state.putAllQuicPathCountsByRegion(countPaths("quic"));
     state.putAllTcpPathCountsByRegion(countPaths("tcp"));
     Counter uploadCounter = meters.find(UPLOAD_COUNTER_NAME).counter();

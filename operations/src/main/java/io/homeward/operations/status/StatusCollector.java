@@ -96,6 +96,7 @@ public final class StatusCollector {
                     .map(Warnings::describeSample)
                     .stream()
                     .toList(),
+                HostWarnings.listWarnings(survey),
                 Versions.listWarnings(survey),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()
                     .map(Warnings::describeDifferingSettings)

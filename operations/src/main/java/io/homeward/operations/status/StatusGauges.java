@@ -51,17 +51,22 @@ public final class StatusGauges {
                     Tags.of("region", name),
                     region,
                     status.nodes().stream().filter(node -> node.region().equals(name)).toList()));
-    status
-        .nodes()
-        .forEach(
-            node ->
-                gauges.addFlag(
-                    "node.alive",
-                    "1 if the node answered",
-                    Tags.of("node", node.name(), "region", node.region()),
-                    node.health().equals("ALIVE")));
+    status.nodes().forEach(gauges::addNode);
     status.groups().forEach(gauges::addGroup);
     status.links().forEach(gauges::addLink);
+  }
+
+  private void addNode(NodeStatus node) {
+    Tags tags = Tags.of("node", node.name(), "region", node.region());
+    addFlag("node.alive", "1 if the node answered", tags, node.health().equals("ALIVE"));
+    if (node.roles().contains("storage")) {
+      add("node.free.bytes", "Free space of the node's working disks", tags, node.freeBytes());
+      add(
+          "node.capacity.bytes",
+          "Capacity of the node's working disks",
+          tags,
+          node.capacityBytes());
+    }
   }
 
   private void addLink(LinkStatus link) {

@@ -6,6 +6,8 @@ import com.google.common.primitives.Ints;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.auth.NodeSigner;
 import io.homeward.rpc.auth.PeerIdentity;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.codec.quic.QuicSslContextBuilder;
@@ -64,6 +66,16 @@ public final class NodeTls {
     } catch (SSLException | GeneralSecurityException e) {
       throw new IllegalArgumentException("Cannot load the node's certificates: " + e, e);
     }
+  }
+
+  public void registerExpiryGauge(MeterRegistry meters) {
+    long expirySeconds =
+        Math.min(
+            certificate.getNotAfter().toInstant().getEpochSecond(),
+            authority.getNotAfter().toInstant().getEpochSecond());
+    Gauge.builder("homeward.certificate.expiry.seconds", () -> expirySeconds)
+        .description("Unix time at which the node's certificate or its authority's expires")
+        .register(meters);
   }
 
   public SslHandler createServerHandler(ByteBufAllocator allocator) {

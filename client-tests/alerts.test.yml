@@ -1,0 +1,62 @@
+# Unit tests of the example alerts, for "promtool test rules".
+rule_files: [../packaging/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: A node that stops answering and a failed disk are no trend
+    interval: 1m
+    input_series:
+      - {series: 'homeward_cluster_region_free_bytes{region="usw"}', values: 3000x10 1500x10}
+      - {series: 'homeward_cluster_node_free_bytes{region="usw",node="a"}', values: 1000x10 stale}
+      - {series: 'homeward_cluster_node_free_bytes{region="usw",node="b"}', values: 1000x10 500x10}
+      - {series: 'homeward_cluster_node_capacity_bytes{region="usw",node="b"}', values: 2000x10 1000x10}
+      - {series: 'homeward_cluster_node_free_bytes{region="usw",node="c"}', values: 1000x21}
+    alert_rule_test:
+      - {alertname: HomewardDisksFillWithin30Minutes, eval_time: 13m, exp_alerts: []}
+      - {alertname: HomewardDisksFillWithin30Minutes, eval_time: 14m, exp_alerts: []}
+  - name: A region fills although one of its nodes has room
+    interval: 1m
+    input_series:
+      - {series: 'homeward_cluster_region_free_bytes{region="usw"}', values: 92000-100x10}
+      - {series: 'homeward_cluster_node_free_bytes{region="usw",node="a"}', values: 1000-50x10}
+      - {series: 'homeward_cluster_node_free_bytes{region="usw",node="b"}', values: 1000-50x10}
+      - {series: 'homeward_cluster_node_free_bytes{region="usw",node="c"}', values: 90000x10}
+    alert_rule_test:
+      - alertname: HomewardDisksFillWithin30Minutes
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page, region: usw}
+            exp_annotations: {summary: Region usw will refuse uploads soon.}
+  - name: Shed requests count as refusals
+    interval: 1m
+    input_series:
+      - {series: homeward_gateway_refused_uploads_total, values: 0x10}
+      - {series: 'homeward_gateway_shed_requests_total{kind="write"}', values: 0+600x10}
+    alert_rule_test:
+      - alertname: HomewardUploadsRefused
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Gateways answer 503 SlowDown.}
+  - name: Damage found by a start is reported for an hour
+    interval: 1m
+    input_series:
+      - {series: 'homeward_consensus_disk_faults_total{instance="a"}', values: 1x70}
+      - {series: 'process_uptime_seconds{instance="a"}', values: 10+60x70}
+    alert_rule_test:
+      - alertname: HomewardIndexDiskFault
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: An index file on a was damaged or not writable.}
+      - {alertname: HomewardIndexDiskFault, eval_time: 65m, exp_alerts: []}
+  - name: Only the certificate that expires within 180 days is reported
+    interval: 1m
+    input_series:
+      - {series: 'homeward_certificate_expiry_seconds{instance="a"}', values: 15000000x5}
+      - {series: 'homeward_certificate_expiry_seconds{instance="b"}', values: 16000000x5}
+    alert_rule_test:
+      - alertname: HomewardCertificateExpiresWithin180Days
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: The certificate of a or of its authority expires soon.}

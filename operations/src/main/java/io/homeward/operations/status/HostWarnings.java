@@ -1,0 +1,21 @@
+package io.homeward.operations.status;
+
+import java.util.List;
+
+/** Says in sentences what the nodes report about their operating systems. */
+final class HostWarnings {
+  private HostWarnings() {}
+
+  static List<String> listWarnings(NodeSurvey survey) {
+    List<String> names =
+        survey.states().entrySet().stream()
+            .filter(state -> state.getValue().getIsBbrRefused())
+            .map(state -> survey.snapshot().getNode(state.getKey()).getName())
+            .toList();
+    return names.isEmpty()
+        ? List.of()
+        : List.of(
+            "The kernel refuses BBR on %s, so packet loss slows transfers between regions. Run `modprobe tcp_bbr` there, and restart the nodes."
+                .formatted(String.join(", ", names)));
+  }
+}
