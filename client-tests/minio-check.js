@@ -53,3 +53,37 @@ await Promise.all(
 assert.deepEqual(await listKeys(), [...contentsByKey.keys()].toSorted());
 await writer.removeObjects(BUCKET, [...contentsByKey.keys()]);
 assert.deepEqual(await listKeys(), []);
+
+// Pages of one entry, so that every key and common prefix becomes a marker.
+const markerKeys = [
+  "a b",
+  "a%",
+  "a%!",
+  "a&b/c",
+  "a+",
+  "a+!",
+  "b ",
+  "b !",
+  "b\u00a0",
+  "c/d",
+  "é",
+].map((name) => `minio/${name}`);
+await Promise.all(markerKeys.map((key) => writer.putObject(BUCKET, key, "x")));
+for (const IncludeVersion of [false, true]) {
+  const names = [];
+  let page;
+  do {
+    page = await reader.listObjectsQuery(BUCKET, "minio/", page?.nextMarker, {
+      Delimiter: "/",
+      MaxKeys: 1,
+      IncludeVersion,
+      keyMarker: page?.keyMarker,
+    });
+    names.push(...page.objects.map((entry) => entry.name ?? entry.prefix));
+  } while (page.isTruncated && names.length <= markerKeys.length);
+  assert.deepEqual(
+    names,
+    markerKeys.map((key) => key.replace(/\/[cd]$/, "/")),
+  );
+}
+await writer.removeObjects(BUCKET, markerKeys);

@@ -8,14 +8,17 @@ its first page under `josé/`.
 **Cause.** ListObjects sent `NextMarker` without a delimiter, which S3 does not. With
 `encoding-type=url` its value is encoded, and minio-js sends it back without decoding it.
 
-**Fix.** `NextMarker` is sent only with a delimiter. There minio-js would fail in the same way, so
-`NextMarker` and `NextKeyMarker` escape only `%`, `+`, control characters and a leading or trailing
-space. Clients that decode the marker get the same key as before.
+**Fix.** `NextMarker` is sent only with a delimiter. Where a marker is needed, a client whose
+`User-Agent` names minio-js gets an opaque one for any key that its handling would change
+(`OpaqueMarkers`). The marker has only unreserved characters, so it would also survive decoding. All
+other clients get the key, encoded like `Key`.
 
-minio-js still misplaces a page of a delimiter listing that ends at a key with one of those
-characters. No value is right both for clients that decode it and for those that do not.
+**Tried first.** Escaping only `%`, `+`, control characters and outer spaces, for all clients. With
+minio-js 8.0.7 and 1,002 keys, a page that ended at `m%` or `m ` then lost a key, and one that ended at
+`m+` or a no-break space repeated one. Every version listing failed after its first page, because
+minio-js puts that marker into the query unescaped.
 
-**Test.** `ListingDocumentTest.omitsNextMarkerWithoutDelimiter` and
-`escapesInNextMarkerOnlyWhatDecodersNeed`.
+**Test.** `ListingDocumentTest`, and `client-tests/minio-check.js` with the real client.
 
-**Cost.** None.
+**Cost.** A proxy must forward `User-Agent`. Gateways of earlier releases take an opaque marker for a
+key, so such listings are reliable only once all gateways are upgraded.

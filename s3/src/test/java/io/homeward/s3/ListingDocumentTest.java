@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.s3.wire.HttpDates;
+import io.homeward.s3.wire.UriEncoding;
 import java.net.URLDecoder;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The elements of a listing by which clients page and synchronize. */
 class ListingDocumentTest {
@@ -26,21 +28,36 @@ class ListingDocumentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "My josé 19:48, My josé 19:48",
-    "a+b%c, a%2Bb%25c",
-    "' a b ', %20a b%20",
-    "a\tb$1, a%09b$1"
-  })
-  void escapesInNextMarkerOnlyWhatDecodersNeed(String key, String expectedMarker) {
+  @MethodSource("listBoundaryKeys")
+  void encodesNextMarkerLikeTheKey(String key) {
     server.store.putObject(key, new byte[0]);
     server.store.putObject("z", new byte[0]);
 
-    String marker =
-        listObjects("delimiter=%2F&encoding-type=url&max-keys=1").getElementText("NextMarker");
+    RawResponse page = listObjects("delimiter=%7C&encoding-type=url&max-keys=1");
 
-    assertThat(marker).isEqualTo(expectedMarker);
-    assertThat(URLDecoder.decode(marker, UTF_8)).isEqualTo(key);
+    assertThat(page.getElementText("NextMarker")).isEqualTo(page.getElementText("Key"));
+    assertThat(URLDecoder.decode(page.getElementText("NextMarker"), UTF_8)).isEqualTo(key);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBoundaryKeys")
+  void resumesAtMarkerThatMinioReturnsUndecoded(String key) {
+    server.store.putObject(key, new byte[0]);
+    server.store.putObject(key + "!", new byte[0]);
+    String query = "delimiter=%7C&encoding-type=url&max-keys=1";
+
+    String marker = listAsMinio(query).getElementText("NextMarker");
+    String keyMarker = listAsMinio(query + "&versions").getElementText("NextKeyMarker");
+
+    assertThat(List.of(marker, keyMarker)).doesNotContain("true", "1.5");
+    assertThat(keyMarker).isEqualTo(UriEncoding.encodeComponent(keyMarker));
+    for (String parameter :
+        List.of(
+            "marker=" + UriEncoding.encodeComponent(marker.strip()),
+            "versions&key-marker=" + keyMarker)) {
+      assertThat(listAsMinio(query + "&" + parameter).getElementText("Key"))
+          .isEqualTo(UriEncoding.encodePath(key + "!"));
+    }
   }
 
   @Test
@@ -59,6 +76,18 @@ class ListingDocumentTest {
     assertThat(listObjects("continuation-token=&list-type=2").getElementText("ContinuationToken"))
         .isEmpty();
     assertThat(listObjects("list-type=2").getText()).doesNotContain("ContinuationToken");
+  }
+
+  static List<String> listBoundaryKeys() {
+    return List.of("a/b", "My josé 19:48", "a+b%c&d", " a b ", "a\tb$1", "a\u00a0", "true", "1.5");
+  }
+
+  private RawResponse listAsMinio(String query) {
+    return server
+        .createRequest("GET", "/clips?" + query)
+        .setUnsignedHeader("user-agent", "MinIO (linux; x64) minio-js/8.0.7")
+        .send()
+        .assertStatus(200);
   }
 
   private RawResponse listObjects(String query) {

@@ -29,9 +29,6 @@ final class Listing {
   /** Includes the exponents and radix prefixes that clients' XML parsers convert to a number. */
   private static final Pattern NUMBER = Pattern.compile("(?i)[0-9][-0-9a-fox]*");
 
-  private static final Pattern MARKER_ESCAPE =
-      Pattern.compile("[%+\\p{Cntrl}\\x{FFFE}\\x{FFFF}]|\\A | \\z");
-
   /** Precedes a token that looks like a number. It is not a character of Base64. */
   private static final char TEXT_MARKER = '~';
 
@@ -40,12 +37,14 @@ final class Listing {
   private final String prefix;
   private final String delimiter;
   private final boolean isUrlEncoded;
+  private final boolean usesOpaqueMarkers;
 
   Listing(RequestContext context) {
     this.context = context;
     request = context.request();
     prefix = request.getParameter("prefix");
     delimiter = request.getParameter("delimiter");
+    usesOpaqueMarkers = OpaqueMarkers.isRequiredBy(request);
     String encodingType = request.getParameter("encoding-type");
     isUrlEncoded = encodingType.equals("url");
     if (!isUrlEncoded && !encodingType.isEmpty()) {
@@ -54,7 +53,7 @@ final class Listing {
   }
 
   CompletableFuture<S3Response> listObjects() {
-    String marker = request.getParameter("marker");
+    String marker = getMarker("marker");
     return listObjectsAfter(
         marker,
         page -> {
@@ -103,7 +102,7 @@ final class Listing {
 
   /** Lists each object as its only version, whose id is "null". */
   CompletableFuture<S3Response> listVersions() {
-    String marker = request.getParameter("key-marker");
+    String marker = getMarker("key-marker");
     String versionMarker = request.getParameter("version-id-marker");
     Operation.checkVersionId(versionMarker);
     return listObjectsAfter(
@@ -112,7 +111,13 @@ final class Listing {
           XmlWriter document = startObjectDocument("ListVersionsResult", page);
           document.add("KeyMarker", encode(marker)).add("VersionIdMarker", versionMarker);
           if (page.getTruncated()) {
-            document.add("NextKeyMarker", encodeMarker(page.getNextStartAfter()));
+            String nextMarker = page.getNextStartAfter();
+            // minio-js puts this marker into its query unescaped, and then signs a slash wrongly.
+            document.add(
+                "NextKeyMarker",
+                usesOpaqueMarkers && nextMarker.contains("/")
+                    ? OpaqueMarkers.encodeKey(nextMarker)
+                    : encodeMarker(nextMarker));
             document.add("NextVersionIdMarker", "null");
           }
           for (ListedObject object : page.getObjectsList()) {
@@ -127,7 +132,7 @@ final class Listing {
   }
 
   CompletableFuture<S3Response> listUploads() {
-    String marker = request.getParameter("key-marker");
+    String marker = getMarker("key-marker");
     String uploadMarker = request.getParameter("upload-id-marker");
     ListQuery query =
         startQuery(marker, "max-uploads")
@@ -231,12 +236,15 @@ final class Listing {
     return isUrlEncoded ? UriEncoding.encodePath(text) : text;
   }
 
-  /**
-   * minio-js sends a marker back without decoding it. So only those characters are escaped that a
-   * URL decoder would change or XML cannot carry, and a space that an XML parser may trim.
-   */
-  private String encodeMarker(String marker) {
-    return MARKER_ESCAPE.matcher(marker).replaceAll(match -> encode(match.group()));
+  private String getMarker(String parameterName) {
+    String marker = request.getParameter(parameterName);
+    return usesOpaqueMarkers ? OpaqueMarkers.decodeMarker(marker) : marker;
+  }
+
+  private String encodeMarker(String key) {
+    return usesOpaqueMarkers && !OpaqueMarkers.isLiteralSafe(key)
+        ? OpaqueMarkers.encodeKey(key)
+        : encode(key);
   }
 
   private static String encodeToken(String startAfter) {
