@@ -1,4 +1,4 @@
-# A virtual-hosted request under an unlisted domain is read as path style
+# A virtual-hosted request under an unlisted domain was read as path style
 
 Found by an independent tester, a model that wrote none of the code.
 
@@ -6,14 +6,24 @@ Found by an independent tester, a model that wrote none of the code.
 `clips` replaced `a.mp4` in the bucket `videos`, which the same access key could write. The setting
 also accepted `["s3.localhost"]` as one domain, which matches no host.
 
-**Cause.** A `Host` outside `s3.domains` means path style.
+**Cause.** A `Host` outside `s3.domains` meant path style. The request equals, byte for byte, a
+path-style request to a gateway named `clips.upload.test`, so only configuration can tell them apart.
 
-**Fix.** The setting now refuses an entry that is no host name. The rest is open. The request
-equals, byte for byte, a path-style request to a gateway named `clips.upload.test`. Refusing a host
-whose first label is a bucket was considered and rejected: creating the bucket `media` would stop
-every client of the endpoint `media.example.com`. Refusing all unlisted hosts would stop existing
-path-style deployments.
+**Fix.** The setting refuses an entry that is no host name. `AmbiguousHosts` answers 400 when both
+interpretations are possible: the host starts with the name of a bucket in which the caller has a
+grant, or which publishes the path, and neither `s3.domains` nor the server certificate lists the
+host literally. The message names the entry to add for each style.
 
-**Test.** `DomainSettingTest`; its second test is an expected failure.
+Refusing all unlisted hosts would stop existing path-style deployments. Refusing every host whose
+first label is a bucket would let a new bucket `media` stop all clients of `media.example.com`; the
+certificate and the caller's grants exclude that in the documented set-up.
 
-**Cost.** A node whose `s3.domains` has a malformed entry no longer starts.
+The check reads the gateway's copy of the map, so that it adds no round trip. It therefore misses a
+bucket that this copy lacks, for about 3 s after its creation through another gateway. A certificate
+that lists `<bucket>.<domain>` literally also turns the check off for that host.
+
+**Test.** `DomainSettingTest`, and `TlsTest.acceptsPathStyleOnHostThatCertificateListsLiterally`.
+
+**Cost.** A node whose `s3.domains` has a malformed entry no longer starts. A path-style endpoint whose
+name starts with a bucket's name needs an entry in `s3.domains`, unless its gateways terminate TLS with
+a certificate for exactly that name.

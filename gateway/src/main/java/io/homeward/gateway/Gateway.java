@@ -185,6 +185,11 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public Optional<Bucket> findCachedBucket(String name) {
+    return context.clusterView().getSnapshot().findBucket(name);
+  }
+
+  @Override
   public CompletableFuture<List<Bucket>> listBuckets() {
     return indexAccess.refreshMap().thenApply(ClusterSnapshot::getBuckets);
   }

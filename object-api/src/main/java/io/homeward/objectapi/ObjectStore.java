@@ -42,6 +42,9 @@ public interface ObjectStore {
    */
   CompletableFuture<Bucket> findBucket(String name);
 
+  /** Returns the bucket from this node's copy of the cluster map, which may be outdated. */
+  Optional<Bucket> findCachedBucket(String name);
+
   /** Returns all buckets, from a linearizable read of the cluster map. */
   CompletableFuture<List<Bucket>> listBuckets();
 

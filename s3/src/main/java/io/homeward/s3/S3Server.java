@@ -215,7 +215,7 @@ public final class S3Server implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     recordAcceptWait(channel);
                     if (tls != null) {
-                      channel.pipeline().addLast(tls.createHandler(channel.alloc()));
+                      tls.addHandler(channel);
                     }
                     Objects.requireNonNull(groupsByLoop.get(channel.eventLoop()))
                         .accept(channel, balancer);

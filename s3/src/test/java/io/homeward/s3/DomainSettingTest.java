@@ -3,7 +3,9 @@ package io.homeward.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.homeward.testkit.KnownBug;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.Grant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +20,6 @@ class DomainSettingTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "keys after a put under an unlisted domain")
   void doesNotReadVirtualHostedRequestAsPathStyle() {
     try (var server = new TestServer()) {
       server
@@ -31,5 +32,78 @@ class DomainSettingTest {
           .as("keys after a put under an unlisted domain")
           .doesNotContain("k");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"my.videos.unlisted.test", "My.Videos.Unlisted.Test:9000"})
+  void refusalNamesBothCorrections(String host) {
+    try (var server = new TestServer()) {
+      server.store.createBucket("my.videos", "");
+
+      RawResponse response = putObject(server, host).send().assertStatus(400);
+
+      assertThat(response.getText())
+          .contains("add unlisted.test to s3.domains", "add my.videos.unlisted.test.");
+      assertThat(server.store.objects).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"upload.unlisted.test", "clips", "127.0.0.1:80", "[::1]:80", "usw.s3.test"})
+  void acceptsPathStyleOnUnambiguousHost(String host) {
+    try (var server = new TestServer()) {
+      server.store.createBucket("usw", "");
+      server.store.createBucket("127", "");
+
+      putObject(server, host).send().assertStatus(200);
+
+      assertThat(server.store.objects).containsOnlyKeys("k");
+    }
+  }
+
+  @Test
+  void ignoresBucketInWhichCallerHasNoGrant() {
+    try (var server = new TestServer()) {
+      server.store.createBucket("media", "");
+      var grant = Grant.newBuilder().setBucket("clips").addActions(Action.ACTION_WRITE);
+      server.store.accessKeys.put(
+          "APP", AccessKey.newBuilder().setId("APP").setSecret("s").addGrants(grant).build());
+
+      putObject(server, "media.unlisted.test").setCredentials("APP", "s").send().assertStatus(200);
+    }
+  }
+
+  @Test
+  void refusesAnonymousReadOnlyIfHostBucketPublishesThePath() {
+    try (var server = new TestServer()) {
+      server.store.putObject("k", new byte[1]);
+      publishPrefix(server, "clips", "");
+      server.store.createBucket("media", "");
+      RawRequest request =
+          server
+              .createRequest("GET", "/clips/k")
+              .setHeader("host", "media.unlisted.test")
+              .omitSignature();
+
+      publishPrefix(server, "media", "public/");
+      request.send().assertStatus(200);
+      publishPrefix(server, "media", "clips/");
+      request.send().assertStatus(400);
+    }
+  }
+
+  private static RawRequest putObject(TestServer server, String host) {
+    return server.createRequest("PUT", "/clips/k").setHeader("host", host).setBody("x");
+  }
+
+  private static void publishPrefix(TestServer server, String bucketName, String prefix) {
+    server.store.setBucketPolicy(
+        server.store.buckets.get(bucketName),
+        """
+        {"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+          "Resource": "arn:aws:s3:::%s/%s*"}]}
+        """
+            .formatted(bucketName, prefix));
   }
 }

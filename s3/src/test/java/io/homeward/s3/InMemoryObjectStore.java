@@ -99,6 +99,11 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<Bucket> findCachedBucket(String name) {
+    return Optional.ofNullable(buckets.get(name));
+  }
+
+  @Override
   public CompletableFuture<List<Bucket>> listBuckets() {
     return completedFuture(List.copyOf(buckets.values()));
   }

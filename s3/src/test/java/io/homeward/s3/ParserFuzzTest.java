@@ -275,6 +275,11 @@ class ParserFuzzTest {
       }
 
       @Override
+      public boolean isCertificateName(String hostName) {
+        return false;
+      }
+
+      @Override
       public void reserveMemory(String accessKeyId, long totalBytes) {}
 
       @Override

@@ -175,7 +175,7 @@ class ReadTest {
     "clips.s3.test:9000, /k",
     "CLIPS.usw.s3.test, /k",
     "usw.s3.test, /clips/k",
-    "clips.other-s3.test, /clips/k"
+    "media.other-s3.test, /clips/k"
   })
   void takesBucketFromHostUnderConfiguredDomain(String host, String path) {
     server

@@ -27,6 +27,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -82,6 +84,22 @@ class TlsTest {
         .withMessageContaining("certificate.pem");
   }
 
+  @ParameterizedTest
+  @CsvSource({"clips.unlisted.test, 200", "*.unlisted.test, 400"})
+  void acceptsPathStyleOnHostThatCertificateListsLiterally(String certificateName, int status)
+      throws Exception {
+    int port = bindTls(authority.issueServerCertificate(List.of(certificateName)));
+    try (SSLSocket socket = connectTls(port)) {
+      socket
+          .getOutputStream()
+          .write(
+              server.createRequest("GET", "/").setHeader("host", "clips.unlisted.test").encode());
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 " + status);
+    }
+  }
+
   private PemCredentials issueCertificate() {
     return authority.issueServerCertificate(List.of("127.0.0.1"));
   }
@@ -101,13 +119,16 @@ class TlsTest {
   }
 
   private Certificate fetchCertificate(int port) throws GeneralSecurityException, IOException {
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, createTrustManagers(), null);
-    try (var socket =
-        (SSLSocket)
-            context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+    try (SSLSocket socket = connectTls(port)) {
       return socket.getSession().getPeerCertificates()[0];
     }
+  }
+
+  private SSLSocket connectTls(int port) throws GeneralSecurityException, IOException {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, createTrustManagers(), null);
+    return (SSLSocket)
+        context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
   }
 
   private TrustManager[] createTrustManagers() throws GeneralSecurityException, IOException {

@@ -54,8 +54,7 @@ public final class AccessControl {
     if (action != Action.ACTION_READ) {
       throw createDenial(caller, action, bucketName, keyOrPrefix);
     }
-    Predicate<Bucket> allowsPublicRead =
-        bucket -> !bucket.getPolicyJson().isEmpty() && getPolicy(bucket).allowsRead(keyOrPrefix);
+    Predicate<Bucket> allowsPublicRead = bucket -> isPublic(bucket, keyOrPrefix);
     return deadline
         .limitRead(store.findBucket(bucketName))
         .thenApply(
@@ -98,6 +97,11 @@ public final class AccessControl {
                                 ? completedFuture(null)
                                 : CompletableFuture.failedFuture(failure))
                     .thenApply(_ -> access));
+  }
+
+  /** Returns whether the bucket's policy lets everyone read {@code key}. */
+  public boolean isPublic(Bucket bucket, String key) {
+    return !bucket.getPolicyJson().isEmpty() && getPolicy(bucket).allowsRead(key);
   }
 
   public Optional<CorsRules> findCorsRules(Bucket bucket) {

@@ -128,6 +128,11 @@ final class Exchange implements RequestBody {
   }
 
   @Override
+  public boolean isCertificateName(String hostName) {
+    return CertificateNames.containsName(channel, hostName);
+  }
+
+  @Override
   public void reserveMemory(String accessKeyId, long totalBytes) {
     reservation.resize(accessKeyId, totalBytes);
     if (reservation.isReleased()) {

@@ -1,6 +1,7 @@
 package io.homeward.s3.http;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -10,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Arrays;
 import javax.net.ssl.SSLException;
@@ -26,11 +28,13 @@ public final class ReloadingTlsContext {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_HANDSHAKE_FLIGHT_COUNT = 4;
 
+  private record LoadedContext(SslContext sslContext, CertificateNames names) {}
+
   private final Path certificateFile;
   private final Path privateKeyFile;
   private byte[] certificate;
   private byte[] privateKey;
-  private SslContext context;
+  private LoadedContext context;
   private long checkedAtNanos = System.nanoTime();
 
   public ReloadingTlsContext(Path certificateFile, Path privateKeyFile) {
@@ -48,13 +52,19 @@ public final class ReloadingTlsContext {
     }
   }
 
+  /** Adds a TLS handler to {@code channel}, and records the names of its certificate. */
+  public void addHandler(Channel channel) {
+    channel.pipeline().addLast(createHandler(channel.alloc()));
+    getCurrentContext().names().attachTo(channel);
+  }
+
   public SslHandler createHandler(ByteBufAllocator allocator) {
-    SslHandler handler = getCurrentContext().newHandler(allocator);
+    SslHandler handler = getCurrentContext().sslContext().newHandler(allocator);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
     return handler;
   }
 
-  private synchronized SslContext getCurrentContext() {
+  private synchronized LoadedContext getCurrentContext() {
     if (System.nanoTime() - checkedAtNanos >= CHECK_PERIOD.toNanos()) {
       checkedAtNanos = System.nanoTime();
       try {
@@ -80,19 +90,21 @@ public final class ReloadingTlsContext {
     }
   }
 
-  private static SslContext createContext(byte[] certificate, byte[] privateKey)
+  private static LoadedContext createContext(byte[] certificate, byte[] privateKey)
       throws SSLException {
     SslContext context =
         SslContextBuilder.forServer(
                 new ByteArrayInputStream(certificate), new ByteArrayInputStream(privateKey))
             .protocols("TLSv1.3", "TLSv1.2")
             .build();
-    checkHandshake(context);
-    return context;
+    return new LoadedContext(context, CertificateNames.parseCertificate(checkHandshake(context)));
   }
 
-  /** Netty accepts a key that does not belong to the certificate, so try a handshake in memory. */
-  private static void checkHandshake(SslContext serverContext) throws SSLException {
+  /**
+   * Netty accepts a key that does not belong to the certificate, so try a handshake in memory.
+   * Returns the server's certificate.
+   */
+  private static X509Certificate checkHandshake(SslContext serverContext) throws SSLException {
     SslHandler clientHandler =
         SslContextBuilder.forClient()
             .trustManager(InsecureTrustManagerFactory.INSTANCE)
@@ -109,6 +121,7 @@ public final class ReloadingTlsContext {
       if (!clientHandler.handshakeFuture().isSuccess()) {
         throw new SSLException("The private key does not match the certificate");
       }
+      return (X509Certificate) clientHandler.engine().getSession().getPeerCertificates()[0];
     } finally {
       client.finishAndReleaseAll();
       server.finishAndReleaseAll();

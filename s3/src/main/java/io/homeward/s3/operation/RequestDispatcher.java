@@ -97,6 +97,7 @@ public final class RequestDispatcher implements RequestHandler {
           UnsupportedHeaders.check(operation, request.headers());
           Account.checkExpectedOwner(request.headers());
           var context = new RequestContext(request, body, caller, store, accessControl, deadline);
+          AmbiguousHosts.checkHost(context, domains);
           return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
         });
   }

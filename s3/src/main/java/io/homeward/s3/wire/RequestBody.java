@@ -35,6 +35,9 @@ public interface RequestBody {
   /** Returns whether the request arrived over TLS. */
   boolean isEncrypted();
 
+  /** Returns whether the connection's server certificate lists {@code hostName} literally. */
+  boolean isCertificateName(String hostName);
+
   /**
    * Sets the memory that the request holds until it is answered, or throws SlowDown. While the body
    * is incomplete, it fails with SlowDown if other requests need that memory.
