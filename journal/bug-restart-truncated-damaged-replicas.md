@@ -12,7 +12,10 @@ file there.
 The replica's length ends at the first remaining gap, so a torn write starts no repair, while
 acknowledged bytes in a gap do. Reads beyond the length get the blocks that verify.
 
-**Test.** `MultipleDisksTest.keepsTheBlocksAfterADamagedBlockOfAnOpenReplica`.
+The first version kept the journal entries that follow a damaged last block, but did not serve them.
+The start now writes the blocks that they fill, up to 32 MiB beyond the tail's start.
 
-**Cost.** A read beyond a sealed replica's length reaches the disk. Journal entries that follow a
-damaged last block are kept, but not served.
+**Tests.** `MultipleDisksTest.keepsTheBlocksAfterADamagedBlockOfAnOpenReplica` and
+`servesTheJournalEntriesAfterADamagedLastBlock`.
+
+**Cost.** A read beyond a sealed replica's length reaches the disk.

@@ -184,7 +184,8 @@ final class DirectoryLoader {
     }
     StoredReplica replica = replicas.computeIfAbsent(id, StoredReplica::new);
     replayFlushes.add(
-        journal.saveUnappliedEntries(replica, Math.max(replica.sealedLength, writer.getLength())));
+        journal.saveUnappliedEntries(
+            replica, Math.max(replica.sealedLength, writer.getDurableLength())));
     if (replica.sealedLength > 0 && replica.sealedLength >= writer.getLength()) {
       writer.discard();
       return;

@@ -35,20 +35,22 @@ final class RecoveredJournal {
     this.disk = disk;
   }
 
-  /** Never fails: a file that cannot be read is left for the next start. */
+  /** Never fails: a file that cannot be read in full is left for the next start. */
   CompletableFuture<Void> loadFile(String name, long nonce) {
     return disk.getFileSize(name)
         .thenApply(size -> Math.ceilDiv((int) Math.min(size, MAX_FILE_BYTES), BLOCK_SIZE))
         .thenCompose(blockCount -> SalvageReader.readBlocks(disk, name, 0, blockCount))
         .thenAccept(
-            bytes -> {
+            result -> {
               for (Entry entry :
-                  JournalFormat.decodeSegment(nonce, Unpooled.wrappedBuffer(bytes))) {
+                  JournalFormat.decodeSegment(nonce, Unpooled.wrappedBuffer(result.blocks()))) {
                 entriesByReplica
                     .computeIfAbsent(entry.id(), _ -> new TreeMap<>())
                     .put(entry.offset(), entry);
               }
-              loadedFileNames.add(name);
+              if (result.unreadableIndexes().isEmpty()) {
+                loadedFileNames.add(name);
+              }
             })
         .exceptionally(
             failure -> {

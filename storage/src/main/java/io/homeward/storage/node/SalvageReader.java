@@ -7,6 +7,7 @@ import io.homeward.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +21,14 @@ final class SalvageReader {
   /** A device may take seconds for each failed read. */
   private static final int MAX_BAD_BLOCK_COUNT = 16;
 
+  /** An unreadable block may be intact, and readable again after the next start. */
+  record Result(ByteBuffer blocks, BitSet unreadableIndexes) {}
+
   private final Disk disk;
   private final String name;
   private final long firstIndex;
   private final ByteBuffer blocks;
-  private int badBlockCount;
+  private final BitSet unreadableIndexes = new BitSet();
 
   private SalvageReader(Disk disk, String name, long firstIndex, int blockCount) {
     this.disk = disk;
@@ -34,10 +38,12 @@ final class SalvageReader {
   }
 
   /** Fails if the file cannot be opened, or if too many of the blocks are unreadable. */
-  static CompletableFuture<ByteBuffer> readBlocks(
+  static CompletableFuture<Result> readBlocks(
       Disk disk, String name, long firstIndex, int blockCount) {
     var reader = new SalvageReader(disk, name, firstIndex, blockCount);
-    return reader.readRange(0, blockCount).thenApply(_ -> reader.blocks);
+    return reader
+        .readRange(0, blockCount)
+        .thenApply(_ -> new Result(reader.blocks, reader.unreadableIndexes));
   }
 
   private CompletableFuture<ByteBuffer> readRange(int startIndex, int blockCount) {
@@ -55,11 +61,11 @@ final class SalvageReader {
       int startIndex, int blockCount, Throwable cause) {
     if (!(cause instanceof IOException)
         || cause instanceof FileSystemException
-        || badBlockCount == MAX_BAD_BLOCK_COUNT) {
+        || unreadableIndexes.cardinality() == MAX_BAD_BLOCK_COUNT) {
       return CompletableFuture.failedFuture(cause);
     }
     if (blockCount <= 1) {
-      badBlockCount++;
+      unreadableIndexes.set(startIndex);
       LOG.error(
           "Cannot read block={} of file={}: {}", firstIndex + startIndex, name, cause.toString());
       return CompletableFuture.completedFuture(blocks);

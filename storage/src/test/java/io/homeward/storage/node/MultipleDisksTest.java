@@ -282,6 +282,28 @@ class MultipleDisksTest {
   }
 
   @Test
+  void servesTheJournalEntriesAfterADamagedLastBlock() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    appendSuccessfully(0, LARGE_BYTES + SMALL_BYTES, SMALL_BYTES);
+    int lastIndex = LARGE_BYTES / BlockFormat.PAYLOAD_SIZE;
+    disks
+        .get(findDiskIndex(0))
+        .flipBit("open-1-0", (long) lastIndex * BlockFormat.BLOCK_SIZE + 100);
+    int nextOffset = (lastIndex + 1) * BlockFormat.PAYLOAD_SIZE;
+
+    for (int i = 0; i < 2; i++) {
+      restartNode();
+      assertThat(store.findReplica(new ReplicaId(1, 0)).getLength())
+          .isEqualTo((long) lastIndex * BlockFormat.PAYLOAD_SIZE);
+      assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+      assertThat(readRange(0, nextOffset, LARGE_BYTES + 2 * SMALL_BYTES - nextOffset))
+          .isEqualTo(ReadStatus.READ_STATUS_OK);
+    }
+    assertDeletionLeavesNoFile(0);
+  }
+
+  @Test
   void restoresADamagedBlockFromTheJournal() {
     appendSuccessfully(0, 0, SMALL_BYTES);
     appendSuccessfully(0, SMALL_BYTES, LARGE_BYTES);
@@ -349,6 +371,42 @@ class MultipleDisksTest {
     restartNode();
 
     assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @Test
+  void keepsAJournalWithAnUnreadableBlockForTheNextStart() {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    losePower();
+    disks.get(JOURNAL).setUnreadablePosition(disks.get(JOURNAL).getFileNames().getFirst(), 0);
+    startNode();
+    assertThat(readPrefix(0, SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_MISSING);
+
+    restartNode();
+
+    assertThat(readPrefix(0, SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnUnreadableLastBlockForTheNextStart(boolean hasJournalEntry) {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    int length = LARGE_BYTES + (hasJournalEntry ? SMALL_BYTES : 0);
+    if (hasJournalEntry) {
+      appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    }
+    losePower();
+    long lastIndex = LARGE_BYTES / BlockFormat.PAYLOAD_SIZE;
+    disks
+        .get(findDiskIndex(0))
+        .setUnreadablePosition("open-1-0", lastIndex * BlockFormat.BLOCK_SIZE);
+    startNode();
+    assertThat(store.findReplica(new ReplicaId(1, 0)).getLength())
+        .isEqualTo(lastIndex * BlockFormat.PAYLOAD_SIZE);
+
+    restartNode();
+
+    assertThat(readPrefix(0, length)).isEqualTo(ReadStatus.READ_STATUS_OK);
+    assertDeletionLeavesNoFile(0);
   }
 
   @Test
