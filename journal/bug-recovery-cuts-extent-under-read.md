@@ -7,11 +7,10 @@ became unreadable within their grace period.
 
 **Cause.** Recovery sealed the extent at its last owned range, and the copy home omitted everything after it.
 
-**Fix.** The sealed length also covers the released ranges whose grace period has not ended.
+**Fix.** The sealed length also covers the released ranges whose grace period has not ended. That
+left the 100 ms for which a release waits in the queue of the key's shard, so recovery also asks each
+shard for its queued releases.
 
-**Test.** `SpaceManagementTest.recoveryKeepsReleasedTailForItsGracePeriod`.
+**Tests.** `SpaceManagementTest.recoveryKeepsReleasedTailForItsGracePeriod` and `QueuedReleaseTest`.
 
-**Cost.** Those bytes cross the link. The fix needs feature version 3.
-
-**Limit.** A release takes about 100 ms from the key's shard to the extent's. If recovery seals the extent
-in that interval, the range is still cut off. The read then fails; it never returns other bytes.
+**Cost.** Those bytes cross the link, and recovery scans the queues once per extent. The fix needs feature version 3.

@@ -28,4 +28,12 @@ public interface ShardRouter {
 
   /** Returns all of the shard's owner rows for the extent, by linearizable reads. */
   CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId);
+
+  /**
+   * Like {@link #listOwnedRanges}, but adds the ranges whose release has yet to reach the catalog.
+   * The default suits shards that queue no releases.
+   */
+  default CompletableFuture<List<ByteRange>> listUnreleasedRanges(int shardId, long extentId) {
+    return listOwnedRanges(shardId, extentId);
+  }
 }

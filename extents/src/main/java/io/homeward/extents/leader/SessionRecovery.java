@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Settles the extents of a session that has ended. Once every shard has fenced the session, its
- * owner rows can only shrink, so a range without one is garbage. Every step may run twice, and on
- * two leaders at once.
+ * owner rows can only shrink, so a range without one, and without a queued release, is garbage.
+ * Every step may run twice, and on two leaders at once.
  */
 final class SessionRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(SessionRecovery.class);
@@ -58,7 +58,7 @@ final class SessionRecovery {
   }
 
   private CompletableFuture<Void> settleExtent(long extentId) {
-    return callAllShards(shardId -> environment.router().listOwnedRanges(shardId, extentId))
+    return callAllShards(shardId -> environment.router().listUnreleasedRanges(shardId, extentId))
         .thenCompose(
             rangesByShard -> {
               List<ByteRange> owned =

@@ -3,6 +3,7 @@ package io.homeward.index.client;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.ShardControl;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
@@ -87,7 +88,18 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
 
   @Override
   public CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId) {
-    return collectOwnedRanges(shardId, extentId, new ArrayList<>());
+    var request = OwnedRangesRequest.newBuilder().setExtentId(extentId);
+    return collectOwnedRanges(shardId, request, new ArrayList<>());
+  }
+
+  @Override
+  public CompletableFuture<List<ByteRange>> listUnreleasedRanges(int shardId, long extentId) {
+    var request =
+        OwnedRangesRequest.newBuilder()
+            .setExtentId(extentId)
+            .setIncludesQueuedReleases(
+                clusterView.getSnapshot().featureVersion() >= FeatureVersion.V3);
+    return collectOwnedRanges(shardId, request, new ArrayList<>());
   }
 
   /** Scans the next few thousand objects of a shard for those with bytes in given extents. */
@@ -188,15 +200,14 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   }
 
   private CompletableFuture<List<ByteRange>> collectOwnedRanges(
-      int shardId, long extentId, List<ByteRange> ranges) {
-    long startOffset = ranges.isEmpty() ? 0 : ranges.getLast().getOffset() + 1;
-    var request = OwnedRangesRequest.newBuilder().setExtentId(extentId).setStartOffset(startOffset);
+      int shardId, OwnedRangesRequest.Builder request, List<ByteRange> ranges) {
+    request.setStartOffset(ranges.isEmpty() ? 0 : ranges.getLast().getOffset() + 1);
     return runQuery(shardId, Query.newBuilder().setOwnedRanges(request))
         .thenCompose(
             result -> {
               ranges.addAll(result.getOwnedRanges().getRangesList());
               return result.getOwnedRanges().getHasMore()
-                  ? collectOwnedRanges(shardId, extentId, ranges)
+                  ? collectOwnedRanges(shardId, request, ranges)
                   : CompletableFuture.completedFuture(ranges);
             });
   }

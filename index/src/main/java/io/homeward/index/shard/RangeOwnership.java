@@ -10,6 +10,7 @@ import io.homeward.protocol.index.ReleaseRow;
 import io.homeward.protocol.index.TrimReleases;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.Placements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +109,26 @@ public final class RangeOwnership {
             Rows.parseRow(ByteRange.parser(), cursor.getValue()).toBuilder()
                 .setOffset(RowKeys.getSecondNumber(cursor.getKey())));
       }
-      return page.setHasMore(cursor.isValid()).build();
+      page.setHasMore(cursor.isValid());
     }
+    if (request.getIncludesQueuedReleases() && !page.getHasMore()) {
+      page.addAllRanges(listQueuedRanges(store, request.getExtentId()));
+    }
+    return page.build();
+  }
+
+  private static List<ByteRange> listQueuedRanges(KeyValueReader store, long extentId) {
+    List<ByteRange> ranges = new ArrayList<>();
+    int shardId = ExtentIds.getShardId(extentId);
+    Optional<QueuedReleases> releases = readReleases(store, shardId, 0);
+    while (releases.isPresent()) {
+      releases.get().fragments().stream()
+          .filter(fragment -> fragment.getExtentId() == extentId)
+          .map(fragment -> Placements.createRange(fragment.getOffset(), fragment.getLength()))
+          .forEach(ranges::add);
+      releases = readReleases(store, shardId, releases.get().trim().getEndSequence());
+    }
+    return ranges;
   }
 
   private static byte[] createOwnerKey(Fragment fragment) {
