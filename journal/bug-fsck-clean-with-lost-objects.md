@@ -7,12 +7,10 @@ Found by an independent tester, a model that wrote none of the code.
 **Cause.** A home prefix had become the placement. Its replicas were intact, and `ConsistencyCheck`
 ignored the row's record of the bytes after it. It also skipped open extents, even with all nodes down.
 
-**Fix.** An extent is missing if its row records lost bytes, or if it is open, has committed bytes, and
-too many of its nodes are down.
+**Fix.** An extent is missing if its row records lost bytes. The replicas of an open extent are
+compared with its committed ranges (`OpenExtentInspection`).
 
-**Tests.** `StreamTest.fsckReportsLostBytesAfterAnIntactPrefix` and
-`LossReportTest.fsckReportsUnavailableOpenExtentOnlyWithCommittedBytes`.
+**Tests.** `StreamTest.fsckReportsLostBytesAfterAnIntactPrefix`, and
+`LossReportTest.fsckReportsUnavailableOpenExtentOnlyWithCommittedBytes` and `fsckJudgesTheFilesOfAnOpenExtent`.
 
-**Cost.** One query per shard for each such open extent.
-
-**Limit.** The files of an open extent on running nodes are judged only after its seal.
+**Cost.** One query per shard for each open extent.

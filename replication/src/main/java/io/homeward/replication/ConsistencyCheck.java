@@ -2,6 +2,7 @@ package io.homeward.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.UrlEscapers;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterHealth;
@@ -46,6 +47,7 @@ final class ConsistencyCheck {
   private static final Duration LEAK_RECHECK_DELAY = Duration.ofSeconds(5);
 
   private static final int MAX_PROBLEM_COUNT = 100;
+  private static final int OPEN_EXTENTS_PER_ROUND = 32;
 
   private final ClusterSnapshot snapshot;
   private final ClusterHealth health;
@@ -150,7 +152,7 @@ final class ConsistencyCheck {
   }
 
   private CompletableFuture<Void> checkShard(Shard shard) {
-    List<ExtentRow> uncoveredOpenRows = new ArrayList<>();
+    List<ExtentRow> openRows = new ArrayList<>();
     return ExtentPages.forEachRow(
             router,
             shard.getId(),
@@ -158,30 +160,42 @@ final class ConsistencyCheck {
             row -> {
               checkExtent(row);
               checkSpread(shard, row);
-              if (!row.getSealed() && isUncovered(row)) {
-                uncoveredOpenRows.add(row);
+              if (!row.getSealed()) {
+                openRows.add(row);
               }
             })
-        .thenCompose(_ -> checkOpenExtents(shard, uncoveredOpenRows))
+        .thenCompose(_ -> checkOpenExtents(shard, openRows))
         .thenCompose(_ -> checkObjects(shard))
         .exceptionally(failure -> addUnreachable("shard " + shard.getId(), failure));
   }
 
-  /** An open extent without enough replicas is missing only if it has committed bytes. */
-  private CompletableFuture<Void> checkOpenExtents(Shard shard, List<ExtentRow> uncoveredRows) {
-    CompletableFuture<Void> checked = completedFuture(null);
-    for (ExtentRow row : uncoveredRows) {
+  private CompletableFuture<Void> checkOpenExtents(Shard shard, List<ExtentRow> openRows) {
+    var inspection = new OpenExtentInspection(snapshot, storage, router, shard, verifiesBlocks);
+    CompletableFuture<?> checked = completedFuture(null);
+    for (List<ExtentRow> rows : Lists.partition(openRows, OPEN_EXTENTS_PER_ROUND)) {
       checked =
-          checked
-              .thenCompose(_ -> ExtentLengths.fetchEndOffset(router, snapshot, shard, row))
-              .thenAccept(
-                  endOffset -> {
-                    if (endOffset > 0) {
-                      checkReplicas(row);
-                    }
-                  });
+          checked.thenCompose(
+              _ ->
+                  Futures.collectAll(
+                      rows.stream().map(row -> checkOpenExtent(inspection, row)).toList()));
     }
-    return checked;
+    return checked.thenRun(() -> {});
+  }
+
+  private CompletableFuture<Void> checkOpenExtent(OpenExtentInspection inspection, ExtentRow row) {
+    return inspection
+        .findDefectiveKeys(row, replica -> !isBad(row, replica) && isReachable(replica.getNodeId()))
+        .thenAccept(
+            found ->
+                found.ifPresent(
+                    keys -> {
+                      defectiveKeys.addAll(keys);
+                      checkReplicas(row);
+                    }));
+  }
+
+  private boolean isReachable(int nodeId) {
+    return !unreachable.contains("node " + snapshot.getNode(nodeId).getName());
   }
 
   private CompletableFuture<Void> checkObjects(Shard shard) {

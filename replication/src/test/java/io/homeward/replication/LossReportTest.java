@@ -141,6 +141,20 @@ class LossReportTest {
   }
 
   @Test
+  void fsckJudgesTheFilesOfAnOpenExtent() {
+    long extentId = writer.writeOpenExtent(EXTENT_BYTES, 11, 12, 13);
+    cluster.ownedFragments.add(SimulatedWriter.createFragment(extentId, 0, EXTENT_BYTES));
+    assertThat(cluster.runFsck().problems()).isEmpty();
+
+    wipeDisk(11);
+    assertThat(cluster.runFsck().underReplicatedExtentCount()).isOne();
+
+    NODE_IDS.forEach(this::wipeDisk);
+    assertThat(cluster.runFsck().missingExtentCount()).isOne();
+    assertThat(cluster.getRow(extentId).getSealed()).isFalse();
+  }
+
+  @Test
   void lostExtentsBeyondTheSampleAreNotUnderReplicated() {
     writePendingExtentsOnDeadNodes();
 
