@@ -76,6 +76,24 @@ class HealthTest {
   }
 
   @Test
+  void reachesOtherRegionsWhileBothHubsLackTheirRoute() {
+    List<String> changes = recordChanges(10, 1, 11);
+
+    cluster.network.setDropFilter(
+        message -> {
+          List<Integer> nodeIds = List.of(message.sourceNodeId(), message.targetNodeId());
+          return (nodeIds.contains(6) || nodeIds.contains(7))
+              && nodeIds.stream().anyMatch(nodeId -> nodeId < 6 || nodeId > 10);
+        });
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getNode(10).getHealth().isRegionReachable("sin")).isTrue();
+    assertThat(cluster.getNode(3).getHealth().isRegionReachable("usw")).isTrue();
+    assertThat(cluster.getNode(6).getHealth().isRegionReachable("sin")).isFalse();
+    assertThat(changes).isEmpty();
+  }
+
+  @Test
   void blamesNoNodeAfterItsOwnPause() {
     List<String> changes = recordChanges(6, 7, 8, 9, 10, 1);
 

@@ -31,7 +31,8 @@ import java.util.function.UnaryOperator;
  * Exchanges health through hubs: the first two nodes of a region that answer. Every round a node
  * reports to its hubs and receives their table, and every second round a hub fetches the table of
  * each other region. A node therefore sends four calls per second whatever the cluster's size, and
- * only a node's own region can declare it down. Runs on the client's scheduler.
+ * only a node's own region can declare it down. A node whose hubs relay no report of a region
+ * fetches it itself. Runs on the client's scheduler.
  */
 public final class Heartbeats {
   private static final int HUB_COUNT = 2;
@@ -86,9 +87,7 @@ public final class Heartbeats {
           }
         });
     wasHub = reportToHubs(snapshot, ownReport);
-    if (wasHub) {
-      fetchRemoteReports(snapshot);
-    }
+    fetchRemoteReports(snapshot);
   }
 
   /** Also probes the silent nodes that precede the hubs. Returns whether this node is a hub. */
@@ -169,6 +168,9 @@ public final class Heartbeats {
         continue;
       }
       RemoteRegion region = getRemoteRegion(name);
+      if (!wasHub && !region.isRelayOverdue()) {
+        continue;
+      }
       if (round % 2 == 0 || region.isSourceFailing() || region.isSourceInMinority()) {
         List<Node> nodes = snapshot.getNodes(name);
         int sourceNodeId = region.chooseSource(nodes);

@@ -15,10 +15,15 @@ final class RemoteRegion {
   private static final int UNREACHABLE_ROUND_COUNT = 10;
 
   private static final int SOURCE_CHANGE_ROUND_COUNT = 3;
+
+  /** Above the age that relayed reports reach while the hubs' routes work. */
+  private static final int RELAY_TIMEOUT_ROUND_COUNT = 6;
+
   private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
 
   private final Queue<Long> roundTripMicros = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
   private int ageRoundCount = UNREACHABLE_ROUND_COUNT;
+  private int relayedAgeRoundCount;
   private int sourceNodeId;
 
   /** The consecutive reports of the source without a live peer, since another node answered. */
@@ -30,6 +35,12 @@ final class RemoteRegion {
   void startRound() {
     ageRoundCount++;
     fetchedAgeRoundCount++;
+    relayedAgeRoundCount++;
+  }
+
+  /** Returns whether the hubs have no recent report, perhaps because only they lack the route. */
+  boolean isRelayOverdue() {
+    return relayedAgeRoundCount >= RELAY_TIMEOUT_ROUND_COUNT;
   }
 
   boolean isReachable() {
@@ -97,6 +108,7 @@ final class RemoteRegion {
 
   /** Returns whether a report that a hub relayed is newer than the known one. */
   boolean acceptRelayedReport(RegionReport report) {
+    relayedAgeRoundCount = Math.min(relayedAgeRoundCount, report.getAgeRoundCount());
     if (report.getAgeRoundCount() >= Math.min(ageRoundCount, UNREACHABLE_ROUND_COUNT)) {
       return false;
     }
