@@ -1,6 +1,9 @@
 package io.homeward.extents;
 
+import io.homeward.protocol.extents.CreateInterimReplicaRequest;
+import io.homeward.protocol.extents.CreateInterimReplicaResponse;
 import io.homeward.protocol.extents.PlacementRecord;
+import io.homeward.protocol.extents.PlacementRecordList;
 import io.homeward.protocol.extents.RecordPlacementResponse;
 import io.homeward.protocol.extents.TaskHint;
 import io.homeward.protocol.extents.TaskHintResponse;
@@ -25,6 +28,25 @@ public final class ExtentMethods {
           Callers.STORAGE_NODES,
           PlacementRecord.parser(),
           RecordPlacementResponse.parser());
+
+  /** Answers with the receiver's records that differ afterwards. Since feature version 3. */
+  public static final RpcMethod<PlacementRecordList, PlacementRecordList> EXCHANGE_PLACEMENTS =
+      new RpcMethod<>(
+          471,
+          "extents.exchange_placements",
+          Callers.STORAGE_NODES,
+          PlacementRecordList.parser(),
+          PlacementRecordList.parser());
+
+  /** Since feature version 3. */
+  public static final RpcMethod<CreateInterimReplicaRequest, CreateInterimReplicaResponse>
+      CREATE_INTERIM_REPLICA =
+          new RpcMethod<>(
+              472,
+              "extents.create_interim_replica",
+              Callers.STORAGE_NODES,
+              CreateInterimReplicaRequest.parser(),
+              CreateInterimReplicaResponse.parser());
 
   private ExtentMethods() {}
 }

@@ -1,11 +1,16 @@
 package io.homeward.replication;
 
+import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterView;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.extents.ExtentMethods;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.TaskHintResponse;
+import io.homeward.replication.interim.InterimRepair;
+import io.homeward.replication.interim.InterimReplicas;
+import io.homeward.replication.interim.PendingPlacements;
+import io.homeward.replication.interim.ShardProbe;
 import io.homeward.replication.inventory.InventoryReconciler;
 import io.homeward.replication.placement.PlacementRecords;
 import io.homeward.replication.placement.PlacementStore;
@@ -13,14 +18,16 @@ import io.homeward.replication.worker.RelocationWorker;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import io.homeward.storage.ExtentCopier;
+import io.homeward.storage.node.StorageNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * The background work of a storage node: relocation tasks and inventory. {@code rpc}, {@code
- * router} and {@code copier} belong to one scheduler; any thread may start and close it.
+ * The background work of a storage node: relocation tasks, inventory and interim repair. {@code
+ * rpc}, {@code router} and the copier of {@code storage} belong to one scheduler; any thread may
+ * start and close it.
  */
 public final class ReplicationService implements AutoCloseable {
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(2);
@@ -28,6 +35,10 @@ public final class ReplicationService implements AutoCloseable {
   private final RpcServer server;
   private final Scheduler scheduler;
   private final PlacementRecords placements;
+  private final StorageNode storage;
+  private final PendingPlacements pendingPlacements;
+  private final InterimReplicas interimReplicas;
+  private final InterimRepair interimRepair;
   private final RelocationWorker worker;
   private final InventoryReconciler inventory;
   private volatile Cancellable ticker = () -> {};
@@ -37,16 +48,36 @@ public final class ReplicationService implements AutoCloseable {
       RpcServer server,
       RpcClient rpc,
       ShardRouter router,
-      ExtentCopier copier,
+      StorageNode storage,
       PlacementStore placementStore,
+      PlacementStore pendingPlacementStore,
       ClusterView view,
+      ClusterHealth health,
       RandomGenerator random,
       MeterRegistry registry) {
     this.server = server;
+    this.storage = storage;
     scheduler = rpc.getScheduler();
+    ExtentCopier copier = storage.getCopier();
     placements = new PlacementRecords(nodeId, placementStore, rpc, router, view);
     worker = new RelocationWorker(nodeId, scheduler, router, copier, placements, registry);
-    inventory = new InventoryReconciler(nodeId, rpc, router, placements, view, random, registry);
+    var probe = new ShardProbe(scheduler, router, view, health);
+    pendingPlacements = new PendingPlacements(nodeId, pendingPlacementStore, rpc);
+    interimReplicas =
+        new InterimReplicas(
+            nodeId, rpc, router, copier, pendingPlacements, probe, random, registry);
+    interimRepair = new InterimRepair(nodeId, rpc, pendingPlacements, probe, view, health, random);
+    inventory =
+        new InventoryReconciler(
+            nodeId,
+            rpc,
+            router,
+            placements,
+            pendingPlacements,
+            interimReplicas,
+            view,
+            random,
+            registry);
   }
 
   /** Call it once this node's storage role serves requests. */
@@ -59,6 +90,9 @@ public final class ReplicationService implements AutoCloseable {
           return CompletableFuture.completedFuture(TaskHintResponse.getDefaultInstance());
         });
     placements.registerHandler(server);
+    pendingPlacements.registerHandler(server);
+    interimReplicas.registerHandler(server);
+    storage.setAnnouncementListener(pendingPlacements::addLocation);
     scheduler.execute(inventory::tick);
     ticker =
         scheduler.scheduleRepeatedly(
@@ -67,6 +101,8 @@ public final class ReplicationService implements AutoCloseable {
               worker.renewLeases();
               inventory.tick();
               placements.deleteObsoleteRecords();
+              pendingPlacements.tick();
+              interimRepair.tick();
             });
   }
 
@@ -74,5 +110,6 @@ public final class ReplicationService implements AutoCloseable {
   public void close() {
     ticker.cancel();
     scheduler.dispatch(worker::close);
+    scheduler.dispatch(interimRepair::close);
   }
 }

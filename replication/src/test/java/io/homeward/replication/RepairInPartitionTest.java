@@ -3,7 +3,6 @@ package io.homeward.replication;
 import static io.homeward.replication.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class RepairInPartitionTest {
@@ -11,7 +10,6 @@ class RepairInPartitionTest {
   private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
 
   @Test
-  @KnownBug(failureMessage = "bytes on the surviving nearby nodes")
   void pendingExtentSurvivesThreeSpacedLossesDuringPartition() {
     cluster.health.setRegionReachable(NEARBY, false);
     writer.writeExtent(100_000, 11, 12, 13);

@@ -96,6 +96,7 @@ final class SimulatedCluster {
 
   private final Map<Integer, SimulatedShard> shards = new TreeMap<>();
   private final Map<Integer, PlacementStore> placementStores = new TreeMap<>();
+  private final Map<Integer, PlacementStore> pendingPlacementStores = new TreeMap<>();
   private final Map<Integer, NodeProcess> processes = new TreeMap<>();
   private Predicate<SimulatedNetwork.Message> dropFilter = _ -> false;
 
@@ -190,6 +191,7 @@ final class SimulatedCluster {
   }
 
   void startEmpty(int nodeId, long capacityBytes) {
+    pendingPlacementStores.remove(nodeId);
     start(nodeId, new InMemoryDisk(scheduler, random), capacityBytes);
   }
 
@@ -218,9 +220,11 @@ final class SimulatedCluster {
             rpc,
             rpc,
             createRouter(rpc),
-            process.storage.getCopier(),
+            process.storage,
             getPlacementStore(nodeId),
+            getPendingPlacementStore(nodeId),
             view,
+            health,
             random,
             meters)
         .start();
@@ -255,6 +259,10 @@ final class SimulatedCluster {
 
   PlacementStore getPlacementStore(int nodeId) {
     return placementStores.computeIfAbsent(nodeId, _ -> new InMemoryPlacementStore());
+  }
+
+  PlacementStore getPendingPlacementStore(int nodeId) {
+    return pendingPlacementStores.computeIfAbsent(nodeId, _ -> new InMemoryPlacementStore());
   }
 
   /** Returns a task that resumes every shard without the commits that follow this call. */

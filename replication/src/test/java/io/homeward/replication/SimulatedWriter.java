@@ -11,6 +11,7 @@ import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.rpc.CallOptions;
@@ -41,6 +42,7 @@ final class SimulatedWriter {
   private final int nodeId;
   private final StorageClient storage;
   private final Map<Long, byte[]> bytesByExtentId = new HashMap<>();
+  private final Map<Long, ExtentLocation> registeredLocationsByExtentId = new HashMap<>();
   private long registrationCount;
 
   SimulatedWriter(SimulatedCluster cluster, int nodeId) {
@@ -70,12 +72,13 @@ final class SimulatedWriter {
             .setLayout(layout)
             .addAllNodeIds(List.of(nodeIds))
             .build();
-    long extentId =
+    ExtentLocation location =
         await(
                 catalog.registerExtents(
                     SimulatedCluster.HOME, sessionId, ++registrationCount, List.of(spec)))
-            .getFirst()
-            .getExtentId();
+            .getFirst();
+    long extentId = location.getExtentId();
+    registeredLocationsByExtentId.put(extentId, location);
     appendBytes(extentId, length);
     return extentId;
   }
@@ -89,7 +92,7 @@ final class SimulatedWriter {
             await(
                 Futures.collectAll(
                     storage.append(
-                        cluster.getRow(extentId).getLocation(),
+                        registeredLocationsByExtentId.get(extentId),
                         endOffset - length,
                         Unpooled.wrappedBuffer(bytes),
                         APPEND_OPTIONS))))

@@ -17,6 +17,7 @@ import io.homeward.index.host.ReadLoops;
 import io.homeward.index.host.ShardLoop;
 import io.homeward.operations.console.UploadSurvey;
 import io.homeward.replication.ReplicationService;
+import io.homeward.replication.interim.PendingPlacements;
 import io.homeward.replication.placement.FilePlacementStore;
 import io.homeward.s3.S3Server;
 import io.homeward.server.config.CertificateFiles;
@@ -68,9 +69,11 @@ final class NodeRoles {
             services.rpcServer(),
             loop.rpc(),
             loop.router(),
-            storage.getCopier(),
-            new FilePlacementStore(this::findPlacementDirectory),
+            storage,
+            createPlacementStore(FilePlacementStore.DIRECTORY_NAME),
+            createPlacementStore(PendingPlacements.DIRECTORY_NAME),
             view,
+            health,
             loop.random(),
             services.meters());
     replication.start();
@@ -78,13 +81,17 @@ final class NodeRoles {
     return storage::getDiskUsage;
   }
 
+  private FilePlacementStore createPlacementStore(String directoryName) {
+    return new FilePlacementStore(() -> findPlacementDirectory(directoryName));
+  }
+
   /** Prefers a mounted data disk, which a rollback of the index's disk does not affect. */
-  private Path findPlacementDirectory() {
+  private Path findPlacementDirectory(String directoryName) {
     return config.storage().directories().stream()
         .filter(path -> Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME)))
         .findFirst()
         .orElse(config.dataDirectory())
-        .resolve(FilePlacementStore.DIRECTORY_NAME);
+        .resolve(directoryName);
   }
 
   void startIndex() {

@@ -182,9 +182,11 @@ final class SimulatedNode {
             rpc,
             rpc,
             router,
-            storage.getCopier(),
+            storage,
+            new InMemoryPlacementStore(),
             new InMemoryPlacementStore(),
             view,
+            member.getHealth(),
             cluster.random,
             METERS)
         .start();

@@ -8,6 +8,8 @@ import io.homeward.protocol.storage.Packing;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
+import java.util.Comparator;
+import java.util.Map;
 
 /** Arithmetic on layouts and placements. */
 public final class Placements {
@@ -130,6 +132,20 @@ public final class Placements {
         replica.hasPrefixLength()
             ? Math.min(replica.getPrefixLength(), liveEndOffset)
             : liveEndOffset);
+  }
+
+  /**
+   * Returns the longest replica that can be rebuilt from replicas with {@code lengthsByCodeIndex},
+   * in whole cells under a code. It is 0 if they are too few.
+   */
+  public static long getCoveredLength(Layout layout, Map<Integer, Long> lengthsByCodeIndex) {
+    long length =
+        lengthsByCodeIndex.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(getRequiredReplicaCount(layout) - 1)
+            .findFirst()
+            .orElse(0L);
+    return isCoded(layout) ? length - length % layout.getCellSize() : length;
   }
 
   public static ByteRange createRange(long offset, long length) {

@@ -58,15 +58,17 @@ public final class StorageClient {
     List<ByteBuf> payloads = StripeEncoder.encode(layout, data);
     List<CompletableFuture<AppendResponse>> outcomes = new ArrayList<>();
     for (Replica replica : extent.getPlacement().getReplicasList()) {
-      AppendRequest request =
+      AppendRequest.Builder request =
           AppendRequest.newBuilder()
               .setExtentId(extent.getExtentId())
               .setReplicaId(replica.getReplicaId())
               .setOffset(Placements.getReplicaLength(layout, offset))
-              .setIsSmall(options.trafficClass() == TrafficClass.SMALL_WRITE)
-              .build();
+              .setIsSmall(options.trafficClass() == TrafficClass.SMALL_WRITE);
+      if (offset == 0 && extent.getNeedsAnnouncement()) {
+        request.setLocation(extent.toBuilder().clearNeedsAnnouncement());
+      }
       ByteBuf payload = payloads.get(replica.getCodeIndex()).retainedDuplicate();
-      outcomes.add(appendToReplica(replica.getNodeId(), request, payload, options));
+      outcomes.add(appendToReplica(replica.getNodeId(), request.build(), payload, options));
     }
     payloads.forEach(ByteBuf::release);
     return outcomes;

@@ -51,6 +51,7 @@ public final class ExtentCatalog {
       case COMPLETE_TASK -> relocations.completeTask(command.getCompleteTask());
       case ADVANCE_STREAM -> relocations.advanceStream(command.getAdvanceStream());
       case RESTORE_PLACEMENT -> relocations.restorePlacement(command.getRestorePlacement());
+      case ADOPT_REPLICA -> new ReplicaAdoption(transaction, command.getAdoptReplica()).apply();
       case MARK_DAMAGED -> relocations.markDamaged(command.getMarkDamaged().getKeysList());
       case MARK_EVICTED -> relocations.markEvicted(command.getMarkEvicted().getKeysList());
       case MARK_LOST -> relocations.markLost(command.getMarkLost());

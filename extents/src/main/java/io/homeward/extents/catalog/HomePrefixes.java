@@ -37,6 +37,7 @@ final class HomePrefixes {
         .clearLease()
         .clearDisplacedLease()
         .clearUnreadable()
+        .clearAdoptedReplicaIds()
         .clearDamagedReplicaIds()
         .clearEvictedReplicaIds();
     row.setNeedsCoding(transaction.needsCoding(row));

@@ -132,7 +132,7 @@ final class RelocationCommands {
           .clearHomePrefix()
           .setRegion(lease.getTargetRegion())
           .setPlacement(ExtentRows.createTargetPlacement(lease).setPacking(complete.getPacking()));
-      row.clearNeedsCoding().clearDisplacedLease();
+      row.clearNeedsCoding().clearDisplacedLease().clearAdoptedReplicaIds();
       new ReleasedSet(transaction, row).markErased(lease.getCutoffMillis());
     } else {
       location.setPlacement(addTargets(location.getPlacement(), lease, complete));
@@ -285,7 +285,7 @@ final class RelocationCommands {
     return replicaIds.stream().filter(replicaId -> isPlaced(row, replicaId)).toList();
   }
 
-  private static boolean isPlaced(ExtentRow.Builder row, long replicaId) {
+  static boolean isPlaced(ExtentRow.Builder row, long replicaId) {
     return ExtentRows.getPlacement(row).getReplicasList().stream()
         .anyMatch(replica -> replica.getReplicaId() == replicaId);
   }

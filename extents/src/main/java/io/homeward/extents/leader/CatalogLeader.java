@@ -10,6 +10,7 @@ import io.homeward.extents.ExtentRows;
 import io.homeward.extents.leader.Task.Route;
 import io.homeward.protocol.extents.AbandonTask;
 import io.homeward.protocol.extents.AcquireTask;
+import io.homeward.protocol.extents.AdoptReplica;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -109,12 +110,13 @@ public final class CatalogLeader implements AutoCloseable {
           restorer
               .handleOffer(request.getOfferPlacement())
               .thenApply(CatalogLeader::createResponse);
+      case ADOPT_REPLICA -> adoptReplica(request.getAdoptReplica());
       case ABANDON_TASK -> abandonTask(request.getAbandonTask());
       case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
       case LIST_REFERENCES ->
           log.readInBackground(
               ReadSize.MANY_ROWS,
-              catalog -> CatalogQueries.listReferences(catalog, request.getListReferences()));
+              catalog -> queries.listReferences(catalog, request.getListReferences()));
       case LIST_EXTENTS ->
           log.readInBackground(
               ReadSize.MANY_ROWS,
@@ -186,7 +188,30 @@ public final class CatalogLeader implements AutoCloseable {
             .anyMatch(nodes::isRemoved);
     return namesRemovedNode
         ? completedFuture(createResponse(false))
-        : log.proposeForCaller(CatalogCommand.newBuilder().setRegisterExtents(addNonces(register)));
+        : log.proposeForCaller(CatalogCommand.newBuilder().setRegisterExtents(addNonces(register)))
+            .thenApply(this::requestAnnouncements);
+  }
+
+  private CatalogResponse requestAnnouncements(CatalogResponse registration) {
+    CatalogResponse.Builder response = registration.toBuilder();
+    response
+        .getLocationsBuilderList()
+        .forEach(
+            each -> each.setNeedsAnnouncement(queries.allowsInterimReplicas(each.getRegion())));
+    return response.build();
+  }
+
+  /** A leader whose map is outdated leaves the replica for a later offer. */
+  private CompletableFuture<CatalogResponse> adoptReplica(AdoptReplica offer) {
+    if (!environment.hasFeatureVersion(FeatureVersion.V3)) {
+      return completedFuture(createResponse(true));
+    }
+    AdoptReplica.Builder adoption = offer.toBuilder().clearUnavailableReplicaIds();
+    log.getLocalState().findExtent(offer.getReplica().getKey().getExtentId()).stream()
+        .flatMap(row -> ExtentRows.getPlacement(row).getReplicasList().stream())
+        .filter(replica -> nodes.isGone(replica.getNodeId()))
+        .forEach(replica -> adoption.addUnavailableReplicaIds(replica.getReplicaId()));
+    return log.proposeForCaller(CatalogCommand.newBuilder().setAdoptReplica(adoption));
   }
 
   private RegisterExtents addNonces(RegisterExtents register) {

@@ -64,7 +64,12 @@ final class CatalogQueries {
     return offsets;
   }
 
-  static CatalogResponse listReferences(CatalogReader catalog, ListReferences request) {
+  /** Returns whether the storage nodes of {@code region} must know this shard's placements. */
+  boolean allowsInterimReplicas(String region) {
+    return !region.equals(homeRegion) && environment.hasFeatureVersion(FeatureVersion.V3);
+  }
+
+  CatalogResponse listReferences(CatalogReader catalog, ListReferences request) {
     int limit = Math.clamp(request.getLimit(), 1, MAX_PAGE_SIZE);
     List<ReplicaKey> keys =
         catalog.listReferences(request.getNodeId(), request.getStartAfter(), limit);
@@ -74,15 +79,23 @@ final class CatalogQueries {
             .setHasMore(keys.size() == limit);
     for (ReplicaKey key : keys) {
       ExtentRow row = catalog.findExtent(key.getExtentId()).orElseThrow();
-      boolean isRequired =
-          ExtentRows.hasLiveBytes(row)
-              && ExtentRows.getPlacement(row).getReplicasList().stream()
-                  .anyMatch(replica -> replica.getReplicaId() == key.getReplicaId());
-      response.addReferences(
-          ReplicaReference.newBuilder()
+      boolean isPlaced =
+          ExtentRows.getPlacement(row).getReplicasList().stream()
+              .anyMatch(replica -> replica.getReplicaId() == key.getReplicaId());
+      boolean isRequired = isPlaced && ExtentRows.hasLiveBytes(row);
+      ReplicaReference.Builder reference =
+          response
+              .addReferencesBuilder()
               .setKey(key)
               .setRequiredLength(isRequired ? ExtentRows.getReplicaLength(row) : 0)
-              .setIsDamaged(row.getDamagedReplicaIdsList().contains(key.getReplicaId())));
+              .setIsDamaged(row.getDamagedReplicaIdsList().contains(key.getReplicaId()));
+      if (isPlaced && allowsInterimReplicas(ExtentRows.getRegion(row))) {
+        reference
+            .getPendingPlacementBuilder()
+            .setLocation(row.getLocation().toBuilder().clearHomePrefix())
+            .setReplicaLength(ExtentRows.getReplicaLength(row))
+            .addAllAdoptedReplicaIds(row.getAdoptedReplicaIdsList());
+      }
     }
     return response.build();
   }

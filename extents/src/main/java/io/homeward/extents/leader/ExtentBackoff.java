@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /** Keeps extents whose task failed out of the queue for a while, so that they block no other. */
-final class ExtentBackoff {
+public final class ExtentBackoff {
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int CAPACITY = 16_384;
@@ -15,7 +15,7 @@ final class ExtentBackoff {
   private final SequencedMap<Long, Delay> delaysByExtentId = new LinkedHashMap<>();
 
   /** Delays the extent's next attempt: ever longer if it is at fault, and otherwise briefly. */
-  void recordFailure(long extentId, boolean isExtentAtFault, long nowNanos) {
+  public void recordFailure(long extentId, boolean isExtentAtFault, long nowNanos) {
     Delay previous = delaysByExtentId.remove(extentId);
     long durationNanos =
         previous != null && isExtentAtFault
@@ -32,7 +32,7 @@ final class ExtentBackoff {
   }
 
   /** Returns the time until the next attempt, which is not positive if there is no need to wait. */
-  long getRemainingNanos(long extentId, long nowNanos) {
+  public long getRemainingNanos(long extentId, long nowNanos) {
     Delay delay = delaysByExtentId.get(extentId);
     return delay == null ? 0 : delay.startNanos() + delay.durationNanos() - nowNanos;
   }

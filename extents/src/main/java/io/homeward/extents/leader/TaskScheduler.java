@@ -254,8 +254,32 @@ final class TaskScheduler {
       propose(
           extentId, mayContinue ? command.setDisplaceLease(lease) : command.setRevokeLease(lease));
     } else {
-      propose(extentId, CatalogCommand.newBuilder().setMarkLost(row.getLocation()));
+      markLost(row);
     }
+  }
+
+  /**
+   * An adoption revives a lost extent, but cannot undo the promotion of a home prefix, which
+   * retires the nearby replicas. So that waits until no interim replica can be offered.
+   */
+  private void markLost(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    CatalogCommand.Builder command = CatalogCommand.newBuilder().setMarkLost(row.getLocation());
+    if (!row.getLocation().hasHomePrefix() || !environment.hasFeatureVersion(FeatureVersion.V3)) {
+      propose(extentId, command);
+      return;
+    }
+    proposedExtentIds.add(extentId);
+    InterimReplicaSearch.mayHaveUnadoptedReplica(environment, row)
+        .thenAccept(
+            mustWait -> {
+              if (mustWait) {
+                proposedExtentIds.remove(extentId);
+                queue.defer(extentId, environment.getNanoTime() + RETRY_DELAY.toNanos());
+              } else {
+                propose(extentId, command);
+              }
+            });
   }
 
   private Optional<Task> plan(ExtentRow row) {

@@ -14,6 +14,8 @@ import io.homeward.protocol.extents.ReplicaReference;
 import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.replication.interim.InterimReplicas;
+import io.homeward.replication.interim.PendingPlacements;
 import io.homeward.replication.inventory.ReplicaComparison.Findings;
 import io.homeward.replication.placement.PlacementRecords;
 import io.homeward.rpc.RpcClient;
@@ -68,6 +70,8 @@ public final class InventoryReconciler {
   private final StorageClient storage;
   private final ShardRouter router;
   private final PlacementRecords placements;
+  private final PendingPlacements pendingPlacements;
+  private final InterimReplicas interimReplicas;
   private final ExtentCatalogClient catalog;
   private final ClusterView view;
   private final RandomGenerator random;
@@ -80,6 +84,8 @@ public final class InventoryReconciler {
       RpcClient rpc,
       ShardRouter router,
       PlacementRecords placements,
+      PendingPlacements pendingPlacements,
+      InterimReplicas interimReplicas,
       ClusterView view,
       RandomGenerator random,
       MeterRegistry registry) {
@@ -88,6 +94,8 @@ public final class InventoryReconciler {
     this.storage = new StorageClient(rpc);
     this.router = router;
     this.placements = placements;
+    this.pendingPlacements = pendingPlacements;
+    this.interimReplicas = interimReplicas;
     this.catalog = new ExtentCatalogClient(router, view, random);
     this.view = view;
     this.random = random;
@@ -109,6 +117,10 @@ public final class InventoryReconciler {
     for (Shard shard : snapshot.getShards()) {
       ShardSchedule schedule =
           schedulesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardSchedule(nowNanos));
+      if (!schedule.isRunning && interimReplicas.takeInventoryRequest(shard.getId())) {
+        schedule.dueNanos = nowNanos;
+        schedule.intervalNanos = FIRST_INTERVAL.toNanos();
+      }
       if (!schedule.isRunning && schedule.dueNanos - nowNanos <= 0) {
         reconcile(shard.getId(), schedule);
       }
@@ -122,6 +134,7 @@ public final class InventoryReconciler {
         .run(
             findings -> {
               schedule.referenceCount += findings.referenceCount();
+              findings.pendingPlacements().forEach(pendingPlacements::refreshRecord);
               return listNeededKeys(findings.unresolvedKeys())
                   .thenCompose(neededKeys -> applyFindings(findings, neededKeys));
             })
@@ -186,6 +199,7 @@ public final class InventoryReconciler {
         retired.isEmpty() ? completedFuture(null) : storage.deleteReplicas(nodeId, retired);
     return deleted
         .thenCompose(_ -> reportDamage(damaged))
+        .thenCompose(_ -> interimReplicas.offerReplicas(findings.interimKeys()))
         .thenCompose(_ -> Futures.sleep(scheduler, PAGE_INTERVAL));
   }
 

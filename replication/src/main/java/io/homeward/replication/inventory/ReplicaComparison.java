@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.homeward.extents.ExtentIds;
+import io.homeward.extents.InterimReplicaIds;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ListReferences;
+import io.homeward.protocol.extents.PlacementRecord;
 import io.homeward.protocol.extents.ReplicaReference;
 import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ListReplicasResponse;
@@ -37,12 +39,16 @@ public final class ReplicaComparison {
    * @param defective required by a row, but absent, short or corrupt
    * @param unresolvedKeys on the node and in no placement, but from before a resume, which may have
    *     lost their swap
+   * @param interimKeys interim replicas on the node that no row refers to
+   * @param pendingPlacements of the pending extents that have a replica on the node
    */
   public record Findings(
       int referenceCount,
       List<ReplicaInfo> retired,
       List<ReplicaReference> defective,
-      List<ReplicaKey> unresolvedKeys) {}
+      List<ReplicaKey> unresolvedKeys,
+      List<ReplicaKey> interimKeys,
+      List<PlacementRecord> pendingPlacements) {}
 
   private static final int PAGE_SIZE = 128;
   private static final Comparator<ReplicaKey> KEY_ORDER =
@@ -133,10 +139,13 @@ public final class ReplicaComparison {
             .filter(replica -> !referencesByKey.containsKey(replica.getKey()))
             .filter(replica -> replica.getKey().getReplicaId() < index.getNextNumber())
             .toList();
-    List<ReplicaKey> unresolvedKeys =
+    List<ReplicaKey> keys =
         disk.getReplicasList().stream()
             .map(ReplicaInfo::getKey)
             .filter(key -> isAtOrBefore(key, end))
+            .toList();
+    List<ReplicaKey> unresolvedKeys =
+        keys.stream()
             .filter(key -> ExtentIds.predatesResume(key.getReplicaId(), index.getNextNumber()))
             .filter(
                 key ->
@@ -147,16 +156,31 @@ public final class ReplicaComparison {
             .toList();
     List<ReplicaReference> suspects =
         listDefective(references, verifiesBlocks ? List.of() : disk.getReplicasList());
-    if (suspects.isEmpty()) {
-      return completedFuture(new Findings(references.size(), retired, suspects, unresolvedKeys));
-    }
-    return storage
-        .inspectReplicas(
-            nodeId, suspects.stream().map(ReplicaReference::getKey).toList(), verifiesBlocks)
-        .thenApply(
-            found ->
-                new Findings(
-                    references.size(), retired, listDefective(suspects, found), unresolvedKeys));
+    List<ReplicaKey> interimKeys =
+        keys.stream()
+            .filter(key -> InterimReplicaIds.isInterim(key.getReplicaId()))
+            .filter(key -> !referencesByKey.containsKey(key))
+            .toList();
+    List<PlacementRecord> pendingPlacements =
+        keys.stream()
+            .map(key -> referencesByKey.getOrDefault(key, ReplicaReference.getDefaultInstance()))
+            .filter(ReplicaReference::hasPendingPlacement)
+            .map(ReplicaReference::getPendingPlacement)
+            .toList();
+    CompletableFuture<List<ReplicaInfo>> inspected =
+        suspects.isEmpty()
+            ? completedFuture(List.of())
+            : storage.inspectReplicas(
+                nodeId, suspects.stream().map(ReplicaReference::getKey).toList(), verifiesBlocks);
+    return inspected.thenApply(
+        found ->
+            new Findings(
+                references.size(),
+                retired,
+                listDefective(suspects, found),
+                unresolvedKeys,
+                interimKeys,
+                pendingPlacements));
   }
 
   private static List<ReplicaReference> listDefective(

@@ -10,7 +10,6 @@ import io.homeward.storage.StorageClient;
 import io.homeward.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,11 +62,6 @@ final class OpenPrefixProbe {
           "Only %d of requiredCount=%d replicas of extentId=%d answered"
               .formatted(lengthsByCodeIndex.size(), requiredCount, extent.getExtentId()));
     }
-    long length =
-        lengthsByCodeIndex.values().stream()
-            .sorted(Comparator.reverseOrder())
-            .toList()
-            .get(requiredCount - 1);
-    return Placements.isCoded(layout) ? length - length % layout.getCellSize() : length;
+    return Placements.getCoveredLength(layout, lengthsByCodeIndex);
   }
 }

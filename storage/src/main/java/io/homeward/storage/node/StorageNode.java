@@ -6,7 +6,10 @@ import io.homeward.cluster.DiskUsage;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.storage.AppendRequest;
+import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.DeleteReplicasResponse;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.InspectReplicasResponse;
 import io.homeward.protocol.storage.ReplicaInfo;
@@ -32,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The storage role. Its replicas and its disk belong to one scheduler, which acknowledges appends
@@ -54,6 +58,7 @@ public final class StorageNode implements AutoCloseable {
   private final ConnectionWarmer cacheConnections;
   private volatile DiskUsage diskUsage;
   private volatile boolean hasCacheSpace;
+  private volatile Consumer<ExtentLocation> announcementListener = _ -> {};
   private boolean isUsageUpdateScheduled;
 
   private StorageNode(
@@ -153,6 +158,11 @@ public final class StorageNode implements AutoCloseable {
     return copier;
   }
 
+  /** {@code listener} gets the locations that first appends carry, on the copier's scheduler. */
+  public void setAnnouncementListener(Consumer<ExtentLocation> listener) {
+    announcementListener = listener;
+  }
+
   /** Stops the background work. Nothing needs flushing: every acknowledged byte is durable. */
   @Override
   public void close() {
@@ -168,7 +178,12 @@ public final class StorageNode implements AutoCloseable {
         replicaScheduler,
         (_, request) -> {
           scheduleUsageUpdate();
-          return store.append(request.message(), request.payload()).thenApply(Envelope::of);
+          AppendRequest append = request.message();
+          CompletableFuture<AppendResponse> response = store.append(append, request.payload());
+          if (append.hasLocation()) {
+            copyScheduler.dispatch(() -> announcementListener.accept(append.getLocation()));
+          }
+          return response.thenApply(Envelope::of);
         });
     server.register(
         StorageMethods.SEAL,
