@@ -20,6 +20,13 @@ public interface ClusterHealth {
   /** Returns whether reports from {@code region} arrive. This node's region is reachable. */
   boolean isRegionReachable(String region);
 
+  /**
+   * Returns whether no report from {@code region} has arrived for 3.5 s. It may still be reachable.
+   */
+  default boolean isRegionSilent(String region) {
+    return !isRegionReachable(region);
+  }
+
   /** Returns whether this node hears no other node of its region, and cannot tell who is down. */
   default boolean isIsolated() {
     return false;

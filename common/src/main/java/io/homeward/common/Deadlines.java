@@ -25,6 +25,9 @@ public final class Deadlines {
   /** How long a request waits for something to start with: a leader or a session. */
   public static final Duration MAX_START_WAIT = getShare(60);
 
+  /** How long a read or a copy waits before a silent source region fails it. */
+  public static final Duration SOURCE_REGION_WAIT = getShare(70);
+
   private Deadlines() {}
 
   private static Duration getShare(int percent) {

@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 
 /** Combinators that {@link CompletableFuture} lacks, or that must use a {@link Scheduler}. */
 public final class Futures {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private Futures() {}
 
   /**
@@ -36,6 +38,27 @@ public final class Futures {
     var done = new CompletableFuture<Void>();
     scheduler.schedule(delay, () -> done.complete(null));
     return done;
+  }
+
+  /**
+   * Runs {@code check} after {@code delay}, and then every 100 ms, until {@code future} is done.
+   * The future must complete on {@code scheduler}.
+   */
+  public static void pollUntilDone(
+      Scheduler scheduler, CompletableFuture<?> future, Duration delay, Runnable check) {
+    if (future.isDone()) {
+      return;
+    }
+    Cancellable timer =
+        scheduler.schedule(
+            delay.isNegative() ? Duration.ZERO : delay,
+            () -> {
+              if (!future.isDone()) {
+                check.run();
+                pollUntilDone(scheduler, future, POLL_INTERVAL, check);
+              }
+            });
+    future.whenComplete((_, _) -> timer.cancel());
   }
 
   /** Returns a future with the outcome of {@code source} that completes on {@code scheduler}. */

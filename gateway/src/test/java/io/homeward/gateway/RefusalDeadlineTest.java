@@ -2,6 +2,8 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.common.Deadlines;
+import io.homeward.common.Futures;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
@@ -119,6 +121,59 @@ class RefusalDeadlineTest {
             .thenCompose(_ -> GatewayFixture.commitContent(sink, content)));
 
     assertThat(fixture.getObject("key")).isEqualTo(content);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 3000})
+  void chargesWaitForAdmissionToTheCommit(int waitMillis) {
+    BucketAccess access = fixture.getAccess();
+    fixture.index.nextLatencies.add(NO_ANSWER);
+    byte[] content = new byte[20_000];
+
+    assertRefusedInTime(
+        Futures.sleep(fixture.scheduler, Duration.ofMillis(waitMillis))
+            .thenCompose(
+                _ ->
+                    fixture.gateway.beginObject(
+                        access,
+                        "key",
+                        content.length,
+                        ObjectMetadata.getDefaultInstance(),
+                        WriteCondition.getDefaultInstance()))
+            .thenCompose(
+                sink ->
+                    GatewayFixture.writeContent(sink, content)
+                        .thenCompose(_ -> GatewayFixture.commitContent(sink, content))));
+  }
+
+  /** A range needs a digest call to the source's region, and a whole object only appends. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void refusesCopyWhoseSourceRegionIsCutOff(int firstOffset) {
+    fixture.view.update(map -> map.getBucketsBuilder(0).setShipHomeFirst(true));
+    fixture.putObject("source", new byte[3_000_000]);
+    fixture.view.update(map -> map.getBucketsBuilder(0).setShipHomeFirst(false));
+    var selection = new ByteSelection.Range(firstOffset, Long.MAX_VALUE);
+
+    try (var source = fixture.openObject("source", selection)) {
+      // The fake index still answers, as the home of a source in a third region does.
+      fixture.network.setDropFilter(message -> GatewayFixture.isHome(message.targetNodeId()));
+      fixture.scheduler.schedule(
+          Duration.ofSeconds(3), () -> fixture.health.setRegionReachable("sin", false));
+      var copy =
+          fixture.gateway.copyObject(
+              source,
+              fixture.getAccess(),
+              "copy",
+              ObjectMetadata.getDefaultInstance(),
+              ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE,
+              WriteCondition.getDefaultInstance());
+      fixture.scheduler.runFor(Deadlines.GIVE_UP);
+
+      assertThat(copy).isDone();
+      assertThat(fixture.awaitFailure(copy)).isEqualTo(Reason.UNAVAILABLE);
+    }
+    fixture.assertNoByteIsLeaked();
   }
 
   private void interruptHome(Duration duration) {

@@ -10,9 +10,9 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The deadline that all of a request's waits for its home region share (P3): for the cluster map, a
- * session, an extent and index calls. It starts with the first of them, and starts again only if
- * the client has sent bytes since, if home has answered that a repair is under way, or if the
- * request has not needed home for a while. Use it on the request's scheduler.
+ * session, an extent and index calls. It counts from the client's last byte, and so includes the
+ * wait for admission. It starts again only if the client has sent bytes since, or after longer
+ * backpressure. Use it on the request's scheduler.
  */
 public final class RequestDeadline {
   /** Bytes that are read this soon after a wait may have been in the socket during that wait. */
@@ -20,6 +20,12 @@ public final class RequestDeadline {
 
   /** A longer time between two waits is backpressure, which must not fail the request. */
   private static final long MAX_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * The longest time before the first wait for home that counts against the deadline. While home is
+   * silent, admission refuses a request that has queued for longer.
+   */
+  private static final long MAX_CHARGED_NANOS = Deadlines.MAX_START_WAIT.plusMillis(100).toNanos();
 
   private final Scheduler scheduler;
   private final BooleanSupplier isClientConnected;
@@ -70,7 +76,9 @@ public final class RequestDeadline {
   public long startWaitAt(long startNanos) {
     if (!isRunning || startNanos - homeWaitEndNanos > MAX_GAP_NANOS) {
       isRunning = true;
-      deadlineNanos = startNanos + Deadlines.GIVE_UP.toNanos();
+      long elapsedNanos = Math.max(0, startNanos - lastByteNanos);
+      long chargedNanos = elapsedNanos <= MAX_CHARGED_NANOS ? elapsedNanos : 0;
+      deadlineNanos = startNanos - chargedNanos + Deadlines.GIVE_UP.toNanos();
     }
     endWait();
     return deadlineNanos;
@@ -85,6 +93,14 @@ public final class RequestDeadline {
   /** Records that the store has not read the body until now. */
   public void endAdmission() {
     resumedNanos = scheduler.getNanoTime();
+  }
+
+  /** Records that bytes of the body have been read. */
+  public void recordBodyProgress() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - resumedNanos > SOCKET_DRAIN_NANOS) {
+      lastByteNanos = nowNanos;
+    }
   }
 
   /** Records that the body's last byte has been read. */

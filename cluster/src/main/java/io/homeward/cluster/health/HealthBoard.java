@@ -35,6 +35,7 @@ public final class HealthBoard implements ClusterHealth {
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final Map<String, RegionReport> reports = new ConcurrentHashMap<>();
   private final Set<String> reachableRegions = ConcurrentHashMap.newKeySet();
+  private final Set<String> silentRegions = ConcurrentHashMap.newKeySet();
   private final Listeners<Integer> listeners = new Listeners<>();
 
   public HealthBoard(String ownRegion) {
@@ -56,6 +57,11 @@ public final class HealthBoard implements ClusterHealth {
   @Override
   public boolean isRegionReachable(String region) {
     return region.equals(ownRegion) || reachableRegions.contains(region);
+  }
+
+  @Override
+  public boolean isRegionSilent(String region) {
+    return silentRegions.contains(region) || !isRegionReachable(region);
   }
 
   @Override
@@ -111,6 +117,14 @@ public final class HealthBoard implements ClusterHealth {
         partial.getRegion(),
         (_, previous) ->
             previous.toBuilder().setRoundTripMicros(partial.getRoundTripMicros()).build());
+  }
+
+  void publishSilence(String region, boolean isSilent) {
+    if (isSilent) {
+      silentRegions.add(region);
+    } else {
+      silentRegions.remove(region);
+    }
   }
 
   void publishUnreachable(String region) {

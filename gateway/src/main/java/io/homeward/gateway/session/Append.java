@@ -64,10 +64,10 @@ final class Append {
     return true;
   }
 
-  void completeSync() {
+  void completeSync(long nowNanos) {
     if (isPending) {
       isPending = false;
-      extent.storeRange(offset, chunk.length);
+      extent.storeRange(offset, chunk.length, nowNanos);
       listener.onSynced(this, new StoredRange(extent, offset, chunk.length, sentNanos));
     }
   }

@@ -171,7 +171,8 @@ final class AppendBatch {
     if (!isSynced) {
       decide(Append::failAppend);
     } else if (awaitedNodes.isEmpty()) {
-      decide(Append::completeSync);
+      long nowNanos = context.getNanoTime();
+      decide(append -> append.completeSync(nowNanos));
     }
   }
 

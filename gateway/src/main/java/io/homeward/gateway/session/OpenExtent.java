@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class OpenExtent {
   private static final Duration MIN_REPORTED_GROWTH = Duration.ofSeconds(1);
 
+  /** Only a sealed extent is repaired, and a commit of its old bytes may be waiting for that. */
+  private static final long LATE_NODE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Session session;
   private final StorageClient storage;
   private final AppendQueue queue;
@@ -38,6 +41,7 @@ public final class OpenExtent {
   private final List<Fragment> unusedRanges = new ArrayList<>();
 
   private long lastWriteNanos;
+  private long lastSyncNanos;
   private long nextOffset;
   private long acknowledgedLength;
   private int pendingRangeCount;
@@ -61,6 +65,7 @@ public final class OpenExtent {
     this.relay = relay;
     firstWriteNanos = nowNanos;
     lastWriteNanos = nowNanos;
+    lastSyncNanos = nowNanos;
   }
 
   public ExtentLocation getLocation() {
@@ -108,7 +113,9 @@ public final class OpenExtent {
 
   boolean isExpired(GatewaySettings settings, long nowNanos) {
     return nowNanos - firstWriteNanos >= settings.maxExtentAge().toNanos()
-        || nowNanos - lastWriteNanos >= settings.extentIdleTimeout().toNanos();
+        || nowNanos - lastWriteNanos >= settings.extentIdleTimeout().toNanos()
+        || (nowNanos - lastSyncNanos >= LATE_NODE_TIMEOUT_NANOS
+            && nodes.stream().anyMatch(NodeStatus::isLate));
   }
 
   /** Describes an extent that has been growing for a while. A single upload's is sealed soon. */
@@ -139,7 +146,8 @@ public final class OpenExtent {
   }
 
   /** Records that every replica has synced a pending range, and so all bytes before it. */
-  void storeRange(long offset, int length) {
+  void storeRange(long offset, int length, long nowNanos) {
+    lastSyncNanos = nowNanos;
     long endOffset =
         offset + Placements.getPaddedLength(location.getPlacement().getLayout(), length);
     acknowledgedLength = Math.max(acknowledgedLength, endOffset);

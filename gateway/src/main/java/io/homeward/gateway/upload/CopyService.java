@@ -1,5 +1,7 @@
 package io.homeward.gateway.upload;
 
+import io.homeward.common.Deadlines;
+import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
@@ -121,7 +123,22 @@ public final class CopyService {
       ChecksumAlgorithm algorithm,
       RegionStatus region,
       UploadBody body) {
-    CompletableFuture<DigestResponse> digests = getDigests(lookup, size, algorithm, region);
+    CompletableFuture<DigestResponse> digests = getDigests(lookup, size, algorithm, region).copy();
+    Futures.pollUntilDone(
+        context.getScheduler(),
+        body.getStored(),
+        Deadlines.SOURCE_REGION_WAIT.minus(body.getDeadline().getTimeSinceLastByte()),
+        () -> {
+          if (context.health().isRegionSilent(region.getName())) {
+            body.onFailed(Failures.createSourceUnreachable());
+          }
+        });
+    body.getStored()
+        .exceptionally(
+            failure -> {
+              digests.completeExceptionally(failure);
+              return null;
+            });
     var cursor = new FragmentCursor(lookup.getFragmentsList());
     return AsyncLoops.repeatWhile(
             () -> body.getSize() < size && !digests.isCompletedExceptionally(),

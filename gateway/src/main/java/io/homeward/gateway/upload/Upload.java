@@ -86,6 +86,7 @@ public final class Upload<T> implements UploadSink<T> {
 
   @Override
   public CompletableFuture<Void> write(ByteBuf bytes) {
+    access.deadline().recordBodyProgress();
     return body.writeBytes(bytes);
   }
 

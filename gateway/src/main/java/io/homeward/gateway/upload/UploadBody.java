@@ -130,6 +130,11 @@ final class UploadBody implements Chunk.Listener {
     return stored;
   }
 
+  /** Returns the future of {@link #finish}, which also fails if the body is aborted. */
+  CompletableFuture<Void> getStored() {
+    return stored;
+  }
+
   /** Returns the number of bytes written so far. */
   long getSize() {
     return sentBytes + (partialChunk == null ? 0 : partialChunk.readableBytes());

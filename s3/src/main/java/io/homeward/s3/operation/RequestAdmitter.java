@@ -36,8 +36,9 @@ final class RequestAdmitter {
                 Futures.unwrap(failure) instanceof ObjectStoreException e
                         && e.getReason() == ObjectStoreException.Reason.SLOW_DOWN_DELAYED
                     ? context
-                        .body()
-                        .delayRefusal()
+                        .deadline()
+                        .limitRead(context.body().delayRefusal())
+                        .exceptionally(_ -> null)
                         .thenCompose(_ -> CompletableFuture.failedFuture(failure))
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(

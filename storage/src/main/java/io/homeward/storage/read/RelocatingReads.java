@@ -2,7 +2,8 @@ package io.homeward.storage.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.homeward.common.Cancellable;
+import com.google.common.collect.Comparators;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
@@ -25,7 +26,9 @@ import java.util.concurrent.Future;
 final class RelocatingReads {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final Duration CUT_OFF_CHECK_PERIOD = Duration.ofSeconds(4);
+
+  /** The wait for a new location of an extent that is cut off, since the index may be too. */
+  private static final Duration CUT_OFF_LOOKUP_TIMEOUT = Duration.ofMillis(500);
 
   /** An unchanged placement is not asked again after a read that took this long to fail. */
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(3);
@@ -80,7 +83,7 @@ final class RelocatingReads {
       long startNanos) {
     return lookup.thenCompose(
         extent ->
-            readUnlessCutOff(checkNonce(fragment, extent), range)
+            readUnlessCutOff(checkNonce(fragment, extent), range, startNanos)
                 .exceptionallyCompose(
                     failure ->
                         isStopped || attempt == MAX_ATTEMPT_COUNT
@@ -101,25 +104,14 @@ final class RelocatingReads {
   }
 
   /** Without this, a read from a cut-off region would wait for each replica's timeout in turn. */
-  private CompletableFuture<ByteBuf> readUnlessCutOff(ExtentLocation extent, ByteRange range) {
+  private CompletableFuture<ByteBuf> readUnlessCutOff(
+      ExtentLocation extent, ByteRange range, long startNanos) {
     var result = new CompletableFuture<ByteBuf>();
-    Cancellable check =
-        scheduler.scheduleRepeatedly(
-            CUT_OFF_CHECK_PERIOD,
-            () -> {
-              if (reader.isCutOff(reader.selectLocation(extent, Placements.getEndOffset(range)))) {
-                result.completeExceptionally(
-                    new StorageException(
-                        Reason.SOURCE_UNREACHABLE,
-                        0,
-                        "The only copies are in region=" + extent.getRegion()));
-              }
-            });
+    failWhenCutOff(result, extent, range, getCutOffDelay(startNanos));
     reader
         .readRanges(extent, List.of(range), ReadPriority.FOREGROUND)
         .whenComplete(
             (data, failure) -> {
-              check.cancel();
               if (failure != null) {
                 result.completeExceptionally(failure);
               } else if (!result.complete(data)) {
@@ -127,6 +119,28 @@ final class RelocatingReads {
               }
             });
     return result;
+  }
+
+  private Duration getCutOffDelay(long startNanos) {
+    Duration elapsed = Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+    return Comparators.max(Duration.ZERO, Deadlines.SOURCE_REGION_WAIT.minus(elapsed));
+  }
+
+  private void failWhenCutOff(
+      CompletableFuture<?> result, ExtentLocation extent, ByteRange range, Duration delay) {
+    Futures.pollUntilDone(
+        scheduler,
+        result,
+        delay,
+        () -> {
+          if (reader.isCutOff(reader.selectLocation(extent, Placements.getEndOffset(range)))) {
+            result.completeExceptionally(
+                new StorageException(
+                    Reason.SOURCE_UNREACHABLE,
+                    0,
+                    "The only copies are in region=" + extent.getRegion()));
+          }
+        });
   }
 
   @SuppressWarnings("UndefinedEquals") // Lookups are compared by identity.
@@ -143,7 +157,10 @@ final class RelocatingReads {
         locations.compute(
             failed.getExtentId(),
             (id, current) -> failedLookup.equals(current) ? resolveLocation(id) : current);
-    return lookup.thenCompose(
+    CompletableFuture<ExtentLocation> limitedLookup = lookup.copy();
+    failWhenCutOff(
+        limitedLookup, failed, range, getCutOffDelay(startNanos).plus(CUT_OFF_LOOKUP_TIMEOUT));
+    return limitedLookup.thenCompose(
         current -> {
           if (hasMoved(failed, current, Placements.getEndOffset(range))) {
             return tryRead(lookup, fragment, range, attempt + 1, startNanos);
