@@ -44,6 +44,12 @@ public final class ExtentCatalogClient {
   /** How often a writer renews its session. Safety rests on fences, not on this interval. */
   public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
+  /**
+   * How long a session lasts without a renewal while its gateway's region is cut off. Nothing moves
+   * home then, so long uploads may as well survive it.
+   */
+  public static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(5);
+
   private record SlotKey(String homeRegion, int slot) {}
 
   private final ShardRouter router;

@@ -6,6 +6,7 @@ import io.homeward.cluster.DiskUsage;
 import io.homeward.cluster.NodeHealth;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.common.Deadlines;
+import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.testkit.KnownBug;
@@ -13,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** Uploads that run into a partition, in virtual time. */
@@ -52,13 +54,8 @@ class PartitionedUploadTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "failed in the partition")
   void continuesFastUploadBeyondItsStandbyExtents() {
-    // Disks of 32 MiB limit an extent to 1 MiB.
-    var health =
-        new NodeHealth(Liveness.ALIVE, 1, Duration.ZERO, new DiskUsage(32 << 20, 32 << 20, 0));
-    fixture.processes.keySet().forEach(nodeId -> fixture.health.setHealth(nodeId, health));
-    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    limitExtentLength(1 << 20);
     int writeCount = 32;
     var sink =
         fixture.scheduler.await(fixture.beginUpload("key", (writeCount + 16L) * WRITE_BYTES));
@@ -72,5 +69,75 @@ class PartitionedUploadTest {
     fixture.scheduler.runFor(Duration.ofSeconds(10));
 
     assertThat(writes.isCompletedExceptionally()).as("failed in the partition").isFalse();
+    sink.abort();
+  }
+
+  @Test
+  void completesFastUploadAfterPartitionOfFourMinutes() {
+    limitExtentLength(1 << 20);
+    byte[] content = fixture.createContent(32 * WRITE_BYTES);
+    var put = startPutInPartition(content);
+
+    fixture.scheduler.runFor(Duration.ofMinutes(4));
+    assertThat(put).isNotDone();
+    fixture.catalog.isReachable = true;
+    fixture.scheduler.await(put);
+
+    assertThat(fixture.getObject("key")).isEqualTo(content);
+    fixture.assertNoByteIsLeaked();
+  }
+
+  @Test
+  void failsPausedUploadOnceItsSessionMustHaveExpired() {
+    limitExtentLength(1 << 20);
+    var put = startPutInPartition(new byte[32 * WRITE_BYTES]);
+
+    fixture.scheduler.runFor(ExtentCatalogClient.PARTITION_TIMEOUT.plus(Deadlines.REFUSAL));
+
+    assertThat(put).isCompletedExceptionally();
+  }
+
+  @Test
+  void refusesUploadWhoseRemainingBytesFitInSocketBuffers() {
+    limitExtentLength(1 << 20);
+    var put = startPutInPartition(new byte[16 * WRITE_BYTES]);
+
+    fixture.scheduler.runFor(Deadlines.REFUSAL);
+
+    assertThat(put).isCompletedExceptionally();
+  }
+
+  /** Clients give up after 30 to 60 s without progress. */
+  @Test
+  void keepsReadingFromPausedUpload() {
+    limitExtentLength(4 << 20);
+    var sink = fixture.scheduler.await(fixture.beginUpload("key", 1 << 30));
+    fixture.catalog.isReachable = false;
+    byte[] bytes = new byte[WRITE_BYTES];
+    CompletableFuture<Void> write;
+    do {
+      write = sink.write(Unpooled.wrappedBuffer(bytes));
+      fixture.scheduler.runFor(Duration.ofSeconds(1));
+    } while (write.state() == Future.State.SUCCESS);
+
+    fixture.scheduler.runFor(Duration.ofSeconds(25));
+
+    assertThat(write).isCompleted();
+    sink.abort();
+  }
+
+  private CompletableFuture<?> startPutInPartition(byte[] content) {
+    var sink = fixture.scheduler.await(fixture.beginUpload("key", content.length));
+    fixture.catalog.isReachable = false;
+    return GatewayFixture.writeContent(sink, content)
+        .thenCompose(_ -> GatewayFixture.commitContent(sink, content));
+  }
+
+  /** An extent takes at most 1/32 of a disk. */
+  private void limitExtentLength(long maxLength) {
+    var disk = new DiskUsage(32 * maxLength, 32 * maxLength, 0);
+    var health = new NodeHealth(Liveness.ALIVE, 1, Duration.ZERO, disk);
+    fixture.processes.keySet().forEach(nodeId -> fixture.health.setHealth(nodeId, health));
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
   }
 }

@@ -1,5 +1,7 @@
 package io.homeward.extents.leader;
 
+import static io.homeward.extents.ExtentCatalogClient.PARTITION_TIMEOUT;
+
 import com.google.common.collect.Comparators;
 import io.homeward.common.Futures;
 import io.homeward.extents.SessionIds;
@@ -26,9 +28,6 @@ final class SessionManager {
 
   /** The timeout of a gateway whose own region reports it as down. */
   private static final Duration DOWN_GATEWAY_TIMEOUT = Duration.ofSeconds(8);
-
-  /** Nothing moves home during a partition, so long uploads may as well survive it. */
-  private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(5);
 
   private static final Duration RECOVERY_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_RECOVERIES = 8;

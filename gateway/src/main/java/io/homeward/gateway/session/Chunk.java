@@ -15,6 +15,9 @@ public final class Chunk {
   public interface Listener {
     RequestDeadline getDeadline();
 
+    /** Returns false only if the client is still sending, and so does not wait for an answer. */
+    boolean mayHaveSentLastByte();
+
     void onStored(Chunk chunk, StoredRange range);
 
     void onFailed(Throwable failure);

@@ -5,6 +5,7 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.common.load.HedgeBudget;
 import io.homeward.common.load.LatencyEstimator;
+import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -42,6 +43,9 @@ public final class ChunkWriter implements Append.Listener {
   /** How long a chunk waits for space or nodes. Clients give up after 60 s without progress. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
 
+  /** How long a chunk waits for a registration before it takes the overflow extent. */
+  private static final long OVERFLOW_DELAY_NANOS = Duration.ofSeconds(20).toNanos();
+
   /** A large upload's chunk waits behind those before it, and is costly to send twice. */
   private static final int LARGE_HEDGE_DELAY_FACTOR = 3;
 
@@ -69,6 +73,9 @@ public final class ChunkWriter implements Append.Listener {
 
   private long timerDueNanos;
 
+  /** When a chunk last waited for home. The time until then is no stall of the storage nodes. */
+  private long homeWaitNanos;
+
   public ChunkWriter(
       GatewaySettings settings,
       GatewayContext context,
@@ -80,6 +87,7 @@ public final class ChunkWriter implements Append.Listener {
     this.metrics = metrics;
     this.index = index;
     this.session = session;
+    homeWaitNanos = context.getNanoTime();
   }
 
   public Session getSession() {
@@ -185,7 +193,21 @@ public final class ChunkWriter implements Append.Listener {
       extent =
           extents.selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ true, nowNanos);
     }
+    if (extent == null && mayOverflow(chunk, nowNanos)) {
+      extent = extents.selectOverflowExtent(nowNanos);
+    }
     startAppend(chunk, extent, nowNanos);
+  }
+
+  /**
+   * Without standby extents, an upload pauses until home returns. It advances a little at intervals
+   * so that its client does not time out, and near its end at once, to find the last byte.
+   */
+  private boolean mayOverflow(Chunk chunk, long nowNanos) {
+    return getReplicatedKind(chunk) == ChunkKind.LARGE
+        && session.isRegistrationLate(nowNanos)
+        && (chunk.listener.mayHaveSentLastByte()
+            || nowNanos - chunk.createdNanos >= OVERFLOW_DELAY_NANOS);
   }
 
   private void hedgeChunk(Chunk chunk, long nowNanos) {
@@ -223,7 +245,10 @@ public final class ChunkWriter implements Append.Listener {
   }
 
   private void retryChunk(Chunk chunk, long nowNanos) {
-    long waitedNanos = nowNanos - chunk.createdNanos;
+    if (session.isRegistrationLate(nowNanos) || isHomeSilent()) {
+      homeWaitNanos = nowNanos;
+    }
+    long waitedNanos = Math.min(nowNanos - chunk.createdNanos, nowNanos - homeWaitNanos);
     if (waitedNanos >= STALL_TIMEOUT_NANOS) {
       RegionStatus region = chunk.destination.get();
       failChunk(
@@ -239,6 +264,10 @@ public final class ChunkWriter implements Append.Listener {
 
   /** A late chunk waits for home if the registration of another extent is late too. */
   private boolean isPastDeadline(Chunk chunk, long nowNanos) {
+    if (!chunk.listener.mayHaveSentLastByte()) {
+      return Math.max(session.getRegistrationWaitNanos(nowNanos), nowNanos - chunk.createdNanos)
+          >= ExtentCatalogClient.PARTITION_TIMEOUT.toNanos();
+    }
     long waitNanos =
         Math.min(session.getRegistrationWaitNanos(nowNanos), nowNanos - chunk.createdNanos);
     return waitNanos >= CUT_OFF_TIMEOUT_NANOS
@@ -247,7 +276,12 @@ public final class ChunkWriter implements Append.Listener {
 
   private boolean isCutOff(Chunk chunk, long nowNanos) {
     return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
-        && !index.hasAnsweredWithin(session.getHomeRegion(), Deadlines.MAX_HOME_SILENCE);
+        && chunk.listener.mayHaveSentLastByte()
+        && isHomeSilent();
+  }
+
+  private boolean isHomeSilent() {
+    return !index.hasAnsweredWithin(session.getHomeRegion(), Deadlines.MAX_HOME_SILENCE);
   }
 
   private void sendWaitingChunks() {

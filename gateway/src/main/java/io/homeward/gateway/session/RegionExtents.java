@@ -45,11 +45,8 @@ public final class RegionExtents {
   /** Open extents cannot drain, so each may take only this fraction of a disk. */
   private static final int MIN_EXTENTS_PER_DISK = 32;
 
-  /**
-   * While a registration is unanswered for this long, no extent expires: home could neither log its
-   * seal nor replace the standby extent that the next chunk would take.
-   */
-  private static final long LATE_REGISTRATION_NANOS = Duration.ofSeconds(1).toNanos();
+  /** The overflow extent may grow to this multiple of an extent's usual maximum. */
+  private static final int MAX_OVERFLOW_FACTOR = 4;
 
   private final GatewaySettings settings;
   private final Session session;
@@ -58,6 +55,9 @@ public final class RegionExtents {
   private final StandbyExtents replicatedStandbys;
   private final StandbyExtents codedStandbys;
   private final Map<ChunkKind, List<OpenExtent>> extentsByKind = new EnumMap<>(ChunkKind.class);
+
+  /** The last extent that filled up. It stays open until home has registered another. */
+  private @Nullable OpenExtent overflowExtent;
 
   RegionExtents(
       GatewaySettings settings,
@@ -115,6 +115,25 @@ public final class RegionExtents {
     return extent;
   }
 
+  /** Returns the overflow extent if it can take a chunk of a large upload now, or null. */
+  @Nullable OpenExtent selectOverflowExtent(long nowNanos) {
+    OpenExtent extent = overflowExtent;
+    return extent != null
+            && !extent.isClosed()
+            && extent.getLength() < MAX_OVERFLOW_FACTOR * getMaxExtentLength()
+            && extent.hasOnlyNodes(
+                node -> node.isWritable(ChunkKind.LARGE.getMaxFillRatio(), nowNanos))
+        ? extent
+        : null;
+  }
+
+  private void replaceOverflowExtent(@Nullable OpenExtent extent) {
+    if (overflowExtent != null) {
+      overflowExtent.close();
+    }
+    overflowExtent = extent;
+  }
+
   private StandbyExtents getStandbys(ChunkKind kind) {
     return kind == ChunkKind.CODED ? codedStandbys : replicatedStandbys;
   }
@@ -125,10 +144,14 @@ public final class RegionExtents {
     long maxLength = getMaxExtentLength();
     for (OpenExtent extent : extents) {
       if (extent.getLength() >= maxLength) {
-        extent.close();
+        if (kind == ChunkKind.LARGE && !hasStandby() && session.isRegistering()) {
+          replaceOverflowExtent(extent);
+        } else {
+          extent.close();
+        }
       }
     }
-    extents.removeIf(OpenExtent::isClosed);
+    extents.removeIf(extent -> extent.isClosed() || extent.getLength() >= maxLength);
     return extents;
   }
 
@@ -201,8 +224,12 @@ public final class RegionExtents {
    * Seals the extents that are old or idle, reports the others, and tops up the standby extents.
    */
   public void maintainExtents(long nowNanos) {
-    if (session.getRegistrationWaitNanos(nowNanos) < LATE_REGISTRATION_NANOS) {
+    // Without home, no seal is logged, and no standby extent that a chunk takes is replaced.
+    if (!session.isRegistrationLate(nowNanos)) {
       closeMatching(extent -> extent.isExpired(settings, nowNanos));
+    }
+    if (hasStandby() || !session.isRegistering()) {
+      replaceOverflowExtent(null);
     }
     if (!region.getName().equals(session.getHomeRegion())) {
       session.reportOpenExtents(
@@ -223,6 +250,7 @@ public final class RegionExtents {
 
   public void closeAll() {
     closeMatching(_ -> true);
+    replaceOverflowExtent(null);
     replicatedStandbys.dropAll();
     codedStandbys.dropAll();
   }

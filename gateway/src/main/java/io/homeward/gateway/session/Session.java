@@ -30,6 +30,8 @@ public final class Session {
   private static final int MAX_CHANGES_PER_UPDATE = 1000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  private static final long LATE_REGISTRATION_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final GatewayContext context;
   private final ExtentCatalogClient catalog;
   private final String homeRegion;
@@ -99,9 +101,18 @@ public final class Session {
     return result;
   }
 
+  boolean isRegistering() {
+    return !lastRegistration.isDone();
+  }
+
   /** Returns how long home has left a registration unanswered, or 0. */
   long getRegistrationWaitNanos(long nowNanos) {
-    return lastRegistration.isDone() ? 0 : nowNanos - registrationStartNanos;
+    return isRegistering() ? nowNanos - registrationStartNanos : 0;
+  }
+
+  /** Returns whether home has left a registration unanswered for 1 s, as in a partition. */
+  boolean isRegistrationLate(long nowNanos) {
+    return getRegistrationWaitNanos(nowNanos) >= LATE_REGISTRATION_NANOS;
   }
 
   /** The replicas may hold up to {@code discardedTailBytes} past {@code length}. */

@@ -71,6 +71,11 @@ public final class CopyService {
             : body -> copyThroughRelays(source.getLookup(), size, algorithm, sourceRegion, body);
     return uploads
         .beginUpload(access, destination, size, isLaterPart, committer)
+        .thenApply(
+            upload -> {
+              upload.getBody().markAsCopy();
+              return upload;
+            })
         .thenCompose(
             upload ->
                 Failures.translate(transferBytes.apply(upload.getBody()))

@@ -51,6 +51,9 @@ final class UploadBody implements Chunk.Listener {
   /** A copy's chunks hold no memory here, and a relay limits those that it works on. */
   private static final int COPY_WINDOW_BYTES = 96 << 20;
 
+  /** More than the socket buffers of a client and of this gateway usually hold together. */
+  private static final int MAX_SOCKET_BYTES = 32 << 20;
+
   private final ChunkWriter writer;
   private final BufferBudget buffers;
   private final Supplier<RegionStatus> destination;
@@ -69,6 +72,7 @@ final class UploadBody implements Chunk.Listener {
   private long sentBytes;
   private long bytesInFlight;
   private boolean hasEnded;
+  private boolean isCopy;
 
   UploadBody(
       ChunkWriter writer,
@@ -83,6 +87,11 @@ final class UploadBody implements Chunk.Listener {
     this.maxSize = maxSize;
     windowBytes = destination.get().isLocal() ? LOCAL_WINDOW_BYTES : REMOTE_WINDOW_BYTES;
     buffers.addUploads(1);
+  }
+
+  /** Records that the bytes come from the store, so that the client's request is complete. */
+  void markAsCopy() {
+    isCopy = true;
   }
 
   /** Takes ownership of {@code bytes}. The future completes when more bytes are welcome. */
@@ -199,6 +208,11 @@ final class UploadBody implements Chunk.Listener {
   @Override
   public RequestDeadline getDeadline() {
     return deadline;
+  }
+
+  @Override
+  public boolean mayHaveSentLastByte() {
+    return isCopy || hasEnded || maxSize - getSize() <= MAX_SOCKET_BYTES;
   }
 
   @Override
