@@ -38,7 +38,7 @@ public final class ClusterStorageTopology implements StorageTopology {
 
   @Override
   public boolean isRegionReachable(String region) {
-    return health.isRegionReachable(region);
+    return !health.isRegionSilent(region);
   }
 
   @Override

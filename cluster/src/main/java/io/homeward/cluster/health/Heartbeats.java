@@ -82,6 +82,7 @@ public final class Heartbeats {
     remoteRegions.forEach(
         (name, region) -> {
           region.startRound();
+          board.publishSilence(name, region.isSilent());
           if (!region.isReachable()) {
             board.publishUnreachable(name);
           }

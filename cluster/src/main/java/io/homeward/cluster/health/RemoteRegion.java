@@ -14,6 +14,9 @@ final class RemoteRegion {
   /** Long enough to try three sources, of which two may be down. */
   private static final int UNREACHABLE_ROUND_COUNT = 10;
 
+  /** Long enough for a node whose hubs lack the route to have fetched a report itself. */
+  private static final int SILENT_ROUND_COUNT = 7;
+
   private static final int SOURCE_CHANGE_ROUND_COUNT = 3;
 
   /** Above the age that relayed reports reach while the hubs' routes work. */
@@ -41,6 +44,10 @@ final class RemoteRegion {
   /** Returns whether the hubs have no recent report, perhaps because only they lack the route. */
   boolean isRelayOverdue() {
     return relayedAgeRoundCount >= RELAY_TIMEOUT_ROUND_COUNT;
+  }
+
+  boolean isSilent() {
+    return ageRoundCount >= SILENT_ROUND_COUNT;
   }
 
   boolean isReachable() {
