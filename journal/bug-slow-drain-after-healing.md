@@ -1,24 +1,46 @@
-# A healed link is used late (open)
+# A healed link was used late
 
 Found by an independent tester, a model that wrote none of the code.
 
-**How it shows.** When a link returns from 20 Mbps to 1 Gbps, a backlog of 3 GB drains at 42 to 59% of
+**Symptom.** When a link returned from 20 Mbps to 1 Gbps, a backlog of 3 GB drained at 42 to 59% of
 it on average. Release 0.1.0 reached 94%.
 
-**Cause.** The pacer's model shows it too: the rate stays at the old capacity for 2 to 19 s, and then
-fills the link within 4 s. On a slow link a probe's queue is long in time, so `ProbeSchedule` makes
-the probes rarer, up to 19 s apart, and smaller.
+**Causes.** Only a probe finds a faster link.
 
-**Tried.** A cap on the interval between probes. The table gives the seconds at the old rate in the
-model, for a link that was slow for 30, 37 and 44 s.
+1. Any delay above 1 ms ended a probe, so under jitter a small probe never grew.
+2. Jitter counted as the probe's queue. Above 5.5 ms that makes probes rarer, up to 19 s apart, and smaller.
+3. On a slow link, the same bytes make a longer queue, so a degraded link was probed least.
 
-| Longest interval | Steady link | 3 ms of jitter |
-|---|---|---|
-| 19.2 s, as released | 3, 6, 2 | 19, 9, 6 |
-| 2.4 s | 3, 6, 2 | 23, 17, 11 |
-| 1.2 s | 2, 2, 2 | 4, 12, 4 |
+**Fix.** A delay that ends before the lower rate could have had an effect is jitter. It ends no probe,
+and its mean peak is subtracted from a probe's queue. Probes are not backed off while the capacity is
+below 80% of the highest that was measured, or of the 50 Mbps assumed for an unknown link.
 
-So the interval is not the whole cause; jitter probably ends the small probes before they grow. The
-cap is not in the code.
+**Tried.** A cap of 1.2 s on the interval alone left 4 to 12 s under jitter, because of the first cause.
 
-**Test.** `PacerModelTest.fillsAHealedLinkWithinFiveSeconds`, which is expected to fail.
+**Result and cost,** in the model. The time is the median and the worst of ten seeds until 85% of the
+link is used, measured up to 30 s. The queue is what a commit meets at p99 on the slow link, as the mean
+of eight seeds.
+
+| Link | Change | Seconds before | After | Queue before, ms | After |
+|---|---|---|---|---|---|
+| `STEADY` | 20 Mbps to 1 Gbps | 6, 8.5 | 6, 6.5 | 6.1 | 6.5 |
+| `JITTER` | the same | 27, over 30 | 6, 6.5 | 6.5 | 9.7 |
+| `SHARES` | the same | 9, over 30 | 5.5, 6 | 8.4 | 10.5 |
+| `TOKEN_BUCKET` | the same | over 30 | 6, 7 | 4.6 | 11.6 |
+| `JITTER` | 1 Gbps to 200 Mbps and back | 11, over 30 | 4, 5.5 | 5.4 | 7.5 |
+| `TOKEN_BUCKET` | the same | 14, over 30 | 4, 5 | 4.3 | 10.3 |
+| `AVERAGED_SHARES` | a fifth and back | 26, over 30 | 3.5, 4.5 | 5.5 | 10.5 |
+
+So commits wait up to 7 ms longer at p99 while a link is degraded. At the full rate they wait 1.6 ms
+longer under `JITTER`, and 1 ms under `AVERAGED_SHARES`.
+
+**Not changed.** Behind a token bucket or averaged shares, a link above 40 Mbps that becomes faster than
+its coordinator has ever seen it still takes 10 to over 30 s.
+
+**Seeds.** `PacerModelTest` depended on its seed for two reasons. The first cause struck at random: with
+seed 6, `ONE_SLOW_MACHINE` stayed at 82% for 35 s and then overshot. Now 40 seeds reach at least 98.6%.
+And the bounds of the `CHANGING_*` scenarios lie within the spread of their random workloads, about one
+point of utilization, so other seeds can still miss them. One seed always gives the same run.
+
+**Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`
+and `continuesAProbeThroughJitter`.

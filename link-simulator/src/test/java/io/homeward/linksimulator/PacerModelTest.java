@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -177,7 +176,6 @@ class PacerModelTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "utilization after the link has healed")
   void fillsAHealedLinkWithinFiveSeconds() {
     ModelCluster cluster = PacerScenario.JITTER.start(SEED);
     cluster.link.bytesPerSecond = 2.5e6;
@@ -188,6 +186,25 @@ class PacerModelTest {
     assertThat(cluster.runFor(5).utilization())
         .as("utilization after the link has healed")
         .isGreaterThan(0.85);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JITTER", "TOKEN_BUCKET", "AVERAGED_SHARES"})
+  void returnsToItsFormerRateWithinSixSeconds(PacerScenario scenario) {
+    ModelCluster cluster = scenario.start(SEED);
+    cluster.runFor(12);
+    cluster.link.bytesPerSecond /= 5;
+    cluster.runFor(40);
+    cluster.link.bytesPerSecond *= 5;
+    cluster.runFor(6);
+
+    assertThat(cluster.runFor(4).utilization()).isGreaterThan(0.85);
+  }
+
+  /** With this seed, jitter meets an early probe at 82% of the capacity. */
+  @Test
+  void continuesAProbeThroughJitter() {
+    assertFull(PacerScenario.ONE_SLOW_MACHINE.run(/* seed= */ 6).steady(), 0.97, 8);
   }
 
   private static ModelCluster startSteadyCluster() {

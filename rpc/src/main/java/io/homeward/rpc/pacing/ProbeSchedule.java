@@ -28,11 +28,17 @@ final class ProbeSchedule {
 
   private static final double MAX_BACKOFF = 32;
 
+  /** Below this fraction of its expected rate a link is degraded, and may recover at any time. */
+  private static final double DEGRADED_FRACTION = 0.8;
+
   /** In bytes per second, or 0 before the first queue. */
   private double plateauRate;
 
   /** Whether the plateau stems from an overload, which measures a link only roughly. */
   private boolean isRough;
+
+  /** The highest capacity that a queue has confirmed, or the rate assumed for an unknown link. */
+  private double expectedRate;
 
   private double backoff = 1;
   private double secondsSinceProbe = Double.POSITIVE_INFINITY;
@@ -52,7 +58,12 @@ final class ProbeSchedule {
 
   void resetPlateau(double capacity) {
     plateauRate = capacity;
+    expectedRate = capacity;
     backoff = 1;
+  }
+
+  void raiseExpectedRate(double bytesPerSecond) {
+    expectedRate = Math.max(expectedRate, bytesPerSecond);
   }
 
   /** Returns the fraction by which the rate exceeds {@code capacity} while there is no queue. */
@@ -113,6 +124,10 @@ final class ProbeSchedule {
       plateauRate = (plateauRate + onsetCapacity) / 2;
       double factor = peakQueueSeconds > MAX_PROBE_QUEUE_SECONDS ? 4 : 0.5;
       backoff = Math.clamp(backoff * factor, 1, MAX_BACKOFF);
+    }
+    raiseExpectedRate(capacity);
+    if (plateauRate < DEGRADED_FRACTION * expectedRate) {
+      backoff = 1;
     }
     isRough = hasChanged;
     isProbing = false;

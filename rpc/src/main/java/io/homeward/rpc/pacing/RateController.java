@@ -38,15 +38,25 @@ final class RateController {
    */
   private static final double OVERSHOOT_FLOOR = 0.9;
 
+  private static final double JITTER_WEIGHT = 0.25;
+
   private final TrafficHistory history;
   private final ProbeSchedule probes = new ProbeSchedule();
   private final ArrayDeque<QueueSample> samples = new ArrayDeque<>();
   private double capacity;
   private double peakQueueSeconds;
   private double peakTailSeconds;
+
+  /** The mean peak of the delays that jitter causes. It does not count against a probe. */
+  private double jitterTailSeconds;
+
   private double peakDeliveredRate;
   private double overshootFloor;
   private QueueSample onset = new QueueSample(0, 0);
+
+  /** When {@link #onset} was received, and so when the rate dropped. */
+  private long reactionNanos;
+
   private boolean isLossy;
   private boolean isCongested;
 
@@ -68,6 +78,7 @@ final class RateController {
 
   /** Raises the capacity to {@code bytesPerSecond}, unless it has been measured. */
   void assumeCapacity(double bytesPerSecond) {
+    probes.raiseExpectedRate(bytesPerSecond);
     if (probes.getPlateauRate() == 0) {
       capacity = Math.max(capacity, bytesPerSecond);
     }
@@ -117,7 +128,7 @@ final class RateController {
     double maxCapacity =
         isCongested ? Math.min(probes.getOnsetCapacity(), rates.allowed()) : rates.allowed();
     capacity = Math.max(capacity, Math.min(deliveredRate, maxCapacity));
-    updateCongestion(sample, deliveredRate);
+    updateCongestion(sample, deliveredRate, nowNanos);
     isConfirmed =
         isCongested
             && (isConfirmed
@@ -144,14 +155,17 @@ final class RateController {
     }
   }
 
-  private void updateCongestion(QueueSample sample, double deliveredRate) {
+  private void updateCongestion(QueueSample sample, double deliveredRate, long nowNanos) {
     double queueSeconds = sample.queueSeconds();
     if (isCongested) {
       peakQueueSeconds = Math.max(peakQueueSeconds, queueSeconds);
       peakTailSeconds = Math.max(peakTailSeconds, sample.tailSeconds());
       isCongested = isLossy || queueSeconds > SHORT_QUEUE_SECONDS;
-      if (!isCongested && isConfirmed) {
-        probes.recordQueueEnd(capacity, peakTailSeconds);
+      if (!isCongested && sample.sentNanos() - reactionNanos <= 0) {
+        // The delay ended before the rate dropped, so it was jitter, and a probe goes on.
+        jitterTailSeconds += JITTER_WEIGHT * (peakTailSeconds - jitterTailSeconds);
+      } else if (!isCongested && isConfirmed) {
+        probes.recordQueueEnd(capacity, peakTailSeconds - jitterTailSeconds);
       }
       return;
     }
@@ -168,6 +182,7 @@ final class RateController {
       boolean isOvershoot = probes.getGain(capacity) > 1 - OVERSHOOT_FLOOR;
       overshootFloor = isOvershoot ? OVERSHOOT_FLOOR * Math.min(capacity, peakDeliveredRate) : 0;
       onset = sample;
+      reactionNanos = nowNanos;
       probes.recordQueueStart(capacity);
     }
   }
