@@ -90,6 +90,14 @@ class FormUploadTest {
     createForm(new byte[10]).send().assertError(501, "NotImplemented");
   }
 
+  @ParameterizedTest
+  @CsvSource({"if-none-match, *", "if-match, 0123"})
+  void refusesConditionInHeader(String name, String value) {
+    createForm(new byte[10]).setHeader(name, value).send().assertError(501, "NotImplemented");
+
+    assertThat(server.store.objects).isEmpty();
+  }
+
   @Test
   void redirectsAfterSuccess() {
     fields.put("success_action_redirect", "https://example.com/done?a=b");

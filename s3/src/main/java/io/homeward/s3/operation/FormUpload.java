@@ -31,6 +31,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,12 @@ final class FormUpload {
     redirectUrl =
         HeaderValues.fromText(
             "redirect", fields.getOrDefault("success_action_redirect", getField("redirect")));
+    for (String name : List.of("if-match", "if-none-match")) {
+      if (context.getHeaders().contains(name)) {
+        throw S3Error.NOT_IMPLEMENTED.createException(
+            "PostObject takes %s as a form field, not as a header", name);
+      }
+    }
     HttpHeaders headers = convertFieldsToHeaders();
     UnsupportedHeaders.check(Operation.POST_OBJECT, headers);
     Account.checkExpectedOwner(headers);
