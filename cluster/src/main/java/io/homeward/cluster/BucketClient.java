@@ -9,6 +9,13 @@ import java.util.concurrent.CompletableFuture;
  * ClusterException}.
  */
 public interface BucketClient {
+  /**
+   * Returns a client that runs {@code precondition}, on any thread, against each version of the map
+   * before it proposes a change. An exception from it fails the change. A proposal applies only to
+   * that version, so it cannot follow a change that began after the precondition stopped holding.
+   */
+  BucketClient withPrecondition(Runnable precondition);
+
   /** Creates a bucket. An empty {@code homeRegion} selects the map's default. */
   CompletableFuture<Bucket> createBucket(String name, String homeRegion);
 

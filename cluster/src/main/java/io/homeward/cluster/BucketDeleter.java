@@ -14,9 +14,10 @@ import java.util.function.IntFunction;
 
 /**
  * Deletes buckets in durable, numbered attempts. An attempt goes from <i>closing</i> either to the
- * bucket's removal, or to <i>reopening</i> and then its own removal. Any node may advance it, even
- * two at once: the map records the decision before any shard is reopened, so a bucket is removed
- * only while it is closed and empty in every shard.
+ * bucket's removal, or to <i>reopening</i> and then its own removal. Any request for the deletion
+ * may advance it, even two at once, and the map's leader may abort it: the map records the decision
+ * before any shard is reopened, so a bucket is removed only while it is closed and empty in every
+ * shard.
  */
 final class BucketDeleter {
   private enum Outcome {
@@ -35,7 +36,7 @@ final class BucketDeleter {
     this.shardControl = shardControl;
   }
 
-  CompletableFuture<Void> deleteBucket(String name) {
+  CompletableFuture<Void> deleteBucket(String name, Runnable precondition) {
     return view.refresh()
         .thenApply(
             snapshot ->
@@ -45,7 +46,7 @@ final class BucketDeleter {
                         () ->
                             new ClusterException(
                                 Reason.NOT_FOUND, "bucket=%s does not exist".formatted(name))))
-        .thenCompose(this::deleteIfEmpty)
+        .thenCompose(bucket -> deleteIfEmpty(bucket, precondition))
         .thenAccept(
             outcome -> {
               MapEntries.require(
@@ -59,21 +60,30 @@ final class BucketDeleter {
             });
   }
 
-  /** Finishes the attempt that {@code bucket} records, whose coordinator may have failed. */
-  CompletableFuture<?> resumeAttempt(Bucket bucket) {
-    return bucket.getDeletion().getIsReopening() ? reopenBucket(bucket) : runAttempt(bucket);
+  /**
+   * Reopens a bucket whose attempt has stalled. Its request may have been answered with an error
+   * before the shards closed, so a removal could follow writes that began after that answer (I3).
+   */
+  CompletableFuture<?> abortAttempt(Bucket bucket) {
+    return bucket.getDeletion().getIsReopening()
+        ? reopenBucket(bucket)
+        : endAttempt(bucket, Outcome.ABORTED, () -> {});
   }
 
   /** The first check keeps a bucket that is in use from ever being closed. */
-  private CompletableFuture<Outcome> deleteIfEmpty(Bucket bucket) {
+  private CompletableFuture<Outcome> deleteIfEmpty(Bucket bucket, Runnable precondition) {
     return checkEmptiness(bucket)
         .exceptionally(_ -> Outcome.ABORTED)
         .thenCompose(
             outcome ->
                 outcome == Outcome.DELETED
                     ? updater
-                        .updateMap(map -> beginAttempt(map, bucket))
-                        .thenCompose(this::runAttempt)
+                        .updateMap(
+                            map -> {
+                              precondition.run();
+                              return beginAttempt(map, bucket);
+                            })
+                        .thenCompose(closing -> runAttempt(closing, precondition))
                     : completedFuture(outcome));
   }
 
@@ -94,12 +104,23 @@ final class BucketDeleter {
     return map.getBuckets(index);
   }
 
-  private CompletableFuture<Outcome> runAttempt(Bucket bucket) {
+  private CompletableFuture<Outcome> runAttempt(Bucket bucket, Runnable precondition) {
     long attempt = bucket.getDeletion().getAttempt();
     return callShards(bucket, shardId -> shardControl.closeBucket(shardId, bucket.getId(), attempt))
         .thenCompose(_ -> checkEmptiness(bucket))
         .exceptionally(_ -> Outcome.ABORTED)
-        .thenCompose(proposed -> updater.updateMap(map -> decideAttempt(map, bucket, proposed)))
+        .thenCompose(proposed -> endAttempt(bucket, proposed, precondition));
+  }
+
+  /** A failed {@code precondition} leaves the attempt to {@link #abortAttempt}. */
+  private CompletableFuture<Outcome> endAttempt(
+      Bucket bucket, Outcome proposed, Runnable precondition) {
+    return updater
+        .updateMap(
+            map -> {
+              precondition.run();
+              return decideAttempt(map, bucket, proposed);
+            })
         .thenCompose(
             outcome ->
                 outcome == Outcome.DELETED

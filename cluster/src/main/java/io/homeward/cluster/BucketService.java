@@ -11,6 +11,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.RegionState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,7 @@ final class BucketService implements BucketClient {
   private final AccessEnforcer enforcer;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final Runnable precondition;
 
   BucketService(
       ClusterView view,
@@ -32,6 +34,18 @@ final class BucketService implements BucketClient {
       AccessEnforcer enforcer,
       Scheduler scheduler,
       RandomGenerator random) {
+    this(view, updater, deleter, enforcer, scheduler, random, () -> {});
+  }
+
+  private BucketService(
+      ClusterView view,
+      MapUpdater updater,
+      BucketDeleter deleter,
+      AccessEnforcer enforcer,
+      Scheduler scheduler,
+      RandomGenerator random,
+      Runnable precondition) {
+    this.precondition = precondition;
     this.view = view;
     this.updater = updater;
     this.deleter = deleter;
@@ -41,8 +55,13 @@ final class BucketService implements BucketClient {
   }
 
   @Override
+  public BucketClient withPrecondition(Runnable newPrecondition) {
+    return new BucketService(view, updater, deleter, enforcer, scheduler, random, newPrecondition);
+  }
+
+  @Override
   public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
-    return updater.updateMap(
+    return updateMap(
         map -> {
           var snapshot = new ClusterSnapshot(map.build());
           String home = homeRegion.isEmpty() ? map.getDefaultHomeRegion() : homeRegion;
@@ -76,27 +95,24 @@ final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Void> deleteBucket(String name) {
-    return deleter.deleteBucket(name);
+    return deleter.deleteBucket(name, precondition);
   }
 
   @Override
   public CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled) {
-    return updater
-        .updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
+    return updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
         .thenAccept(_ -> {});
   }
 
   @Override
   public CompletableFuture<Void> setCors(String name, String corsXml) {
-    return updater
-        .updateMap(map -> changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml)))
+    return updateMap(map -> changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml)))
         .thenAccept(_ -> {});
   }
 
   @Override
   public CompletableFuture<Void> setPolicy(String name, String policyJson) {
-    return updater
-        .updateMap(
+    return updateMap(
             map -> {
               changeBucket(
                   map, name, bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion());
@@ -113,6 +129,14 @@ final class BucketService implements BucketClient {
                     Reason.UNAVAILABLE,
                     "The previous policy of bucket=%s may still apply, because %s did not answer; repeat the request"
                         .formatted(name, unconfirmed)));
+  }
+
+  private <T> CompletableFuture<T> updateMap(Function<ClusterMap.Builder, T> change) {
+    return updater.updateMap(
+        map -> {
+          precondition.run();
+          return change.apply(map);
+        });
   }
 
   private static ClusterMap.Builder changeBucket(

@@ -18,7 +18,9 @@ final class MapMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(MapMaintenance.class);
 
   /** A deletion attempt is left to its coordinator for this many rounds. */
-  private static final int DELETION_TAKEOVER_ROUND_COUNT = 4;
+  private static final int DELETION_TAKEOVER_ROUND_COUNT = 6;
+
+  private record DeletionAttempt(long bucketId, long number) {}
 
   private final ClusterSettings settings;
   private final HealthBoard health;
@@ -27,7 +29,7 @@ final class MapMaintenance {
   private final AccessKeys accessKeys;
   private final AccessEnforcer enforcer;
   private final BackgroundTasks tasks = new BackgroundTasks();
-  private Map<Long, Integer> deletionRoundCounts = Map.of();
+  private Map<DeletionAttempt, Integer> deletionRoundCounts = Map.of();
 
   MapMaintenance(
       ClusterSettings settings,
@@ -46,7 +48,7 @@ final class MapMaintenance {
 
   void runRound(ClusterSnapshot snapshot, long epochMillis) {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
-    resumeDeletions(snapshot);
+    abortStalledDeletions(snapshot);
     for (AccessKey key : snapshot.getMap().getAccessKeysList()) {
       if (AccessKeys.isExpired(key, epochMillis)) {
         tasks.startUnlessRunning(
@@ -67,16 +69,17 @@ final class MapMaintenance {
         .ifPresent(this::replaceVoter);
   }
 
-  private void resumeDeletions(ClusterSnapshot snapshot) {
-    Map<Long, Integer> roundCounts = new HashMap<>();
+  private void abortStalledDeletions(ClusterSnapshot snapshot) {
+    Map<DeletionAttempt, Integer> roundCounts = new HashMap<>();
     for (Bucket bucket : snapshot.getBuckets()) {
       if (bucket.hasDeletion()) {
-        int roundCount = deletionRoundCounts.getOrDefault(bucket.getId(), 0) + 1;
-        roundCounts.put(bucket.getId(), roundCount);
+        var attempt = new DeletionAttempt(bucket.getId(), bucket.getDeletion().getAttempt());
+        int roundCount = deletionRoundCounts.getOrDefault(attempt, 0) + 1;
+        roundCounts.put(attempt, roundCount);
         if (roundCount >= DELETION_TAKEOVER_ROUND_COUNT) {
           tasks.startUnlessRunning(
-              "finish the deletion of bucket=" + bucket.getName(),
-              () -> deleter.resumeAttempt(bucket));
+              "abort the deletion of bucket=" + bucket.getName(),
+              () -> deleter.abortAttempt(bucket));
         }
       }
     }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -106,14 +107,66 @@ class BucketTest {
   }
 
   @Test
-  void finishesADeletionWhoseCoordinatorDied() {
+  void reopensABucketWhoseDeletionCoordinatorDied() {
     SimulatedCluster cluster = createCluster(1);
     cluster.getBuckets(6).deleteBucket(BUCKET_NAME);
     cluster.waitUntil(() -> cluster.shards.isClosedAnywhere(BUCKET_ID), 5);
 
     cluster.killNode(6);
 
-    cluster.waitUntil(() -> cluster.getSnapshot(1).findBucket(BUCKET_ID).isEmpty(), 10);
+    cluster.waitUntil(() -> !cluster.shards.isClosedAnywhere(BUCKET_ID), 10);
+    assertThat(cluster.getSnapshot(1).findBucket(BUCKET_ID)).isPresent();
+    cluster.scheduler.await(cluster.getBuckets(7).deleteBucket(BUCKET_NAME));
+  }
+
+  @Test
+  void keepsABucketWhoseDeletionBeginsAfterItsRefusal() {
+    SimulatedCluster cluster = createCluster(1);
+    var proposalCount = new AtomicInteger();
+    BucketClient buckets =
+        cluster
+            .getBuckets(6)
+            .withPrecondition(
+                () -> {
+                  proposalCount.incrementAndGet();
+                  cluster.network.setExtraDelay(
+                      message -> Duration.ofSeconds(message.sourceNodeId() == 6 ? 5 : 0));
+                });
+
+    assertThat(cluster.awaitFailure(buckets.deleteBucket(BUCKET_NAME)))
+        .isEqualTo(Reason.UNAVAILABLE);
+    assertThat(proposalCount).hasValue(1);
+    assertThat(cluster.shards.isClosedAnywhere(BUCKET_ID)).isFalse();
+    cluster.waitUntil(
+        () -> cluster.getSnapshot(1).findBucket(BUCKET_ID).orElseThrow().hasDeletion(), 5);
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getSnapshot(1).findBucket(BUCKET_ID).map(Bucket::hasDeletion))
+        .contains(false);
+  }
+
+  @Test
+  void checksThePreconditionAgainAfterAConcurrentChange() {
+    SimulatedCluster cluster = createCluster(1);
+    var checkCount = new AtomicInteger();
+    BucketClient buckets =
+        cluster
+            .getBuckets(6)
+            .withPrecondition(
+                () -> {
+                  if (checkCount.incrementAndGet() > 1) {
+                    throw new ClusterException(Reason.INVALID_ARGUMENT, "The client disconnected");
+                  }
+                  // Node 1 is nearer to the leader, so its change is ordered first.
+                  cluster.getBuckets(1).setCors(BUCKET_NAME, "new");
+                });
+
+    assertThat(cluster.awaitFailure(buckets.setCors(BUCKET_NAME, "old")))
+        .isEqualTo(Reason.INVALID_ARGUMENT);
+    assertThat(cluster.awaitFailure(buckets.deleteBucket(BUCKET_NAME)))
+        .isEqualTo(Reason.INVALID_ARGUMENT);
+    assertThat(cluster.getSnapshot(1).findBucket(BUCKET_ID).map(Bucket::getCorsXml))
+        .contains("new");
   }
 
   @ParameterizedTest

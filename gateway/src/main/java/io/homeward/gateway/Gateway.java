@@ -36,6 +36,7 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
@@ -195,9 +196,10 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+  public CompletableFuture<Bucket> createBucket(
+      String name, String homeRegion, RequestDeadline deadline) {
     return adoptMapChange(
-        buckets
+        getBucketClient(deadline)
             .createBucket(name, homeRegion)
             .exceptionallyCompose(
                 failure ->
@@ -210,18 +212,20 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteBucket(Bucket bucket) {
-    return adoptMapChange(buckets.deleteBucket(bucket.getName()));
+  public CompletableFuture<Void> deleteBucket(Bucket bucket, RequestDeadline deadline) {
+    return adoptMapChange(getBucketClient(deadline).deleteBucket(bucket.getName()));
   }
 
   @Override
-  public CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml) {
-    return adoptMapChange(buckets.setCors(bucket.getName(), corsXml));
+  public CompletableFuture<Void> setBucketCors(
+      Bucket bucket, String corsXml, RequestDeadline deadline) {
+    return adoptMapChange(getBucketClient(deadline).setCors(bucket.getName(), corsXml));
   }
 
   @Override
-  public CompletableFuture<Void> setBucketPolicy(Bucket bucket, String policyJson) {
-    return adoptMapChange(buckets.setPolicy(bucket.getName(), policyJson));
+  public CompletableFuture<Void> setBucketPolicy(
+      Bucket bucket, String policyJson, RequestDeadline deadline) {
+    return adoptMapChange(getBucketClient(deadline).setPolicy(bucket.getName(), policyJson));
   }
 
   @Override
@@ -370,6 +374,10 @@ public final class Gateway implements ObjectStore {
 
   private <T> CompletableFuture<T> adoptMapChange(CompletableFuture<T> change) {
     return Failures.translate(Futures.completeOn(context.getScheduler(), change));
+  }
+
+  private BucketClient getBucketClient(RequestDeadline deadline) {
+    return buckets.withPrecondition(deadline::checkClientConnected);
   }
 
   private void runMaintenance() {

@@ -48,16 +48,20 @@ public interface ObjectStore {
   /** Returns all buckets, from a linearizable read of the cluster map. */
   CompletableFuture<List<Bucket>> listBuckets();
 
-  /** Creates a bucket. An empty {@code homeRegion} selects the cluster's default. */
-  CompletableFuture<Bucket> createBucket(String name, String homeRegion);
+  /**
+   * Creates a bucket. An empty {@code homeRegion} selects the cluster's default. No change of a
+   * bucket is proposed after the client of {@code deadline} has disconnected.
+   */
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion, RequestDeadline deadline);
 
-  CompletableFuture<Void> deleteBucket(Bucket bucket);
+  CompletableFuture<Void> deleteBucket(Bucket bucket, RequestDeadline deadline);
 
   /** Replaces the CORS document. An empty one removes it. */
-  CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml);
+  CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml, RequestDeadline deadline);
 
   /** Replaces the policy document. An empty one removes it. */
-  CompletableFuture<Void> setBucketPolicy(Bucket bucket, String policyJson);
+  CompletableFuture<Void> setBucketPolicy(
+      Bucket bucket, String policyJson, RequestDeadline deadline);
 
   /**
    * Admits the upload of an object before its body is read. The future may be delayed to pace

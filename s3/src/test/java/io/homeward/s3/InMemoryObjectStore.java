@@ -12,6 +12,7 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
@@ -109,7 +110,13 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+  public CompletableFuture<Bucket> createBucket(
+      String name, String homeRegion, RequestDeadline deadline) {
+    deadline.checkClientConnected();
+    return createBucket(name, homeRegion);
+  }
+
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
     var bucket =
         Bucket.newBuilder()
             .setName(name)
@@ -121,21 +128,30 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteBucket(Bucket bucket) {
+  public CompletableFuture<Void> deleteBucket(Bucket bucket, RequestDeadline deadline) {
+    deadline.checkClientConnected();
     buckets.remove(bucket.getName());
     return completedFuture(null);
   }
 
   @Override
-  public CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml) {
+  public CompletableFuture<Void> setBucketCors(
+      Bucket bucket, String corsXml, RequestDeadline deadline) {
+    deadline.checkClientConnected();
     buckets.put(bucket.getName(), bucket.toBuilder().setCorsXml(corsXml).build());
     return completedFuture(null);
   }
 
   @Override
-  public CompletableFuture<Void> setBucketPolicy(Bucket bucket, String policyJson) {
-    buckets.put(bucket.getName(), bucket.toBuilder().setPolicyJson(policyJson).build());
+  public CompletableFuture<Void> setBucketPolicy(
+      Bucket bucket, String policyJson, RequestDeadline deadline) {
+    deadline.checkClientConnected();
+    setBucketPolicy(bucket, policyJson);
     return completedFuture(null);
+  }
+
+  void setBucketPolicy(Bucket bucket, String policyJson) {
+    buckets.put(bucket.getName(), bucket.toBuilder().setPolicyJson(policyJson).build());
   }
 
   @Override

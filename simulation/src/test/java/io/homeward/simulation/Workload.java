@@ -7,6 +7,7 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
@@ -144,11 +145,22 @@ final class Workload {
 
   private void useScratchBucket() {
     switch (random.nextInt(5)) {
-      case 0 -> sendToProcess(process -> process.gateway().createBucket(SCRATCH_BUCKET_NAME, ""));
+      case 0 ->
+          sendToProcess(
+              process ->
+                  process
+                      .gateway()
+                      .createBucket(
+                          SCRATCH_BUCKET_NAME, "", new RequestDeadline(process.scheduler())));
       case 1 -> send(SCRATCH_BUCKET_NAME, client -> client.deleteObject("key"));
       case 2 -> putIntoScratchBucket();
       default -> {
-        send(SCRATCH_BUCKET_NAME, client -> client.getStore().deleteBucket(client.bucket()));
+        send(
+            SCRATCH_BUCKET_NAME,
+            client ->
+                client
+                    .getStore()
+                    .deleteBucket(client.bucket(), new RequestDeadline(cluster.timeline)));
         cluster.timeline.schedule(
             Duration.ofMillis(random.nextInt(1500)), this::putIntoScratchBucket);
       }

@@ -31,7 +31,8 @@ final class BucketConfigurationOperations {
             context,
             (bucket, document) -> {
               CorsRules.parse(document);
-              return context.changeMap(() -> context.store().setBucketCors(bucket, document));
+              return context.changeMap(
+                  () -> context.store().setBucketCors(bucket, document, context.deadline()));
             })
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
@@ -40,7 +41,9 @@ final class BucketConfigurationOperations {
     return context
         .authorize(Action.ACTION_MANAGE)
         .thenCompose(
-            access -> context.changeMap(() -> context.store().setBucketCors(access.bucket(), "")))
+            access ->
+                context.changeMap(
+                    () -> context.store().setBucketCors(access.bucket(), "", context.deadline())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
@@ -57,7 +60,8 @@ final class BucketConfigurationOperations {
             context,
             (bucket, document) -> {
               BucketPolicy.parse(document, bucket.getName());
-              return context.changeMap(() -> context.store().setBucketPolicy(bucket, document));
+              return context.changeMap(
+                  () -> context.store().setBucketPolicy(bucket, document, context.deadline()));
             })
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
@@ -66,7 +70,9 @@ final class BucketConfigurationOperations {
     return context
         .authorize(Action.ACTION_MANAGE)
         .thenCompose(
-            access -> context.changeMap(() -> context.store().setBucketPolicy(access.bucket(), "")))
+            access ->
+                context.changeMap(
+                    () -> context.store().setBucketPolicy(access.bucket(), "", context.deadline())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 

@@ -41,7 +41,10 @@ final class BucketOperations {
     return context
         .readText(S3Limits.MAX_CONFIGURATION_BYTES)
         .thenApply(BucketOperations::parseHomeRegion)
-        .thenCompose(region -> context.changeMap(() -> context.store().createBucket(name, region)))
+        .thenCompose(
+            region ->
+                context.changeMap(
+                    () -> context.store().createBucket(name, region, context.deadline())))
         .thenApply(
             _ ->
                 S3Response.createEmpty(HttpResponseStatus.OK)
@@ -52,7 +55,9 @@ final class BucketOperations {
     return context
         .authorize(Action.ACTION_MANAGE)
         .thenCompose(
-            access -> context.changeMap(() -> context.store().deleteBucket(access.bucket())))
+            access ->
+                context.changeMap(
+                    () -> context.store().deleteBucket(access.bucket(), context.deadline())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
