@@ -34,6 +34,10 @@ final class RawConnection implements AutoCloseable {
     write(text.getBytes(ISO_8859_1));
   }
 
+  void shutDownOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
   RawResponse readResponse() throws IOException {
     return readResponse(false);
   }

@@ -119,7 +119,7 @@ final class Exchange implements RequestBody {
 
   @Override
   public boolean isConnected() {
-    return TcpState.isEstablished(channel);
+    return connection.getClientPresence().isWaiting();
   }
 
   @Override
@@ -187,6 +187,15 @@ final class Exchange implements RequestBody {
       bodyOutcome.completeExceptionally(failure);
       connection.processQueue();
     }
+  }
+
+  boolean hasRequestEnded() {
+    return isRequestEnded;
+  }
+
+  /** HTTP/1.0 has no interim responses. */
+  boolean canSendInterimResponse() {
+    return sender == null && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
   }
 
   void handleDisconnect() {
