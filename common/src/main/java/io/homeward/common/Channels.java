@@ -3,6 +3,7 @@ package io.homeward.common;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 
 /** Operations on Netty channels. */
@@ -29,7 +30,9 @@ public final class Channels {
             _ -> {
               if (channel.isActive()) {
                 onDeparture.run();
-                target.register(channel).addListener(_ -> onArrival.run());
+                // A listener that is added after the call could run after the first read.
+                target.register(
+                    new DefaultChannelPromise(channel, target).addListener(_ -> onArrival.run()));
               }
             });
   }
