@@ -182,6 +182,7 @@ public final class ClusterNode implements AutoCloseable {
               groups.reconcileLedGroups();
               balancer.balanceLeaders();
               if (groups.getLedGroupIds().contains(ClusterSnapshot.MAP_GROUP_ID)) {
+                view.setLeaderNodeId(self.getId());
                 maintenance.runRound(view.getSnapshot(), scheduler.getEpochMillis());
                 tasks.startUnlessRunning(
                     "raise the feature version",

@@ -149,6 +149,7 @@ public final class LocalGroups implements GroupRegistry {
             status ->
                 placement.getLeavingNodeIdsCount() == 0
                         && matchesVoters(status.targetVoterNodeIds(), placement)
+                        && listLeavingVoters(status, placement).isEmpty()
                     ? completedFuture(null)
                     : moveVoters(groupId, status.leadership().term()));
   }
@@ -176,14 +177,24 @@ public final class LocalGroups implements GroupRegistry {
 
   private CompletableFuture<Void> advanceMove(
       int groupId, ReplicatedGroup<?, ?> group, GroupStatus status, GroupPlacement placement) {
-    if (!matchesVoters(status.targetVoterNodeIds(), placement)) {
+    List<Integer> leavingNodeIds = listLeavingVoters(status, placement);
+    // A restored log may have voters that the map has dropped. Clients and new voters need their
+    // ids.
+    boolean hasUnlistedVoter = !placement.getLeavingNodeIdsList().containsAll(leavingNodeIds);
+    if (!matchesVoters(status.targetVoterNodeIds(), placement) && !hasUnlistedVoter) {
       return group.setVoters(placement.getVoterNodeIdsList());
     }
-    List<Integer> remainingNodeIds =
-        placement.getLeavingNodeIdsList().stream().filter(status.voterNodeIds()::contains).toList();
-    return remainingNodeIds.size() == placement.getLeavingNodeIdsCount()
+    return Set.copyOf(leavingNodeIds).equals(Set.copyOf(placement.getLeavingNodeIdsList()))
         ? completedFuture(null)
-        : topology.completeMoves(groupId, placement, remainingNodeIds).thenAccept(_ -> {});
+        : topology.completeMoves(groupId, placement, leavingNodeIds).thenAccept(_ -> {});
+  }
+
+  /** Returns the group's voters that are known nodes, but no voters of {@code placement}. */
+  private List<Integer> listLeavingVoters(GroupStatus status, GroupPlacement placement) {
+    return status.voterNodeIds().stream()
+        .filter(nodeId -> !placement.getVoterNodeIdsList().contains(nodeId))
+        .filter(nodeId -> view.getSnapshot().findNode(nodeId).isPresent())
+        .toList();
   }
 
   private static boolean matchesVoters(List<Integer> nodeIds, GroupPlacement placement) {

@@ -246,7 +246,7 @@ public final class Topology {
                 .forEach(node -> changeNode(map, node.getId(), change)));
   }
 
-  /** Drops the leaving nodes but {@code remainingNodeIds}, unless {@code placement} has changed. */
+  /** Sets the leaving nodes to {@code remainingNodeIds}, unless {@code placement} has changed. */
   CompletableFuture<ClusterSnapshot> completeMoves(
       int groupId, GroupPlacement placement, List<Integer> remainingNodeIds) {
     return update(

@@ -2,6 +2,7 @@ package io.homeward.consensus;
 
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs one node's replicas of all groups. Any thread may call it. */
@@ -15,6 +16,11 @@ public interface GroupHost {
    */
   <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(
       GroupOptions options, Scheduler scheduler, StateMachine<C, R> stateMachine);
+
+  /** Returns the groups of which this node has files, whether or not they are open. */
+  default CompletableFuture<Set<Integer>> listStoredGroupIds() {
+    return CompletableFuture.completedFuture(Set.of());
+  }
 
   /** Removes deleted log entries from the files. All groups of the node wait meanwhile. */
   default CompletableFuture<Void> eraseDeletedEntries() {

@@ -94,9 +94,16 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
 
   /**
    * Resumes a group that has no leader from the best log of the voters that answer, which must be a
-   * majority. <b>Commits that none of them holds are lost.</b> Call it on one replica.
+   * majority of that log's voters or, if the log predates their moves, of the options' voters.
+   * <b>Commits that none of them holds are lost.</b> Call it on one replica.
    */
   CompletableFuture<Void> forceResume();
+
+  /**
+   * Asks the leader whether this node is neither a voter nor a target voter. Returns false, or
+   * fails, while the group has no leader with a quorum.
+   */
+  CompletableFuture<Boolean> confirmDeparture();
 
   /** Stops the replica and keeps its data. */
   CompletableFuture<Void> close();

@@ -7,7 +7,6 @@ import io.homeward.protocol.index.ShardLeader;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ class RestoredReplicaTest {
   private final RpcClient client = cluster.network.addNode(6, cluster.scheduler);
 
   @Test
-  @KnownBug(failureMessage = "shards of the former voter")
   void keepsAReplicaWhileTheNewVotersHaveNoData() {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(fetchShardIds(1)).contains(1);
@@ -32,6 +30,25 @@ class RestoredReplicaTest {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
 
     assertThat(fetchShardIds(1)).as("shards of the former voter").contains(1);
+  }
+
+  @Test
+  void deletesAReplicaOnceTheGroupRunsWithoutIt() {
+    List<Integer> movedNodeIds = List.of(2, 3, 4, 5, 7);
+    cluster.startIndexNode(7);
+    cluster.view.update(
+        map ->
+            map.getShardsBuilder(0)
+                .getPlacementBuilder()
+                .clearVoterNodeIds()
+                .addAllVoterNodeIds(movedNodeIds));
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(fetchShardIds(1)).contains(1);
+
+    cluster.consensus.setVoters(1, movedNodeIds);
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThat(fetchShardIds(1)).containsExactly(2, 3, 4);
   }
 
   private List<Integer> fetchShardIds(int nodeId) {

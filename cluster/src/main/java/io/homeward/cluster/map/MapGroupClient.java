@@ -70,6 +70,11 @@ public final class MapGroupClient implements ClusterView {
     return targetNodeId;
   }
 
+  /** Directs the next request to a leader that the map may not name, as after a restore. */
+  public void setLeaderNodeId(int nodeId) {
+    targetNodeId = nodeId;
+  }
+
   /** Sends the leader this node's copy from before a resume, if that had lost commits. */
   public CompletableFuture<?> reportAbandonedMap() {
     return copy.findAbandonedMap()

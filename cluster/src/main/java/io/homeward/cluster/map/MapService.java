@@ -9,6 +9,7 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.GroupRegistry;
 import io.homeward.cluster.InitialMap;
+import io.homeward.cluster.ReplicaRetention;
 import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.common.Cancellable;
@@ -51,6 +52,7 @@ public final class MapService {
   private final GroupHost host;
   private final GroupRegistry registry;
   private final Scheduler scheduler;
+  private final ReplicaRetention retention;
   private @Nullable Replica replica;
   private boolean isDestroying;
   private boolean hasErasedLog;
@@ -71,13 +73,25 @@ public final class MapService {
     this.host = host;
     this.registry = registry;
     this.scheduler = scheduler;
+    retention =
+        new ReplicaRetention(
+            nodeId, copy::getSnapshot, scheduler, _ -> confirmDeparture(), this::followPlacement);
   }
 
   /** Follows the map until cancelled. The host closes the replica. */
   public Cancellable start(RpcServer server) {
     server.register(ClusterMethods.ACCESS_MAP, scheduler, this::handleRequest);
     scheduler.execute(this::followPlacement);
-    return copy.addListener(scheduler, _ -> followPlacement());
+    retention.start(host);
+    Cancellable subscription = copy.addListener(scheduler, _ -> followPlacement());
+    return () -> {
+      subscription.cancel();
+      retention.stop();
+    };
+  }
+
+  private CompletableFuture<Boolean> confirmDeparture() {
+    return replica == null ? completedFuture(false) : replica.group().confirmDeparture();
   }
 
   private void followPlacement() {
@@ -96,7 +110,10 @@ public final class MapService {
                 return null;
               });
     }
-    boolean isHost = !isRemoved && ClusterSnapshot.getHostNodeIds(placement).contains(nodeId);
+    boolean isHost =
+        !isRemoved
+            && placement.getVoterNodeIdsCount() > 0
+            && retention.shouldRun(copy.getSnapshot(), MAP_GROUP_ID);
     if (isHost && replica == null && !isDestroying) {
       var stateMachine = new MapStateMachine(copy);
       ReplicatedGroup<MapReplacement, ClusterMap> group =

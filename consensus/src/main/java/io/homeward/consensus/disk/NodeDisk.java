@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -106,6 +107,10 @@ public final class NodeDisk implements AutoCloseable {
   public Duration getWriteStall() {
     SharedLog sharedLog = log;
     return sharedLog == null ? Duration.ZERO : sharedLog.getWriteStall();
+  }
+
+  public Set<Integer> listGroupIds() throws IOException {
+    return listQuarantines().keySet();
   }
 
   /** Removes deleted entries from the shared log's files, if the log is open. */

@@ -9,6 +9,8 @@ import io.homeward.consensus.Leadership;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
+import io.homeward.protocol.consensus.DepartureRequest;
+import io.homeward.protocol.consensus.DepartureResponse;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.time.Duration;
@@ -102,6 +104,22 @@ public final class GroupFinder {
     return surveyGroup().thenCompose(survey -> resumeGroup(survey, true));
   }
 
+  public CompletableFuture<Boolean> confirmDeparture() {
+    var request = DepartureRequest.newBuilder().setGroupId(peers.groupId()).build();
+    return surveyGroup()
+        .thenCompose(
+            survey ->
+                survey
+                    .findLeader()
+                    .map(leader -> leader.getMember().getNodeId())
+                    .map(
+                        id ->
+                            peers.call(
+                                id, MembershipMethods.CONFIRM_DEPARTURE, request, CALL_TIMEOUT))
+                    .orElseGet(() -> completedFuture(DepartureResponse.getDefaultInstance())))
+        .thenApply(DepartureResponse::getIsConfirmed);
+  }
+
   public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
     this.askWitnesses = askWitnesses;
   }
@@ -167,7 +185,7 @@ public final class GroupFinder {
   private CompletableFuture<Duration> handleLeaderless(Survey survey) {
     boolean isElectionExpected = survey.isResuming() || survey.canElectLeader();
     awaitedNodeIds = isElectionExpected ? null : survey.listAbsentNodeIds();
-    isConsentNeeded = survey.isComplete() && !survey.isLossless();
+    isConsentNeeded = survey.needsConsent();
     boolean isOverdue = scheduler.getNanoTime() - lastLeaderNanos > MAX_ELECTION_DURATION.toNanos();
     // Every voter must answer anyway, so the one with the lowest id can coordinate.
     if (survey.isLossless()

@@ -1,5 +1,7 @@
 package io.homeward.consensus.membership;
 
+import io.homeward.protocol.consensus.DepartureRequest;
+import io.homeward.protocol.consensus.DepartureResponse;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
 import io.homeward.protocol.consensus.ReplicaReport;
@@ -39,6 +41,15 @@ public final class MembershipMethods {
   public static final RpcMethod<JoinRequest, JoinResponse> JOIN =
       new RpcMethod<>(
           104, "consensus.join", Callers.INDEX_NODES, JoinRequest.parser(), JoinResponse.parser());
+
+  /** From feature version 3. */
+  public static final RpcMethod<DepartureRequest, DepartureResponse> CONFIRM_DEPARTURE =
+      new RpcMethod<>(
+          105,
+          "consensus.confirmDeparture",
+          Callers.INDEX_NODES,
+          DepartureRequest.parser(),
+          DepartureResponse.parser());
 
   private MembershipMethods() {}
 }

@@ -40,7 +40,7 @@ final class ResumeCoordinator {
   CompletableFuture<Void> resumeGroup(Survey survey, boolean isForced) {
     requireResumable(survey, isForced);
     List<Integer> nodeIds =
-        survey.getVoterNodeIds().stream().filter(survey.reports()::containsKey).toList();
+        survey.getNextVoterNodeIds().stream().filter(survey.reports()::containsKey).toList();
     return peers
         .collectReports(nodeIds, MembershipMethods.FREEZE, CALL_TIMEOUT)
         .thenCompose(
@@ -77,7 +77,7 @@ final class ResumeCoordinator {
     // An absent node stays a voter, under an identity that never runs, so that the quorum is as
     // large as before.
     List<Member> voters =
-        frozen.getVoterNodeIds().stream()
+        frozen.getNextVoterNodeIds().stream()
             .map(
                 nodeId ->
                     reports.containsKey(nodeId)

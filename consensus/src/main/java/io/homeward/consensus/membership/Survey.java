@@ -6,6 +6,7 @@ import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
  * The reports of a group's replicas, and what follows from them.
  *
  * @param reports by node id; not empty
- * @param initialNodeIds the voters of the group if it has never existed
+ * @param initialNodeIds the nodes on which the cluster map places the group, which are its voters
+ *     if it has never existed
  * @param witnesses what the nodes outside the group have seen
  */
 record Survey(
@@ -133,9 +135,43 @@ record Survey(
     return Math.min(witnesses.lastCommit().getTerm(), getHighestTerm() + MAX_WITNESSED_TERM_LEAD);
   }
 
+  /** Returns whether the logs may lack commits, and no voter that the map names is awaited. */
+  boolean needsConsent() {
+    return isComplete()
+        ? !isLossless()
+        : replacesFormerVoters() && reports.keySet().containsAll(initialNodeIds);
+  }
+
+  /** Returns the voters with which the group starts from these reports. */
+  SortedSet<Integer> getNextVoterNodeIds() {
+    SortedSet<Integer> nodeIds = getVoterNodeIds();
+    if (replacesFormerVoters()) {
+      nodeIds.removeAll(listAbsentNodeIds());
+      nodeIds.addAll(initialNodeIds);
+    }
+    return nodeIds;
+  }
+
+  /**
+   * A restored log may name voters that have since left the group, and deleted their replicas or
+   * left the cluster. If it has no majority without them, the map's voters replace them.
+   */
+  private boolean replacesFormerVoters() {
+    return !isEveryLogEmpty()
+        && !hasMajorityOf(getVoterNodeIds())
+        && !initialNodeIds.containsAll(listAbsentNodeIds())
+        && 2 * listAbsentNodeIds().stream().filter(initialNodeIds::contains).count()
+            < getVoterNodeIds().size()
+        && hasMajorityOf(initialNodeIds);
+  }
+
   /** Returns whether the voters that answered are enough to commit, and to stop the others. */
   boolean hasMajority() {
-    return !isEveryLogEmpty() && 2 * listAbsentNodeIds().size() < getVoterNodeIds().size();
+    return !isEveryLogEmpty() && hasMajorityOf(getNextVoterNodeIds());
+  }
+
+  private boolean hasMajorityOf(Collection<Integer> nodeIds) {
+    return 2 * nodeIds.stream().filter(reports::containsKey).count() > nodeIds.size();
   }
 
   boolean isResuming() {

@@ -25,6 +25,7 @@ import io.homeward.consensus.membership.LocalReplica;
 import io.homeward.consensus.membership.VoterState;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.consensus.AppliedState;
+import io.homeward.protocol.consensus.DepartureResponse;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
 import io.homeward.protocol.consensus.Member;
@@ -171,6 +172,17 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     return callAsLeader(leader -> CompletableFuture.completedFuture(leader.handleJoin(request)));
   }
 
+  CompletableFuture<DepartureResponse> handleDeparture(int nodeId) {
+    return read(_ -> getStatus())
+        .thenApply(
+            status ->
+                DepartureResponse.newBuilder()
+                    .setIsConfirmed(
+                        !status.voterNodeIds().contains(nodeId)
+                            && !status.targetVoterNodeIds().contains(nodeId))
+                    .build());
+  }
+
   @Override
   public CompletableFuture<R> propose(C command) {
     commandCounter.increment();
@@ -271,6 +283,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public CompletableFuture<Void> forceResume() {
     return finder.forceResume();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmDeparture() {
+    return finder.confirmDeparture();
   }
 
   @Override

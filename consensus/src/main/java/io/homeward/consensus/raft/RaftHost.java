@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -91,6 +92,11 @@ public final class RaftHost implements GroupHost, AutoCloseable {
         MembershipMethods.JOIN,
         scheduler,
         (_, request) -> callGroup(request.getGroupId(), group -> group.handleJoin(request)));
+    server.register(
+        MembershipMethods.CONFIRM_DEPARTURE,
+        scheduler,
+        (nodeId, request) ->
+            callGroup(request.getGroupId(), group -> group.handleDeparture(nodeId)));
   }
 
   @Override
@@ -109,6 +115,11 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     scheduler.execute(group::start);
     groups.put(options.groupId(), group);
     return group;
+  }
+
+  @Override
+  public CompletableFuture<Set<Integer>> listStoredGroupIds() {
+    return context.disk().thenCompose(disk -> context.callBlocking(disk::listGroupIds));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueReader;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -82,6 +83,11 @@ public final class InMemoryConsensus {
    */
   public void electLeader(int groupId, int nodeId) {
     getLog(groupId).electLeader(nodeId);
+  }
+
+  /** Sets the target voters, as a group's leader does. */
+  public void setVoters(int groupId, List<Integer> nodeIds) {
+    getLog(groupId).setVoters(nodeIds);
   }
 
   /** Takes the quorum from a group, which deposes its leader, or gives it back. */

@@ -247,6 +247,15 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   }
 
   @Override
+  public CompletableFuture<Boolean> confirmDeparture() {
+    return completedFuture(
+        log.getLeaderNodeId() != Leadership.NO_LEADER
+            && log.hasQuorum(log.getLeaderNodeId())
+            && !log.getVoters().getNodeIds().contains(nodeId)
+            && !log.getVoters().getTargetNodeIds().contains(nodeId));
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
     if (!isStopped) {
       log.removeReplica(nodeId);

@@ -56,6 +56,7 @@ final class RaftTestCluster implements AutoCloseable {
   private final Set<String> concurrentValues = ConcurrentHashMap.newKeySet();
   private volatile LogPosition witnessedCommit = LogPosition.getDefaultInstance();
   private volatile boolean isWitnessReachable = true;
+  private List<Integer> placement = FIVE_NODES;
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -82,7 +83,7 @@ final class RaftTestCluster implements AutoCloseable {
         process
             .host()
             .openGroup(
-                new GroupOptions(GROUP_ID, FIVE_NODES, mayCreate),
+                new GroupOptions(GROUP_ID, placement, mayCreate),
                 process.loops().getScheduler(nodeId),
                 new ListStateMachine());
     process
@@ -95,6 +96,11 @@ final class RaftTestCluster implements AutoCloseable {
                         CompletableFuture.completedFuture(
                             new WitnessReport(witnessedCommit, isWitnessReachable))));
     nodes.put(nodeId, new Node(process, group));
+  }
+
+  /** Sets the voters in the options of the nodes that start from now on. */
+  void setPlacement(List<Integer> nodeIds) {
+    placement = nodeIds;
   }
 
   void witnessCommit(EntryContext entry) {

@@ -136,6 +136,46 @@ class ResumeConsentTest {
     assertThat(context.getForcedResumeCount()).isZero();
   }
 
+  @Test
+  void theMapsVotersReplaceFormerVotersOfARestoredLog() {
+    List<Integer> movedNodeIds = List.of(4, 5, 6, 7, 8);
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.setPlacement(movedNodeIds);
+    List.of(4, 5).forEach(nodeId -> cluster.startNode(nodeId, false));
+    assertThat(cluster.callAsync(4, ReplicatedGroup::forceResume))
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("do not answer");
+    List.of(6, 7, 8).forEach(nodeId -> cluster.startNode(nodeId, false));
+    awaitWithTimeout()
+        .until(() -> cluster.getStatus(4).state() == GroupStatus.State.AWAITING_CONSENT);
+
+    cluster.callAsync(4, ReplicatedGroup::forceResume).join();
+
+    cluster.callLeader(group -> group.setVoters(movedNodeIds));
+    cluster.awaitVoters(movedNodeIds);
+    cluster.assertConsistent(movedNodeIds);
+  }
+
+  @Test
+  void theLeaderConfirmsADepartureOnlyAfterTheVoterIsReplaced() {
+    cluster.callLeader(group -> group.setVoters(List.of(2, 3, 4, 5, 6)));
+    assertThat(confirmDeparture(1)).isFalse();
+
+    cluster.startNode(6, false);
+
+    awaitWithTimeout().until(() -> confirmDeparture(1));
+    assertThat(cluster.getStatus(cluster.awaitLeader()).voterNodeIds()).contains(6);
+    assertThat(confirmDeparture(2)).isFalse();
+  }
+
+  private boolean confirmDeparture(int nodeId) {
+    return cluster
+        .callAsync(nodeId, ReplicatedGroup::confirmDeparture)
+        .exceptionally(_ -> false)
+        .join();
+  }
+
   private void awaitLastingState(GroupStatus.State state) {
     awaitWithTimeout()
         .during(Duration.ofSeconds(2))

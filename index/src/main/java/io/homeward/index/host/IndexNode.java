@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.GroupRegistry;
+import io.homeward.cluster.ReplicaRetention;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -26,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The index role: runs a replica of each shard that the cluster map places on this node, and passes
- * requests to them. Its own state belongs to the first loop. Any thread may start and stop it.
+ * The index role: runs a replica of each shard that the cluster map places on this node or that
+ * {@link ReplicaRetention} keeps, and passes requests to them. Its own state belongs to the first
+ * loop. Any thread may start and stop it.
  */
 public final class IndexNode {
   private static final Logger LOG = LoggerFactory.getLogger(IndexNode.class);
@@ -41,6 +43,8 @@ public final class IndexNode {
   private final ListingService listings;
   private final LookupService lookups;
 
+  private final ClusterView view;
+  private final ReplicaRetention retention;
   private final Map<Integer, HostedShard> shardsById = new ConcurrentSkipListMap<>();
   private CompletableFuture<?> removals = CompletableFuture.completedFuture(null);
   private Cancellable mapSubscription = () -> {};
@@ -62,6 +66,10 @@ public final class IndexNode {
     listings = new ListingService(readLoops.listingRouter());
     lookups = new LookupService(nodeId, readLoops.lookupLoops(), this::findLocalLocations);
     scheduler = loops.getFirst().router().getScheduler();
+    view = loops.getFirst().router().getClusterView();
+    retention =
+        new ReplicaRetention(
+            nodeId, view::getSnapshot, scheduler, this::confirmDeparture, this::followMap);
   }
 
   /** Like {@link #start(RpcServer, List)}, for connections on the shards' own loops. */
@@ -81,11 +89,11 @@ public final class IndexNode {
                     loops.stream().map(loop -> loop.router().getScheduler()),
                     connectionLoops.stream())
                 .toList());
-    ClusterView view = loops.getFirst().router().getClusterView();
     scheduler.dispatch(
         () -> {
-          mapSubscription = view.addListener(scheduler, _ -> followMap(view.getSnapshot()));
-          followMap(view.getSnapshot());
+          mapSubscription = view.addListener(scheduler, _ -> followMap());
+          followMap();
+          retention.start(groupHost);
         });
     rpcServer.registerOnAnyThread(
         IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message(), delays));
@@ -98,6 +106,7 @@ public final class IndexNode {
         scheduler,
         () -> {
           mapSubscription.cancel();
+          retention.stop();
           List<CompletableFuture<Void>> stops =
               shardsById.values().stream()
                   .map(shard -> shard.call(replica -> replica.stop(/* deletesData= */ false)))
@@ -176,21 +185,27 @@ public final class IndexNode {
                     .build());
   }
 
-  private void followMap(ClusterSnapshot snapshot) {
+  private void followMap() {
+    ClusterSnapshot snapshot = view.getSnapshot();
     for (Shard shard : snapshot.getShards()) {
-      if (isHosted(shard) && !shardsById.containsKey(shard.getId())) {
+      if (!retention.shouldRun(snapshot, shard.getId())) {
+        removeShard(shard.getId());
+      } else if (!shardsById.containsKey(shard.getId())) {
         shardsById.put(shard.getId(), openShard(shard));
       }
     }
     for (int shardId : List.copyOf(shardsById.keySet())) {
-      if (snapshot.findShard(shardId).filter(this::isHosted).isEmpty()) {
+      if (snapshot.findShard(shardId).isEmpty()) {
         removeShard(shardId);
       }
     }
   }
 
-  private boolean isHosted(Shard shard) {
-    return ClusterSnapshot.getHostNodeIds(shard.getPlacement()).contains(nodeId);
+  private CompletableFuture<Boolean> confirmDeparture(int shardId) {
+    HostedShard shard = shardsById.get(shardId);
+    return shard == null
+        ? CompletableFuture.completedFuture(false)
+        : shard.call(ShardReplica::confirmDeparture);
   }
 
   private HostedShard openShard(Shard shard) {

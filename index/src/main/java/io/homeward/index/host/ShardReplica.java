@@ -99,6 +99,10 @@ final class ShardReplica {
     return leader.build();
   }
 
+  CompletableFuture<Boolean> confirmDeparture() {
+    return group.confirmDeparture();
+  }
+
   CompletableFuture<Void> stop(boolean deletesData) {
     registration.cancel();
     leadershipSubscription.cancel();
