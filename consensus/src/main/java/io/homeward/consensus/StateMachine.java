@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.consensus.ResumeMark;
 
 /**
  * The replicated logic of a group, with commands {@code C} and results {@code R}. Its rows and
@@ -22,6 +23,11 @@ public interface StateMachine<C extends MessageLite, R> {
 
   /** Rebuilds cached rows: before the first command, and whenever the store has been replaced. */
   default void reloadState(KeyValueReader store) {}
+
+  /** Returns the last resume that the rows record, or the default. */
+  default ResumeMark getLastResume() {
+    return ResumeMark.getDefaultInstance();
+  }
 
   /** Runs after one or more commands were written to the store, before their results complete. */
   default void onApplied(KeyValueReader store) {}

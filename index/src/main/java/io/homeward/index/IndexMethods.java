@@ -3,8 +3,10 @@ package io.homeward.index;
 import io.homeward.protocol.index.GetLeadersRequest;
 import io.homeward.protocol.index.GetLeadersResponse;
 import io.homeward.protocol.index.GetWitnessedCommitsRequest;
+import io.homeward.protocol.index.ShardCommit;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.VerifyCommitResponse;
 import io.homeward.protocol.index.WitnessedCommits;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.auth.Callers;
@@ -36,6 +38,15 @@ public final class IndexMethods {
               Callers.INDEX_NODES,
               GetWitnessedCommitsRequest.parser(),
               WitnessedCommits.parser());
+
+  /** Only the shard's leader answers. From feature version 3. */
+  public static final RpcMethod<ShardCommit, VerifyCommitResponse> VERIFY_COMMIT =
+      new RpcMethod<>(
+          511,
+          "index.verifyCommit",
+          Callers.MEMBERS,
+          ShardCommit.parser(),
+          VerifyCommitResponse.parser());
 
   private IndexMethods() {}
 }

@@ -1,14 +1,17 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.DiskUsage;
+import io.homeward.index.client.LossDetector;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * What this node's roles report. Any thread may call them. Readiness is for the named home region,
- * for every one with "*", or for any with "".
+ * What this node's roles report. Any thread may call them, except {@code lossDetector}, which
+ * belongs to the admin API's scheduler. Readiness is for the named home region, for every one with
+ * "*", or for any with "".
  */
 public record LocalRoles(
     Supplier<DiskUsage> diskUsage,
     Predicate<String> isReadyForUploads,
-    Predicate<String> isReadyForReads) {}
+    Predicate<String> isReadyForReads,
+    LossDetector lossDetector) {}

@@ -26,6 +26,15 @@ public final class OperationsMethods {
           ForceResumeRequest.parser(),
           ForceResumeResponse.parser());
 
+  /** Ends a witness's report that a shard has lost commits. From feature version 3. */
+  public static final RpcMethod<ForceResumeRequest, ForceResumeResponse> ACCEPT_LOSS =
+      new RpcMethod<>(
+          802,
+          "operations.acceptLoss",
+          Callers.ADMIN_EXECUTORS,
+          ForceResumeRequest.parser(),
+          ForceResumeResponse.parser());
+
   public static final RpcMethod<CheckIndexFilesRequest, CheckIndexFilesResponse> CHECK_INDEX_FILES =
       new RpcMethod<>(
           820,

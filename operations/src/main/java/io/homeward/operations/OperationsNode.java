@@ -3,6 +3,7 @@ package io.homeward.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.homeward.common.EventLoops;
+import io.homeward.index.client.LossDetector;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.console.Console;
@@ -27,6 +28,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** One node's admin API, readiness endpoints and metrics. Construct it once the roles run. */
@@ -52,7 +54,7 @@ public final class OperationsNode {
             context.rpc().getScheduler()::getEpochMillis,
             forwarder);
     var localState = new LocalState(context.cluster(), roles, meters);
-    registerRpcMethods(rpcServer, localState);
+    registerRpcMethods(rpcServer, localState, roles.lossDetector());
     new IndexFileCheck(context).registerMethod(rpcServer);
     router.addHealthCheck(
         "/live",
@@ -92,7 +94,15 @@ public final class OperationsNode {
     return new AdminServer(router, loops, address, tls);
   }
 
-  private void registerRpcMethods(RpcServer rpcServer, LocalState localState) {
+  private void registerRpcMethods(
+      RpcServer rpcServer, LocalState localState, LossDetector lossDetector) {
+    rpcServer.register(
+        OperationsMethods.ACCEPT_LOSS,
+        context.rpc().getScheduler(),
+        (_, request) -> {
+          lossDetector.acceptLoss(request.getGroupId());
+          return CompletableFuture.completedFuture(ForceResumeResponse.getDefaultInstance());
+        });
     rpcServer.register(
         OperationsMethods.GET_NODE_STATE,
         context.rpc().getScheduler(),

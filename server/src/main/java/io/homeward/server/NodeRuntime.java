@@ -83,10 +83,11 @@ public final class NodeRuntime implements AutoCloseable {
   public void start() throws IOException {
     FileCreationMask.restrictToOwner();
     NodeServices services = joinCluster();
-    shutdown.add(
-        "commit witness",
-        new CommitWitness(
-            services.getControlLoop().router(), services.rpcServer(), config.dataDirectory()));
+    CommitWitness witness =
+        shutdown.add(
+            "commit witness",
+            new CommitWitness(
+                services.getControlLoop().router(), services.rpcServer(), config.dataDirectory()));
     var roles = new NodeRoles(config, services, shutdown);
     Supplier<DiskUsage> extentUsage =
         services.storageDirectories().map(roles::startStorage).orElse(() -> DiskUsage.NONE);
@@ -114,7 +115,8 @@ public final class NodeRuntime implements AutoCloseable {
         new LocalRoles(
             diskUsage,
             home -> areAllReady(gateways, gateway -> gateway.isReadyForUploads(home)),
-            home -> areAllReady(gateways, gateway -> gateway.isReadyForReads(home))));
+            home -> areAllReady(gateways, gateway -> gateway.isReadyForReads(home)),
+            witness.getLossDetector()));
     LOG.info(
         "Started node {} in region {} with roles {}",
         config.node().name(),

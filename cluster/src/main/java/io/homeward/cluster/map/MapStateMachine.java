@@ -8,6 +8,8 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.MapReplacement;
+import io.homeward.protocol.cluster.MapResume;
+import io.homeward.protocol.consensus.ResumeMark;
 
 /** A register with one row, the map. A command's result is the map after it. */
 final class MapStateMachine implements StateMachine<MapReplacement, ClusterMap> {
@@ -50,6 +52,15 @@ final class MapStateMachine implements StateMachine<MapReplacement, ClusterMap> 
       throw new IllegalStateException("The stored cluster map is corrupt", e);
     }
     copy.installMap(map);
+  }
+
+  @Override
+  public ResumeMark getLastResume() {
+    if (map.getResumesCount() == 0) {
+      return ResumeMark.getDefaultInstance();
+    }
+    MapResume last = map.getResumesList().getLast();
+    return ResumeMark.newBuilder().setTerm(last.getTerm()).setId(last.getFirstVersion()).build();
   }
 
   @Override

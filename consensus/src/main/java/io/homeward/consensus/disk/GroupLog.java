@@ -80,6 +80,12 @@ public final class GroupLog {
     }
   }
 
+  /** Only for an empty replica, which starts under a new identity. */
+  public synchronized void resetTerm() {
+    writeSynced(batch -> batch.delete(createKey(Section.TERM, 0)));
+    term = 0;
+  }
+
   public @Nullable LogEntry findFirstEntry() {
     return seekEntry(iterator -> iterator.seek(createKey(Section.ENTRIES, 0)));
   }

@@ -176,10 +176,15 @@ public final class GroupFinder {
                         .setGroupId(peers.groupId())
                         .setMember(member)
                         .setAppliedIndex(replica.getAppliedState().getAppliedIndex())
+                        .setLastResume(replica.getLastResume())
                         .setForcedResumeCount(Terms.getForcedResumeCount(leader.getLastLogTerm()))
                         .build(),
                     CALL_TIMEOUT))
-        .thenApply(response -> response.getIsAdmitted() ? JOIN_INTERVAL : IDLE_INTERVAL);
+        .thenCompose(
+            response ->
+                response.getHasDiverged()
+                    ? replica.eraseDivergedHistory().thenApply(_ -> JOIN_INTERVAL)
+                    : completedFuture(response.getIsAdmitted() ? JOIN_INTERVAL : IDLE_INTERVAL));
   }
 
   private CompletableFuture<Duration> handleLeaderless(Survey survey) {

@@ -4,6 +4,7 @@ import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.Leadership;
 import io.homeward.protocol.consensus.AppliedState;
 import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.ResumeMark;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,6 +15,12 @@ public interface LocalReplica {
   Leadership getLeadership();
 
   AppliedState getAppliedState();
+
+  /** Returns the last resume in the rows, or the default. */
+  ResumeMark getLastResume();
+
+  /** Stops the replica and deletes its history and term, which belong to lost commits. */
+  CompletableFuture<Void> eraseDivergedHistory();
 
   /** Returns the voters in the running replica's log, or none if it is stopped. */
   List<Member> listVoters();

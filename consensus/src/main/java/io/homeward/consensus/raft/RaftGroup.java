@@ -1,5 +1,6 @@
 package io.homeward.consensus.raft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.MessageLite;
@@ -16,6 +17,7 @@ import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.RocksKeyValueStore;
@@ -32,6 +34,7 @@ import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
 import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ResumeMark;
 import io.homeward.protocol.consensus.ResumeRequest;
 import io.homeward.protocol.consensus.ResumeResponse;
 import io.homeward.rpc.TrafficClass;
@@ -54,6 +57,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   private final HostContext host;
   private final Scheduler scheduler;
+  private final StateMachine<C, R> stateMachine;
   private final LeadershipTracker tracker;
   private final ReplicaSupervisor<C, R> supervisor;
   private final GroupFinder finder;
@@ -75,6 +79,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     this.host = host;
     this.options = options;
     this.scheduler = scheduler;
+    this.stateMachine = stateMachine;
     int groupId = options.groupId();
     tracker = new LeadershipTracker(scheduler);
     supervisor =
@@ -169,7 +174,25 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   CompletableFuture<JoinResponse> handleJoin(JoinRequest request) {
-    return callAsLeader(leader -> CompletableFuture.completedFuture(leader.handleJoin(request)));
+    // A deposed leader must not make a current replica erase itself.
+    CompletableFuture<Boolean> divergence =
+        hasDiverged(request) ? read(_ -> hasDiverged(request)) : completedFuture(false);
+    return divergence.thenCompose(
+        hasDiverged ->
+            hasDiverged
+                ? completedFuture(JoinResponse.newBuilder().setHasDiverged(true).build())
+                : callAsLeader(leader -> completedFuture(leader.handleJoin(request))));
+  }
+
+  /** A joiner that lacks the last resume is only behind if its own resume and index are earlier. */
+  private boolean hasDiverged(JoinRequest request) {
+    ResumeMark own = getLastResume();
+    return own.getId() != 0
+        && request.getAppliedIndex() > 0
+        && request.getLastResume().getId() != own.getId()
+        && (Terms.getResumeNumber(request.getLastResume().getTerm())
+                >= Terms.getResumeNumber(own.getTerm())
+            || request.getAppliedIndex() >= getAppliedState().getAppliedIndex());
   }
 
   CompletableFuture<DepartureResponse> handleDeparture(int nodeId) {
@@ -361,6 +384,16 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public AppliedState getAppliedState() {
     return supervisor.getApplier().getAppliedState();
+  }
+
+  @Override
+  public ResumeMark getLastResume() {
+    return stateMachine.getLastResume();
+  }
+
+  @Override
+  public CompletableFuture<Void> eraseDivergedHistory() {
+    return getLifecycle().eraseDivergedHistory();
   }
 
   @Override

@@ -165,6 +165,18 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
         });
   }
 
+  CompletableFuture<Void> eraseDivergedHistory() {
+    return enqueue(
+        disk -> {
+          LOG.warn("Group {} erases its data, which has lost commits", context.groupId());
+          isFrozen = false;
+          return failOnError(
+              stopRunning()
+                  .thenCompose(_ -> eraseHistory(disk))
+                  .thenCompose(_ -> runBlocking(disk.getLog()::resetTerm)));
+        });
+  }
+
   /** Deletes the damaged files that a rebuild has replaced. */
   void finishRebuild() {
     enqueue(
@@ -261,15 +273,19 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
                 return completedFuture(null);
               }
               LOG.warn("Group {} erases its data from before a resume", context.groupId());
-              return Futures.completeOn(scheduler, context.applier().closeRows())
-                  .thenCompose(
-                      _ ->
-                          runBlocking(
-                              () -> {
-                                disk.erase();
-                                context.applier().openRows(disk);
-                              }));
+              return eraseHistory(disk);
             });
+  }
+
+  private CompletableFuture<Void> eraseHistory(GroupDisk disk) {
+    return Futures.completeOn(scheduler, context.applier().closeRows())
+        .thenCompose(
+            _ ->
+                runBlocking(
+                    () -> {
+                      disk.erase();
+                      context.applier().openRows(disk);
+                    }));
   }
 
   private CompletableFuture<ReplicaReport.Builder> createReport(GroupDisk disk) {

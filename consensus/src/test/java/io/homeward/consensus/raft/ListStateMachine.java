@@ -3,19 +3,25 @@ package io.homeward.consensus.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.consensus.ResumeMark;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Appends each command to a list, so that a lost, repeated or reordered command is visible. */
 final class ListStateMachine implements StateMachine<StringValue, EntryContext> {
   private static final byte[] LENGTH_KEY = {(byte) 0x80};
+  private static final byte[] RESUME_KEY = {(byte) 0x81};
+
+  private ResumeMark lastResume = ResumeMark.getDefaultInstance();
 
   static List<String> listValues(KeyValueReader rows) {
     List<String> values = new ArrayList<>();
@@ -38,6 +44,26 @@ final class ListStateMachine implements StateMachine<StringValue, EntryContext> 
     long length = encodedLength == null ? 0 : Longs.fromByteArray(encodedLength);
     batch.put(Longs.toByteArray(length), command.getValue().getBytes(UTF_8));
     batch.put(LENGTH_KEY, Longs.toByteArray(length + 1));
+    if (Terms.getResumeNumber(context.term()) != Terms.getResumeNumber(lastResume.getTerm())) {
+      lastResume =
+          ResumeMark.newBuilder().setTerm(context.term()).setId(context.epochMillis()).build();
+      batch.put(RESUME_KEY, lastResume.toByteArray());
+    }
     return context;
+  }
+
+  @Override
+  public void reloadState(KeyValueReader store) {
+    byte[] row = store.get(RESUME_KEY);
+    try {
+      lastResume = row == null ? ResumeMark.getDefaultInstance() : ResumeMark.parseFrom(row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public ResumeMark getLastResume() {
+    return lastResume;
   }
 }

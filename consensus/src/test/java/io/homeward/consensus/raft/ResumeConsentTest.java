@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resume that may have lost commits needs an operator's consent. */
 class ResumeConsentTest {
@@ -92,13 +94,19 @@ class ResumeConsentTest {
     assertThat(proposeValue().getForcedResumeCount()).isPositive();
   }
 
-  @Test
-  void aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge(@TempDir Path directory)
-      throws IOException {
+  @ParameterizedTest(name = "lostResumeCount={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge(
+      int lostResumeCount, @TempDir Path directory) throws IOException {
     for (int nodeId : FIVE_NODES) {
       cluster.stopNode(nodeId);
       cluster.backUpDisk(nodeId);
       cluster.startNode(nodeId, false);
+      cluster.awaitVoters(FIVE_NODES);
+    }
+    for (int count = 0; count < lostResumeCount; count++) {
+      FIVE_NODES.forEach(cluster::stopNode);
+      FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
       cluster.awaitVoters(FIVE_NODES);
     }
     cluster.writeValues(20);
@@ -112,6 +120,7 @@ class ResumeConsentTest {
       cluster.startNode(nodeId, false);
     }
     cluster.awaitVoters(FIVE_NODES);
+    cluster.writeValues(1);
     cluster.stopNode(5);
     cluster.deleteDisk(5);
     Files.move(currentDisk, cluster.getDirectory(5));

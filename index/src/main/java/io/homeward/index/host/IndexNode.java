@@ -9,12 +9,16 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
+import io.homeward.index.IndexException;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.GetLeadersResponse;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ShardCommit;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.VerifyCommitResponse;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcServer;
@@ -98,6 +102,7 @@ public final class IndexNode {
     rpcServer.registerOnAnyThread(
         IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message(), delays));
     rpcServer.register(IndexMethods.GET_LEADERS, scheduler, (_, _) -> getLeaders());
+    rpcServer.register(IndexMethods.VERIFY_COMMIT, scheduler, (_, commit) -> verifyCommit(commit));
   }
 
   /** Stops the replicas and keeps their data. */
@@ -183,6 +188,16 @@ public final class IndexNode {
                 GetLeadersResponse.newBuilder()
                     .addAllLeaders(all.stream().filter(leader -> leader.getNodeId() != 0).toList())
                     .build());
+  }
+
+  private CompletableFuture<VerifyCommitResponse> verifyCommit(ShardCommit commit) {
+    HostedShard shard = shardsById.get(commit.getShardId());
+    return shard == null
+        ? CompletableFuture.failedFuture(
+            new IndexException(
+                IndexStatus.INDEX_STATUS_UNAVAILABLE,
+                "This node has no replica of shardId=" + commit.getShardId()))
+        : shard.call(replica -> replica.verifyCommit(commit.getPosition()));
   }
 
   private void followMap() {

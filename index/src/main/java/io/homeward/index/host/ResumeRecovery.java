@@ -103,7 +103,11 @@ final class ResumeRecovery implements Cancellable {
 
   private CompletableFuture<Boolean> fenceEarlierSessions() {
     RandomGenerator random = loop.catalogEnvironment().random();
-    return propose(Command.newBuilder().setStartResume(random.nextLong()))
+    Command.Builder start = Command.newBuilder().setStartResume(random.nextLong());
+    if (view.getSnapshot().featureVersion() >= FeatureVersion.V3) {
+      start.setResumedAfterIndex(group.getStatus().appliedIndex());
+    }
+    return propose(start)
         .thenCompose(_ -> collectResumeStates())
         .thenCompose(
             states -> {

@@ -11,12 +11,14 @@ import io.homeward.extents.catalog.ExtentCatalog;
 import io.homeward.index.client.WitnessSurvey;
 import io.homeward.index.shard.ShardStateMachine;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.VerifyCommitResponse;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
 import java.util.List;
@@ -97,6 +99,14 @@ final class ShardReplica {
       stateMachine.findLastCommit().ifPresent(leader::setLastCommit);
     }
     return leader.build();
+  }
+
+  CompletableFuture<VerifyCommitResponse> verifyCommit(LogPosition commit) {
+    return group.read(
+        _ ->
+            VerifyCommitResponse.newBuilder()
+                .setIsLost(stateMachine.isLostWithoutConsent(commit))
+                .build());
   }
 
   CompletableFuture<Boolean> confirmDeparture() {

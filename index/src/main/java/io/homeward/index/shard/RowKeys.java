@@ -53,6 +53,9 @@ final class RowKeys {
    */
   static final byte DELETED_DATE = 0x0D;
 
+  /** To a ResumeHistory. */
+  static final byte RESUME_HISTORY = 0x20;
+
   /** The size of a table byte and one number. */
   static final int PREFIX_SIZE = 1 + Long.BYTES;
 

@@ -2,13 +2,13 @@ package io.homeward.index.shard;
 
 import com.google.protobuf.Parser;
 import io.homeward.consensus.EntryContext;
-import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.extents.catalog.ExtentCatalog;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.consensus.ResumeMark;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
@@ -23,6 +23,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final NumberAllocator numbers = new NumberAllocator();
   private final ModificationDates dates = new ModificationDates();
   private final Fences fences = new Fences();
+  private final Resumes resumes = new Resumes();
   private final WriteResults results = new WriteResults();
   private final ExtentCatalog catalog;
   private final ObjectTable objects;
@@ -47,6 +48,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     fences.reloadState(store);
     numbers.reloadState(store);
     dates.reloadState(store);
+    resumes.reloadState(store);
     results.clearCache();
     lastEntry = null;
   }
@@ -54,7 +56,23 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   /** Returns the entry of the last command since the state was loaded. */
   public Optional<LogPosition> findLastCommit() {
     return Optional.ofNullable(lastEntry)
-        .map(entry -> LogPositions.create(entry.term(), entry.index()));
+        .map(
+            entry ->
+                LogPosition.newBuilder()
+                    .setTerm(entry.term())
+                    .setIndex(entry.index())
+                    .setResumeId(getLastResume().getId())
+                    .build());
+  }
+
+  @Override
+  public ResumeMark getLastResume() {
+    return resumes.getLastMark();
+  }
+
+  /** Returns whether the log lacks {@code commit}, although no forced resume has followed it. */
+  public boolean isLostWithoutConsent(LogPosition commit) {
+    return resumes.isLostWithoutConsent(commit);
   }
 
   @Override
@@ -81,6 +99,10 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
         if (fences.startResume(batch, context.term())) {
           numbers.skipNumbers(batch, command.getStartResume());
           catalog.skipIds(batch, context, command.getStartResume());
+          if (command.hasResumedAfterIndex()) {
+            resumes.recordResume(
+                batch, context.term(), command.getStartResume(), command.getResumedAfterIndex());
+          }
         }
       }
       case MINIMUM_INCARNATION -> {

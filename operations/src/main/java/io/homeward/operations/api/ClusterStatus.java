@@ -80,6 +80,8 @@ public record ClusterStatus(
    * @param voters the intended voters
    * @param unavailableVoters those of them that are unreachable or not yet voting
    * @param leavingNodes former voters whose removal is not complete
+   * @param hasLostCommits whether it resumed without a commit that a node has witnessed, and no
+   *     operator has accepted that; null in an answer of an earlier release
    */
   public record GroupStatus(
       int id,
@@ -89,7 +91,8 @@ public record ClusterStatus(
       @Nullable Long appliedIndex,
       List<String> voters,
       List<String> unavailableVoters,
-      List<String> leavingNodes) {
+      List<String> leavingNodes,
+      @Nullable Boolean hasLostCommits) {
     public static final String HEALTHY = "HEALTHY";
   }
 

@@ -20,6 +20,7 @@ import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.ForceResumeRequest;
+import io.homeward.protocol.operations.ForceResumeResponse;
 import io.homeward.replication.RebalanceProgress;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
@@ -142,6 +143,7 @@ public final class GroupOperations {
   private Progress forceResume(List<Integer> groupIds) {
     groupIds.forEach(this::getPlacement);
     NodeSurvey survey = NodeSurvey.collect(context);
+    Futures.collectAll(groupIds.stream().map(id -> acceptLoss(survey, id)).toList()).join();
     List<GroupStatus> groups = groupIds.stream().map(survey::describeGroup).toList();
     List<GroupStatus> leaderless = groups.stream().filter(each -> each.leader() == null).toList();
     if (leaderless.isEmpty()) {
@@ -163,6 +165,16 @@ public final class GroupOperations {
     Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(survey, id)).toList())
         .join();
     return Progress.createRunning("Waiting for a leader of the shards %s.".formatted(resumableIds));
+  }
+
+  private CompletableFuture<List<ForceResumeResponse>> acceptLoss(NodeSurvey survey, int groupId) {
+    var request = ForceResumeRequest.newBuilder().setGroupId(groupId).build();
+    return Futures.collectAll(
+        survey.listLossWitnessIds(groupId).stream()
+            .map(
+                id ->
+                    context.rpc().call(id, OperationsMethods.ACCEPT_LOSS, request, RESUME_OPTIONS))
+            .toList());
   }
 
   private CompletableFuture<Void> sendForceResume(NodeSurvey survey, int groupId) {

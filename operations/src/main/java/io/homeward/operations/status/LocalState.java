@@ -61,6 +61,7 @@ public final class LocalState {
             .setCapacityBytes(disk.capacityBytes())
             .setFreeBytes(disk.freeBytes())
             .addAllStorageFaults(disk.faults())
+            .addAllLostCommitShardIds(roles.lossDetector().listLostShardIds())
             .setStoredBytes(disk.storedBytes())
             .setIsReadyForUploads(isReadyForUploads(/* homeSelector= */ ""))
             .setIsReadyForReads(isReadyForReads(/* homeSelector= */ ""));

@@ -89,6 +89,14 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
     return replicas;
   }
 
+  /** Returns the nodes that have witnessed a commit which the group lost without consent. */
+  public List<Integer> listLossWitnessIds(int groupId) {
+    return states.entrySet().stream()
+        .filter(state -> state.getValue().getLostCommitShardIdsList().contains(groupId))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Returns a replica that has found that its group cannot elect a leader. */
   public Optional<Map.Entry<Integer, GroupState>> findAwaitingReplica(int groupId) {
     return Stream.of(State.AWAITING_CONSENT, State.AWAITING_WITNESS, State.AWAITING_VOTERS)
@@ -141,7 +149,8 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         leader.map(found -> found.getValue().getAppliedIndex()).orElse(null),
         getNames(placement.getVoterNodeIdsList()),
         getNames(unavailable),
-        getNames(placement.getLeavingNodeIdsList()));
+        getNames(placement.getLeavingNodeIdsList()),
+        !listLossWitnessIds(groupId).isEmpty());
   }
 
   /** Describes one direction of a link from the reports of the nodes at both of its ends. */

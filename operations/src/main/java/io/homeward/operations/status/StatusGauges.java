@@ -121,6 +121,11 @@ public final class StatusGauges {
         "1 if the consensus group has a reachable leader",
         tags,
         group.leader() != null);
+    addFlag(
+        "group.has.lost.commits",
+        "1 if the group resumed without a witnessed commit, until an operator accepts that",
+        tags,
+        Objects.equals(group.hasLostCommits(), true));
     add(
         "group.unavailable.voters",
         "Voters of the group that are unreachable or catching up",

@@ -49,6 +49,9 @@ final class Warnings {
       warnings.add("Down: %s.".formatted(String.join(", ", downNames)));
     }
     for (GroupStatus group : groups) {
+      if (Objects.equals(group.hasLostCommits(), true)) {
+        warnings.add(describeLostCommits(group));
+      }
       if (group.state().equals(State.AWAITING_VOTERS.name())) {
         warnings.add(
             group.unavailableVoters().isEmpty()
@@ -113,6 +116,16 @@ final class Warnings {
         --accept-data-loss`.\
         """
         .formatted(group.id());
+  }
+
+  private static String describeLostCommits(GroupStatus group) {
+    return """
+        Group %d has lost acknowledged writes: it resumed from old disks before a witness could \
+        object, and may serve overwritten or deleted objects. Run `homeward lost-keys`, repeat \
+        the lost writes, and end this warning with `homeward shard force-resume %d \
+        --accept-data-loss`.\
+        """
+        .formatted(group.id(), group.id());
   }
 
   private static String describeUnwitnessedGroup(GroupStatus group) {
