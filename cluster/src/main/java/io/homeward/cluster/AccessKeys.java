@@ -70,6 +70,10 @@ public final class AccessKeys {
             map -> {
               int index = getIndex(map, keyId);
               AccessKey oldKey = map.getAccessKeys(index);
+              MapEntries.require(
+                  scheduler.isWallClockConfirmed(),
+                  ClusterException.Reason.UNAVAILABLE,
+                  "This node has not compared its wall clock with two other index nodes yet");
               long revokeAtMillis = scheduler.getEpochMillis() + gracePeriod.toMillis();
               if (oldKey.getRevokeAtMillis() == 0 || revokeAtMillis < oldKey.getRevokeAtMillis()) {
                 map.setAccessKeys(index, oldKey.toBuilder().setRevokeAtMillis(revokeAtMillis));

@@ -24,11 +24,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Sets the reference of an index node's wall clock to the median of the system clocks of its
  * region's index nodes. So no single clock expires an upload or a key, ends a grace period or
- * delays an erasure. Runs on the client's scheduler.
+ * delays an erasure. The clock is unconfirmed until two peers have answered. Runs on the client's
+ * scheduler.
  */
 public final class ClockSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(ClockSurvey.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration INITIAL_PERIOD = Duration.ofMillis(200);
   private static final Duration MAX_READING_AGE = Duration.ofSeconds(5);
 
   /** Bounds the error of a reading. */
@@ -68,8 +70,17 @@ public final class ClockSurvey {
         ClusterMethods.READ_SYSTEM_CLOCK,
         scheduler,
         (_, _) -> completedFuture(Int64Value.of(clock.getSystemMillis())));
-    scheduler.execute(this::requestReadings);
+    clock.requireReference(() -> snapshots.get().featureVersion() >= FeatureVersion.V3);
+    scheduler.execute(this::surveyUntilConfirmed);
     return scheduler.scheduleRepeatedly(PERIOD, this::requestReadings);
+  }
+
+  /** The node's replicas wait for the first reference. */
+  private void surveyUntilConfirmed() {
+    if (!clock.isConfirmed()) {
+      requestReadings();
+      scheduler.schedule(INITIAL_PERIOD, this::surveyUntilConfirmed);
+    }
   }
 
   private void requestReadings() {

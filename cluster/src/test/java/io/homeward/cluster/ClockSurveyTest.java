@@ -57,6 +57,18 @@ class ClockSurveyTest {
   }
 
   @Test
+  void confirmsAClockOnlyOnceTwoPeersHaveAnswered() {
+    skewDays.put(1, 8);
+    startNodes(1, 2);
+    assertThat(clocks.values()).noneMatch(WallClock::isConfirmed);
+
+    startNodes(3);
+
+    assertThat(clocks.values()).allMatch(WallClock::isConfirmed);
+    assertCorrectTime(1, 2, 3);
+  }
+
+  @Test
   void waitsForFeatureVersion3() {
     view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
     skewDays.put(1, 8);
@@ -64,6 +76,7 @@ class ClockSurveyTest {
     startNodes(1, 2, 3);
 
     assertThat(clocks.get(1).getEpochMillis()).isEqualTo(clocks.get(1).getSystemMillis());
+    assertThat(clocks.values()).allMatch(WallClock::isConfirmed);
   }
 
   private void startNodes(int... nodeIds) {

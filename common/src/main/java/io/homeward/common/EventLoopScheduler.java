@@ -22,6 +22,11 @@ public record EventLoopScheduler(EventLoop eventLoop, WallClock wallClock) imple
   }
 
   @Override
+  public boolean isWallClockConfirmed() {
+    return wallClock.isConfirmed();
+  }
+
+  @Override
   public boolean isCurrentThread() {
     return eventLoop.inEventLoop();
   }

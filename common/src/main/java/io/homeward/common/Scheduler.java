@@ -14,6 +14,11 @@ public interface Scheduler extends Executor {
   /** Returns the wall clock, for timestamps that users see. Safety never depends on it. */
   long getEpochMillis();
 
+  /** Returns whether {@link #getEpochMillis} may stamp or expire stored data. */
+  default boolean isWallClockConfirmed() {
+    return true;
+  }
+
   /** Returns whether the caller runs on this scheduler's thread. */
   boolean isCurrentThread();
 

@@ -2,6 +2,7 @@ package io.homeward.common;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ public final class WallClock {
 
   /** The reference time minus the monotonic time. */
   private volatile @Nullable Long referenceOffsetMillis;
+
+  private volatile BooleanSupplier isReferenceRequired = () -> false;
 
   public WallClock(LongSupplier systemMillis, LongSupplier monotonicNanos) {
     this.systemMillis = systemMillis;
@@ -43,6 +46,15 @@ public final class WallClock {
   /** Returns the uncorrected time. */
   public long getSystemMillis() {
     return systemMillis.getAsLong();
+  }
+
+  /** Returns false while the time is only the system's, although a reference is required. */
+  public boolean isConfirmed() {
+    return referenceOffsetMillis != null || !isReferenceRequired.getAsBoolean();
+  }
+
+  public void requireReference(BooleanSupplier condition) {
+    isReferenceRequired = condition;
   }
 
   public void setReference(long epochMillis) {

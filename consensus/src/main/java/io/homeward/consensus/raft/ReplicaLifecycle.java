@@ -116,6 +116,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
           if (context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER) {
             throw createRefusal("has a leader");
           }
+          requireConfirmedClock();
           return stopRunning()
               .thenCompose(
                   _ -> {
@@ -148,6 +149,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
           if (current != null && current.getResumeNumber() >= Terms.getResumeNumber(leaderTerm)) {
             return completedFuture(member);
           }
+          requireConfirmedClock();
           if (disk.isDamaged() && leaderTerm < disk.getLastEntryTerm()) {
             throw createRefusal(
                 "keeps its damaged files, which are newer than leaderTerm=" + leaderTerm);
@@ -217,6 +219,13 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
                 });
     lastOperation = result;
     return result;
+  }
+
+  /** A replica that starts may become the leader, whose wall clock stamps and expires data. */
+  private void requireConfirmedClock() {
+    if (!scheduler.isWallClockConfirmed()) {
+      throw createRefusal("has not compared its wall clock with two other index nodes yet");
+    }
   }
 
   private CompletableFuture<Void> start(GroupDisk disk, long term, List<Member> voters) {

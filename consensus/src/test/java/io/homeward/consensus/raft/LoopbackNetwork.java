@@ -3,6 +3,7 @@ package io.homeward.consensus.raft;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
+import io.homeward.common.WallClock;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
@@ -19,6 +20,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,11 +37,12 @@ final class LoopbackNetwork {
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
 
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, WallClock> wallClocks = new ConcurrentHashMap<>();
   private volatile Set<Integer> isolatedNodeIds = Set.of();
 
   Node startNode(
       int nodeId, Path directory, ConsensusSettings settings, Consumer<Throwable> onFatalError) {
-    var loops = new EventLoops("node" + nodeId, 2);
+    var loops = new EventLoops("node" + nodeId, 2, getWallClock(nodeId));
     var meters = new SimpleMeterRegistry();
     var rpc =
         new RpcNode(
@@ -61,6 +64,11 @@ final class LoopbackNetwork {
     var client = new PartitionedClient(nodeId, rpc.getClient(consensusLoop.getScheduler(0)));
     var host = new RaftHost(nodeId, directory, settings, client, rpc, meters, onFatalError);
     return new Node(nodeId, loops, consensusLoop, rpc, host);
+  }
+
+  /** Returns the clock of every process of {@code nodeId}. */
+  WallClock getWallClock(int nodeId) {
+    return wallClocks.computeIfAbsent(nodeId, _ -> WallClock.createSystemClock(Duration.ZERO));
   }
 
   /** Closes the network first, so that the node cannot hand over its leadership. */

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Futures;
+import io.homeward.common.WallClock;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupOptions;
@@ -101,6 +102,10 @@ final class RaftTestCluster implements AutoCloseable {
   /** Sets the voters in the options of the nodes that start from now on. */
   void setPlacement(List<Integer> nodeIds) {
     placement = nodeIds;
+  }
+
+  WallClock getWallClock(int nodeId) {
+    return network.getWallClock(nodeId);
   }
 
   void witnessCommit(EntryContext entry) {
