@@ -11,6 +11,7 @@ import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.GroupPlacement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,6 +98,14 @@ public final class LocalGroups implements GroupRegistry {
   private void updateOptions(int groupId, Replica replica) {
     // Read before the snapshot, which is then at least as new as the refresh.
     boolean isMapCurrent = hasRefreshedMap;
+    view.getSnapshot()
+        .findSharedSettings()
+        .filter(_ -> view.getSnapshot().featureVersion() >= FeatureVersion.V3)
+        .ifPresent(
+            shared ->
+                replica
+                    .group()
+                    .setEraseDeadline(Duration.ofMillis(shared.getEraseDeadlineMillis())));
     view.getSnapshot()
         .findPlacement(groupId)
         .ifPresent(

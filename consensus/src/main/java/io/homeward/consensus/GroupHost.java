@@ -22,7 +22,7 @@ public interface GroupHost {
     return CompletableFuture.completedFuture(Set.of());
   }
 
-  /** Removes deleted log entries from the files. All groups of the node wait meanwhile. */
+  /** Removes deleted log entries from the files. */
   default CompletableFuture<Void> eraseDeletedEntries() {
     return CompletableFuture.completedFuture(null);
   }

@@ -3,6 +3,7 @@ package io.homeward.consensus;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.store.KeyValueReader;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,12 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
    * future must not fail.
    */
   void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses);
+
+  /**
+   * From now on, deleted rows and their commands leave this replica's files within {@code
+   * deadline}.
+   */
+  default void setEraseDeadline(Duration deadline) {}
 
   /** Asks the voter on {@code nodeId} to take over. Completes once the leader has asked. */
   CompletableFuture<Void> transferLeadership(int nodeId);

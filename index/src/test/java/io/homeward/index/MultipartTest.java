@@ -11,10 +11,13 @@ import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_SIZE_MISMATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.index.PendingWrite.Resolution;
+import io.homeward.index.shard.UploadTable;
+import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.UploadRow;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
@@ -25,6 +28,7 @@ import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +130,32 @@ class MultipartTest {
 
     cluster.assertStatus(listParts(uploadId), INDEX_STATUS_NO_SUCH_UPLOAD);
     assertThat(client.awaitReleasedBytes()).isEqualTo(10);
+  }
+
+  @Test
+  void recordOfACompletionEndsWithItsObjectBeforeTheEraseDeadline() {
+    SharedSettings.Builder settings =
+        SharedSettings.newBuilder()
+            .setGracePeriodMillis(10_000)
+            .setEraseDeadlineMillis(60_000)
+            .setRepairDelayMillis(30_000)
+            .setSessionTimeoutMillis(30_000)
+            .setMultipartExpiryMillis(SimulatedIndex.MULTIPART_EXPIRY.toMillis());
+    cluster.view.update(map -> map.setSharedSettings(settings));
+    putPart(1, 10);
+    scheduler.await(complete(createCompletion(1)));
+    scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(listUploadRows()).hasSize(1);
+
+    client.put("key", "replacement");
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(listUploadRows()).isEmpty();
+  }
+
+  private List<UploadRow> listUploadRows() {
+    return UploadTable.readUploads(
+        cluster.consensus.getLatestState(cluster.getShardId("key")), 0, 10);
   }
 
   @Test

@@ -29,6 +29,11 @@ public final class NodeDisk implements AutoCloseable {
   private static final long MAX_LOG_COMPACTION_BYTES = 1 << 30;
 
   private final Map<Integer, GroupDisk> groupsById = new ConcurrentHashMap<>();
+  private final Object rowErasureLock = new Object();
+
+  /** A second compaction would block every reader of the log behind the first one's write lock. */
+  private final Object logErasureLock = new Object();
+
   private final SpareFile spareFile;
   private final Path directory;
   private final RocksResources resources;
@@ -114,9 +119,19 @@ public final class NodeDisk implements AutoCloseable {
   }
 
   /** Removes deleted entries from the shared log's files, if the log is open. */
-  public synchronized void eraseDeletedEntries() throws IOException {
-    if (log != null) {
-      log.eraseDeletedEntries();
+  public void eraseDeletedEntries() throws IOException {
+    synchronized (logErasureLock) {
+      SharedLog sharedLog = log;
+      if (sharedLog != null) {
+        sharedLog.eraseDeletedEntries();
+      }
+    }
+  }
+
+  /** Runs for one group at a time, because the reserve has room for one copy of the rows. */
+  public void eraseDeletedRows(RocksKeyValueStore rows, long nowMillis) {
+    synchronized (rowErasureLock) {
+      rows.eraseDeletedRows(nowMillis);
     }
   }
 

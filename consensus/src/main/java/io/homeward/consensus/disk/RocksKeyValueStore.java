@@ -1,10 +1,12 @@
 package io.homeward.consensus.disk;
 
+import com.google.common.primitives.Longs;
 import io.homeward.consensus.store.EntryCursor;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
+import io.homeward.consensus.store.Keys;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +15,8 @@ import java.util.concurrent.Phaser;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -29,14 +33,18 @@ import org.rocksdb.WriteOptions;
  * an earlier batch, and the Raft log supplies the rest.
  */
 public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
+  /** To the time of the last {@link #eraseDeletedRows}. */
+  private static final byte[] ERASURE_TIME_KEY = {Keys.RESERVED_PREFIX, 1};
+
   private final Path directory;
   private final Consumer<DiskException> onFailure;
   private final RocksDB database;
   private final WriteOptions writeOptions;
   private final WriteBatch writeBatch;
   private final ReadOptions cacheOnlyOptions;
+  private final CompactRangeOptions erasureOptions;
 
-  /** Has one party for the store, and one for each open snapshot. */
+  /** Has one party for the store, and one for each open snapshot or running erasure. */
   private final Phaser users = new Phaser(1);
 
   private boolean isClosed;
@@ -50,6 +58,11 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     writeOptions = new WriteOptions().setDisableWAL(true);
     writeBatch = new WriteBatch();
     cacheOnlyOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
+    erasureOptions =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(
+                CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
   }
 
   Path getDirectory() {
@@ -138,10 +151,52 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
   }
 
+  /** Returns the time of the last erasure. Rows without one record {@code nowMillis} as that. */
+  public long loadErasureMillis(long nowMillis) {
+    byte[] stored = get(ERASURE_TIME_KEY);
+    if (stored != null) {
+      return Longs.fromByteArray(stored);
+    }
+    try {
+      database.put(writeOptions, ERASURE_TIME_KEY, Longs.toByteArray(nowMillis));
+      return nowMillis;
+    } catch (RocksDBException e) {
+      throw reportFailure(e);
+    }
+  }
+
+  /**
+   * Rewrites every table and the manifest without the rows that were deleted or replaced before the
+   * call. It blocks, may run beside writes, and ends early at {@link #close}.
+   */
+  void eraseDeletedRows(long nowMillis) {
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      users.register();
+    }
+    try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, erasureOptions);
+      // The manifest names the first and last key of the replaced tables until the next flush.
+      database.put(writeOptions, ERASURE_TIME_KEY, Longs.toByteArray(nowMillis));
+      database.flush(flush);
+    } catch (RocksDBException e) {
+      if (!erasureOptions.canceled()) {
+        throw reportFailure(e);
+      }
+    } finally {
+      users.arriveAndDeregister();
+    }
+  }
+
   /** Waits until every snapshot is closed. */
   @Override
   public void close() {
     synchronized (this) {
+      if (!isClosed) {
+        erasureOptions.setCanceled(true);
+      }
       isClosed = true;
     }
     users.arriveAndAwaitAdvance();
@@ -149,6 +204,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     writeBatch.close();
     writeOptions.close();
     cacheOnlyOptions.close();
+    erasureOptions.close();
   }
 
   /** Returns the live table files, or none after {@link #close}. Any thread may call it. */

@@ -99,7 +99,11 @@ final class RocksResources implements AutoCloseable {
     // The Java API has no setter for it.
     var properties = new Properties();
     properties.put("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.9");
-    try (var database = new DBOptions();
+    // Every flush and compaction starts a new manifest, without the key ranges of deleted tables.
+    var manifestProperties = new Properties();
+    manifestProperties.put("max_manifest_file_size", "1");
+    manifestProperties.put("max_manifest_space_amp_pct", "0");
+    try (var database = DBOptions.getDBOptionsFromProps(manifestProperties);
         var family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
       return new Options(database, family).setAllowConcurrentMemtableWrite(false);
     }

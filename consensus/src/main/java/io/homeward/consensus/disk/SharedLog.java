@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -148,17 +149,30 @@ final class SharedLog implements AutoCloseable {
     }
   }
 
-  /**
-   * Removes deleted entries from the tables and the write-ahead files. Excludes all other calls.
-   */
+  /** Removes deleted entries from the tables and the write-ahead files. */
   void eraseDeletedEntries() throws IOException {
-    closeLock.writeLock().lock();
     try (var compaction = new CompactRangeOptions()) {
-      compaction.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+      compaction
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+      call(
+          opened -> {
+            opened.compactRange(opened.getDefaultColumnFamily(), null, null, compaction);
+            return compaction;
+          });
+    }
+    eraseWriteAheadFiles();
+  }
+
+  /** Excludes all other calls, for two flushes. */
+  private void eraseWriteAheadFiles() throws IOException {
+    closeLock.writeLock().lock();
+    try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
       // A flush switches to a recycled write-ahead file, whose old content the second round erases.
       for (int round = 0; round < 2 && !isClosed; round++) {
         database.put(syncedWrite, FORMAT_KEY, FORMAT_VERSION);
-        database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
+        database.flush(flush);
         List<Path> files =
             Directories.listChildren(directory).stream()
                 .filter(file -> file.getFileName().toString().matches("[0-9]+\\.log"))

@@ -51,6 +51,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   private final RaftNode node;
   private final ProposalQueue<C, R> proposals;
   private final ReadBarrier readBarrier;
+  private final ErasureCycle erasure;
   private @Nullable MembershipReconciler reconciler;
   private final SnapshotPolicy snapshotPolicy;
   private long snapshotAppliedBytes;
@@ -77,6 +78,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
             context.host().meters());
     proposals = new ProposalQueue<>(scheduler, context.tracker(), node, context.host());
     readBarrier = new ReadBarrier(scheduler, context.tracker(), node);
+    erasure = new ErasureCycle(context, node, proposals);
   }
 
   RaftNode getNode() {
@@ -131,6 +133,18 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
     }
   }
 
+  /** Runs about once a second, while the replica is a voter. */
+  void runErasure(Duration deadline) {
+    if (maySnapshot() && (reconciler == null || !reconciler.hasLaggingJoiner())) {
+      erasure.advance(deadline);
+    }
+  }
+
+  /** A resumed candidate's configuration must reach a snapshot only through the log. */
+  private boolean maySnapshot() {
+    return !isStopped && context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER;
+  }
+
   private void takeSnapshot() {
     if (!isTakingSnapshot) {
       isTakingSnapshot = true;
@@ -152,8 +166,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   }
 
   private boolean isSnapshotDue() {
-    // A resumed candidate's configuration must reach a snapshot only through the log.
-    return context.tracker().getLeadership().leaderNodeId() != Leadership.NO_LEADER
+    return maySnapshot()
         && snapshotPolicy.isDue(
             getBytesSinceSnapshot(),
             getSnapshotAge(),

@@ -65,6 +65,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private final Counter electionCounter;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private GroupOptions options;
+  private @Nullable Duration eraseDeadline;
   private Cancellable maintenance = () -> {};
   private volatile boolean isClosing;
   private boolean hasFailed;
@@ -133,6 +134,9 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     Incarnation<C, R> incarnation = getLifecycle().findRunning();
     if (incarnation != null) {
       incarnation.runMaintenance();
+      if (eraseDeadline != null && isVoter()) {
+        incarnation.runErasure(eraseDeadline);
+      }
     }
     // The entry that makes this identity a voter follows the leader's whole history.
     if (isVoter() && getLeadership().leaderNodeId() != Leadership.NO_LEADER) {
@@ -369,6 +373,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public void updateOptions(GroupOptions changed) {
     options = changed;
+  }
+
+  @Override
+  public void setEraseDeadline(Duration deadline) {
+    eraseDeadline = deadline;
   }
 
   @Override

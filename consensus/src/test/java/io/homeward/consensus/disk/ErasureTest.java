@@ -8,14 +8,9 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.store.KeyValueBatch;
-import io.homeward.testkit.KnownBug;
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,8 +39,7 @@ class ErasureTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "files with the deleted key")
-  void aDeletedKeyLeavesTheRowsByTheNextSnapshot() throws IOException {
+  void aDeletedKeyLeavesTheTablesAndTheManifest() throws IOException {
     try (var node = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
         RocksKeyValueStore rows = node.openGroup(1, _ -> {}).openRows()) {
       KeyValueBatch put = rows.createBatch();
@@ -57,6 +51,7 @@ class ErasureTest {
       delete.delete(SECRET.getBytes(ISO_8859_1));
       rows.write(delete);
 
+      node.eraseDeletedRows(rows, 1);
       rows.createCheckpoint(directory.resolve("second"));
 
       assertThat(listFilesWithSecret()).as("files with the deleted key").isEmpty();
@@ -71,16 +66,6 @@ class ErasureTest {
   }
 
   private List<Path> listFilesWithSecret() throws IOException {
-    List<Path> found = new ArrayList<>();
-    for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile())) {
-      try {
-        if (file.isFile() && Files.readString(file.toPath(), ISO_8859_1).contains(SECRET)) {
-          found.add(file.toPath());
-        }
-      } catch (NoSuchFileException _) {
-        // RocksDB has deleted an obsolete file in the background.
-      }
-    }
-    return found;
+    return FileSearch.listFilesContaining(directory, SECRET);
   }
 }

@@ -18,6 +18,9 @@ import java.util.List;
 
 /** Appends each command to a list, so that a lost, repeated or reordered command is visible. */
 final class ListStateMachine implements StateMachine<StringValue, EntryContext> {
+  /** The one command that overwrites a row. */
+  static final String REPLACE_LAST_VALUE = "replace";
+
   private static final byte[] LENGTH_KEY = {(byte) 0x80};
   private static final byte[] RESUME_KEY = {(byte) 0x81};
 
@@ -42,6 +45,9 @@ final class ListStateMachine implements StateMachine<StringValue, EntryContext> 
   public EntryContext applyCommand(KeyValueBatch batch, EntryContext context, StringValue command) {
     byte[] encodedLength = batch.get(LENGTH_KEY);
     long length = encodedLength == null ? 0 : Longs.fromByteArray(encodedLength);
+    if (command.getValue().equals(REPLACE_LAST_VALUE)) {
+      length--;
+    }
     batch.put(Longs.toByteArray(length), command.getValue().getBytes(UTF_8));
     batch.put(LENGTH_KEY, Longs.toByteArray(length + 1));
     if (Terms.getResumeNumber(context.term()) != Terms.getResumeNumber(lastResume.getTerm())) {

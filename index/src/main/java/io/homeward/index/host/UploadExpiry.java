@@ -7,6 +7,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.index.client.IndexRouter;
+import io.homeward.index.shard.ShardQueries;
 import io.homeward.index.shard.UploadTable;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -87,13 +88,22 @@ final class UploadExpiry implements Cancellable {
   private CompletableFuture<List<CommandResult>> expireUploads(
       List<UploadRow> page, ClusterSnapshot snapshot) {
     long oldestMillis = scheduler.getEpochMillis() - getExpiry().toMillis();
+    // The record of a completion has the key's name, which must not outlast the erase deadline.
+    long oldestCompletionMillis =
+        snapshot
+            .findSharedSettings()
+            .map(shared -> scheduler.getEpochMillis() - shared.getEraseDeadlineMillis() / 4)
+            .orElse(oldestMillis);
     List<CompletableFuture<CommandResult>> removals = new ArrayList<>();
     for (UploadRow upload : page) {
       long changedMillis =
           Math.max(
               upload.getInfo().getInitiatedMillis(),
               upload.getCompletedObject().getLastModifiedMillis());
-      if (changedMillis < oldestMillis || snapshot.findBucket(upload.getBucketId()).isEmpty()) {
+      if (changedMillis < oldestMillis
+          || (changedMillis < oldestCompletionMillis
+              && ShardQueries.isObjectGone(group.getLocalState(), upload))
+          || snapshot.findBucket(upload.getBucketId()).isEmpty()) {
         var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));
         removals.add(group.propose(command.build()));
       }

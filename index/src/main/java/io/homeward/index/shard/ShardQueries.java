@@ -5,10 +5,12 @@ import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ResumeState;
 import io.homeward.protocol.index.ShardHeader;
+import io.homeward.protocol.index.UploadRow;
 import io.homeward.protocol.index.Write;
 import java.util.List;
 
@@ -18,6 +20,16 @@ public final class ShardQueries {
 
   public static boolean hasObject(KeyValueReader store, long bucketId, String key) {
     return store.get(RowKeys.createObjectKey(bucketId, key)) != null;
+  }
+
+  /** Returns whether {@code upload} is complete, and its object has been deleted or replaced. */
+  public static boolean isObjectGone(KeyValueReader store, UploadRow upload) {
+    if (!upload.hasCompletedObject()) {
+      return false;
+    }
+    byte[] rowKey = RowKeys.createObjectKey(upload.getBucketId(), upload.getInfo().getKey());
+    ObjectRow row = Rows.findRow(store, ObjectRow.parser(), rowKey);
+    return row == null || row.getInfo().getVersion() != upload.getCompletedObject().getVersion();
   }
 
   public static QueryResult runQuery(KeyValueReader store, Query query) {
