@@ -8,6 +8,7 @@ import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.PrivateFiles;
+import io.homeward.consensus.ConsensusSettings;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
@@ -21,7 +22,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's locked data directory. Its identity file ties it to one node of one cluster, and states
@@ -31,6 +35,7 @@ import java.util.stream.Stream;
 public final class DataDirectory implements Closeable {
   static final String IDENTITY_FILE_NAME = "identity.yaml";
   static final String CONSENSUS_NAME = "consensus";
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String LOCK_FILE_NAME = ".lock";
 
   /** The content of the identity file. */
@@ -82,6 +87,25 @@ public final class DataDirectory implements Closeable {
     Path subdirectory = path.resolve(name);
     createDurably(subdirectory);
     return subdirectory;
+  }
+
+  /**
+   * Returns {@code configured}, but with the Raft log in this directory for as long as release
+   * 0.1.0 may return to it. That release looks nowhere else.
+   */
+  synchronized ConsensusSettings restrictSettings(ConsensusSettings configured) {
+    if (identity.formatVersion() >= FeatureVersion.V2 || configured.logDirectory().isEmpty()) {
+      return configured;
+    }
+    LOG.warn(
+        "consensus.log_directory takes effect at the first start after the feature version has risen");
+    return new ConsensusSettings(
+        configured.electionTimeout(),
+        configured.batchInterval(),
+        configured.snapshotIntervalBytes(),
+        configured.blockCacheBytes(),
+        configured.writeBufferBytes(),
+        Optional.empty());
   }
 
   /** Durably makes releases that support less than {@code version} refuse this directory. */

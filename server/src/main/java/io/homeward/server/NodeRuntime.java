@@ -171,6 +171,7 @@ public final class NodeRuntime implements AutoCloseable {
             DataDirectory.open(config.dataDirectory(), initialMap.getClusterId(), nodeId));
     var mapStore = new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME));
     var mapCopy = new MapCopy(mapStore, initialMap);
+    directory.raiseFormatVersion(mapCopy.getSnapshot().featureVersion());
     int loopCount = config.network().getEventLoopCount();
     EventLoops eventLoops = startLoops("loop", loopCount);
     // Their threads start with their first task, so a node without the index role has none of them.
@@ -222,7 +223,7 @@ public final class NodeRuntime implements AutoCloseable {
                 new RaftHost(
                     nodeId,
                     directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
-                    config.consensus(),
+                    directory.restrictSettings(config.consensus()),
                     rpc.getClient(consensusLoop),
                     rpc,
                     meters,

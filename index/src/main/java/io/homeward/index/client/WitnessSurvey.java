@@ -1,6 +1,7 @@
 package io.homeward.index.client;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.WitnessReport;
@@ -9,7 +10,9 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.GetWitnessedCommitsRequest;
+import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcException;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +63,20 @@ public final class WitnessSurvey {
                   commits.getPositionsByShardIdOrDefault(shard.getId(), lastCommit);
               lastCommit = LogPositions.getLater(lastCommit, witnessed);
             })
-        .exceptionally(_ -> null);
+        .exceptionally(
+            failure -> {
+              if (isFirstReleaseAnswer(failure)) {
+                answeredNodes.add(node);
+              }
+              return null;
+            });
+  }
+
+  /** Release 0.1.0 has no handler for the call, and witnesses nothing that a shard could await. */
+  private boolean isFirstReleaseAnswer(Throwable failure) {
+    return router.getClusterView().getSnapshot().featureVersion() == FeatureVersion.V1
+        && Futures.unwrap(failure) instanceof RpcException e
+        && e.getReason() == RpcException.Reason.REMOTE_ERROR
+        && e.getRefusal() == Refusal.REFUSAL_NONE;
   }
 }
