@@ -48,8 +48,8 @@ final class RowKeys {
   static final byte RELEASE = 0x0C;
 
   /**
-   * A 16-bit hash of an object's row key, to the latest modification time of the deleted objects
-   * with that hash. The table byte alone, to the latest of all.
+   * A 16-bit hash of an object's row key, to a DeletedDatesRow. The table byte alone, to the latest
+   * modification time of all deleted objects.
    */
   static final byte DELETED_DATE = 0x0D;
 
