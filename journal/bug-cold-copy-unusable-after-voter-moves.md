@@ -1,17 +1,32 @@
-# A cold copy cannot be restored after a shard's voters moved (open)
+# A cold copy could not be restored after a shard's voters moved
 
 Found by an independent tester, a model that wrote none of the code.
 
-**How it shows.** All home disks are copied while their nodes are stopped. Three voters of a shard
-then move, and all copies are restored. The shard stays `AWAITING_VOTERS`, `shard force-resume`
-refuses, and the shard's objects are unreadable. Adding and decommissioning nodes moves voters too.
+**Symptom.** All home disks were copied while their nodes were stopped. Three voters of a shard then
+moved, and all copies were restored. The shard stayed `AWAITING_VOTERS`, `shard force-resume` did not
+resume it, and its objects were unreadable. Adding and decommissioning nodes moves voters too.
 
-**Cause.** The other regions' newer cluster map replaces the restored one. `IndexNode.followMap`
-deletes the former voters' replicas although the new voters have no data. `Survey.hasMajority` needs
-a majority of the restored log's voters, and those no longer answer for the shard.
+**Cause.** The other regions' newer cluster map replaced the restored one. `IndexNode` and `MapService`
+then deleted the former voters' replicas, although the new voters had no data. A forced resume needed a
+majority of the restored log's voters, which no longer answered.
 
-**State.** Not fixed, and no fix was attempted, for lack of time. A former voter has to keep its
-replica, and answer surveys, until the shard's leader confirms that the group runs without it.
-Until then, take a new copy after each change of the index nodes or their voters.
+**Fix.**
 
-**Test.** `RestoredReplicaTest`, which is expected to fail. It shows the deletion of the replica.
+- `ReplicaRetention` keeps a replica running until the group's leader confirms, after a round of
+  heartbeats, that the node is neither a voter nor a target. It reopens such replicas after a restart.
+- A leader lists voters that the map lacks as leaving, so that clients and the new voters find it.
+- If most voters of the best log have left the map's placement and do not answer, as after their
+  decommission, a forced resume replaces them by the map's voters.
+
+Judging the departure by the leader's last configuration entry was rejected, because that entry may be
+uncommitted.
+
+**Limits.** A copy whose five voters have all been removed cannot resume. The last rule trusts the map:
+between a resume and the listing of the former voters, normally a second, a partition and a second
+forced resume could give the group two leaders.
+
+**Tests.** `RestoredReplicaTest`; `ResumeConsentTest.theMapsVotersReplaceFormerVotersOfARestoredLog` and
+`theLeaderConfirmsADepartureOnlyAfterTheVoterIsReplaced`.
+
+**Cost.** One call per moved replica, from feature version 3. Its disk space stays in use while its group
+has no leader.

@@ -11,6 +11,17 @@ snapshots and compactions follow the bytes written, so nothing bounds the age of
 **Fix.** The replica closes that reader, at no cost. Its test is
 `DamagedReplicaTest.aDownloadedSnapshotIsDeletedAfterTheNextOne`.
 
-**Still open.** The age of the files is unbounded, and no fix was attempted. It needs a periodic full compaction,
-two snapshots, and the erasure of the recycled log files and of the manifest, which names each table's first and
-last key. `ErasureTest.aDeletedKeyLeavesTheRowsByTheNextSnapshot` is expected to fail.
+`ErasureCycle` bounds the age of the files: four times per deadline it compacts the rows, takes a snapshot and
+erases the deleted log entries. Three places needed more than a compaction:
+
+- The manifest names each table's first and last key, so every flush now starts a new one.
+- JRaft takes no snapshot without a new entry, so an idle leader logs empty ones.
+- The record of a completed multipart upload has its key, so it now ends soon after its object.
+
+The log's compaction used to exclude all writes. Now only two flushes do.
+
+**Tests.** `EraseDeadlineTest`, `ErasureTest` and
+`MultipartTest.recordOfACompletionEndsWithItsObjectBeforeTheEraseDeadline`.
+
+**Cost.** From feature version 3, each replica rewrites all its tables every 32 to 42 hours by default. The effect
+on the latency of a large index is not measured. A voter that is down for two cycles needs a snapshot.

@@ -15,10 +15,14 @@ index nodes every second (`ClockSurvey`). With three or more clocks, it uses the
 its own is more than 2 s away (`WallClock`). The median advances with the monotonic clock, so a step
 of the system clock is ignored at once.
 
-**Limits.** A majority of wrong clocks, as from one bad time server, still decides. A starting node
-uses its own clock until two peers have answered, which is at most a second after it reaches them;
-a new leader first looks for expired uploads after 30 s.
+A node that had read fewer than two other clocks still trusted its own. Its replicas now neither join
+nor resume until it has a median, and it rotates no key. Delaying only the deletions was rejected,
+because such a leader would still store wrong times.
 
-**Cost.** One small call per second between each pair of a region's index nodes.
+**Limits.** A majority of wrong clocks, as from one bad time server, still decides. So does one clock
+below feature version 3, and for a second after the rise.
 
-**Tests.** `WrongClockIT` and `ClockSurveyTest`.
+**Cost.** One small call per second between each pair of a region's index nodes. A replica starts
+up to about half a second later.
+
+**Tests.** `WrongClockIT`, `UnconfirmedClockTest` and `ClockSurveyTest`.

@@ -12,7 +12,8 @@ operator consents. `docs/consensus.md` lists the rollbacks that remain undetecta
 
 After such a rollback, a current disk that was mounted again kept rows from the lost commits and skipped the new
 entries with the same indexes, because only a forced resume erased a replica. Now a disk is erased whenever its
-stored term shows that it missed a resume. A disk whose lost commits include as many resumes is not recognized.
+stored term shows that it missed a resume. [The id of a resume](bug-late-witness-only-logged.md) covers a disk whose lost commits
+include as many resumes.
 
 **Test.** `ResumeConsentTest`: `waitsUntilAWitnessAnswers`, `resumesWithoutAWitnessOnlyByConsent` and
 `aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`.

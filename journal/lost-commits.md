@@ -54,5 +54,5 @@ opened, and a gateway that reported ready would answer 503. A shard therefore wa
 ## What remains
 
 - The bytes of objects whose rows were lost stay allocated if their extent was settled.
-- A rollback that no witness reports resumes without consent. It is only logged, if a witness returns
-  before the log has grown past its position.
+- A rollback that no witness reports resumes without consent. A witness that returns later
+  [reports it](bug-late-witness-only-logged.md).

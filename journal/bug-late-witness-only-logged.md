@@ -1,0 +1,29 @@
+# A loss that a witness saw after the resume was only logged
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** A shard resumed from rolled-back disks while the node that knew better was away. When that
+node returned, `status` stayed clean. It logged a line, and only if the log had not grown past its position.
+
+**Cause.** A witness compared only term and index. Both repeat after a rollback: a restart from a copy gets
+the same term as the first restart from those disks.
+
+**Fix.** The first command after a resume records a random id and the last index before it (`Resumes`).
+Leaders name the id with their last commit. A witness that sees it change has the leader judge its old
+position, and stores a loss until `force-resume --accept-data-loss` names the shard (`LossDetector`).
+`status`, a gauge and `HomewardCommitsLost` report it.
+
+The same id stops a divergence. A disk from the lost history whose terms were as high as the group's was
+not erased, and `LogApplier` skipped the new entries at the indexes that it had applied. A joiner now sends
+its id. The leader confirms its own leadership, and tells a diverged joiner to erase its replica and term.
+
+Random bits in the term were rejected, because they miss a lost history with more resumes than the new one.
+
+**Limits.** The ids are compared in a join, not in a resume. If disks of both histories start together, the
+one with the best log wins, and the others may keep rows of their own.
+
+**Tests.** `LateWitnessTest`; `ResumeConsentTest.aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`;
+`client-tests/alerts.test.yml`.
+
+**Cost.** From feature version 3: a row of at most 256 resumes per shard, a small file per node, and 9 bytes in
+each answer of a shard that has resumed.
