@@ -19,11 +19,14 @@ its id. The leader confirms its own leadership, and tells a diverged joiner to e
 
 Random bits in the term were rejected, because they miss a lost history with more resumes than the new one.
 
-**Limits.** The ids are compared in a join, not in a resume. If disks of both histories start together, the
-one with the best log wins, and the others may keep rows of their own.
+A resume makes voters without a join, so each id also depends on the one before, and a voter sends its id once
+after each resume.
 
-**Tests.** `LateWitnessTest`; `ResumeConsentTest.aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`;
-`client-tests/alerts.test.yml`.
+**Limits.** If disks of both histories start together, the best log wins, whichever history it belongs to. A
+diverged voter needs about a second to notice, and would pass its rows on if it were elected in that time.
+
+**Tests.** `LateWitnessTest`; `ResumeConsentTest.aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`
+and `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `client-tests/alerts.test.yml`.
 
 **Cost.** From feature version 3: a row of at most 256 resumes per shard, a small file per node, and 9 bytes in
 each answer of a shard that has resumed.

@@ -12,7 +12,10 @@ import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.DepartureRequest;
 import io.homeward.protocol.consensus.DepartureResponse;
 import io.homeward.protocol.consensus.JoinRequest;
+import io.homeward.protocol.consensus.JoinResponse;
+import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ResumeMark;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +57,7 @@ public final class GroupFinder {
   private Supplier<CompletableFuture<WitnessReport>> askWitnesses =
       () -> completedFuture(WitnessReport.NOT_NEEDED);
   private WitnessReport witnesses = WitnessReport.NOT_NEEDED;
+  private @Nullable ResumeMark verifiedResume;
   private long lastLeaderNanos;
   private boolean isConsentNeeded;
   private boolean isClosed;
@@ -143,7 +147,7 @@ public final class GroupFinder {
   private CompletableFuture<Duration> runStep() {
     if (replica.isVoter() && replica.getLeadership().leaderNodeId() != Leadership.NO_LEADER) {
       noteLeader(null);
-      return completedFuture(IDLE_INTERVAL);
+      return verifyHistory();
     }
     if (leaderReport != null) {
       return joinLeader(leaderReport);
@@ -163,28 +167,50 @@ public final class GroupFinder {
     lastLeaderNanos = scheduler.getNanoTime();
   }
 
+  /** A resume makes a replica a voter without a join, even if its disk is from a lost history. */
+  private CompletableFuture<Duration> verifyHistory() {
+    Leadership leadership = replica.getLeadership();
+    ResumeMark resume = replica.getLastResume();
+    boolean isVerified =
+        resume.equals(verifiedResume)
+            && Terms.getResumeNumber(resume.getTerm()) == Terms.getResumeNumber(leadership.term());
+    if (leadership.isLeader() || resume.getId() == 0 || isVerified) {
+      return completedFuture(IDLE_INTERVAL);
+    }
+    return sendJoin(leadership.leaderNodeId(), leadership.term(), replica.getMember())
+        .thenApply(
+            response -> {
+              verifiedResume = response.getHasDiverged() ? null : resume;
+              return IDLE_INTERVAL;
+            });
+  }
+
   private CompletableFuture<Duration> joinLeader(ReplicaReport leader) {
     noteLeader(leader);
     return replica
         .prepareToJoin(leader.getLastLogTerm())
         .thenCompose(
-            member ->
-                peers.call(
-                    leader.getMember().getNodeId(),
-                    MembershipMethods.JOIN,
-                    JoinRequest.newBuilder()
-                        .setGroupId(peers.groupId())
-                        .setMember(member)
-                        .setAppliedIndex(replica.getAppliedState().getAppliedIndex())
-                        .setLastResume(replica.getLastResume())
-                        .setForcedResumeCount(Terms.getForcedResumeCount(leader.getLastLogTerm()))
-                        .build(),
-                    CALL_TIMEOUT))
+            member -> sendJoin(leader.getMember().getNodeId(), leader.getLastLogTerm(), member))
+        .thenApply(response -> response.getIsAdmitted() ? JOIN_INTERVAL : IDLE_INTERVAL);
+  }
+
+  /** Erases the replica if the leader finds that it has diverged. */
+  private CompletableFuture<JoinResponse> sendJoin(int leaderNodeId, long term, Member member) {
+    JoinRequest request =
+        JoinRequest.newBuilder()
+            .setGroupId(peers.groupId())
+            .setMember(member)
+            .setAppliedIndex(replica.getAppliedState().getAppliedIndex())
+            .setLastResume(replica.getLastResume())
+            .setForcedResumeCount(Terms.getForcedResumeCount(term))
+            .build();
+    return peers
+        .call(leaderNodeId, MembershipMethods.JOIN, request, CALL_TIMEOUT)
         .thenCompose(
             response ->
                 response.getHasDiverged()
-                    ? replica.eraseDivergedHistory().thenApply(_ -> JOIN_INTERVAL)
-                    : completedFuture(response.getIsAdmitted() ? JOIN_INTERVAL : IDLE_INTERVAL));
+                    ? replica.eraseDivergedHistory().thenApply(_ -> response)
+                    : completedFuture(response));
   }
 
   private CompletableFuture<Duration> handleLeaderless(Survey survey) {

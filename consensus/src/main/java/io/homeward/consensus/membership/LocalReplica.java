@@ -16,6 +16,9 @@ public interface LocalReplica {
 
   AppliedState getAppliedState();
 
+  /** Returns the identity of the running replica. */
+  Member getMember();
+
   /** Returns the last resume in the rows, or the default. */
   ResumeMark getLastResume();
 

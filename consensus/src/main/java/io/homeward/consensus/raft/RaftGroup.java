@@ -41,6 +41,7 @@ import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -191,12 +192,13 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   /** A joiner that lacks the last resume is only behind if its own resume and index are earlier. */
   private boolean hasDiverged(JoinRequest request) {
     ResumeMark own = getLastResume();
+    long resumeIndex = own.getIndex() != 0 ? own.getIndex() : getAppliedState().getAppliedIndex();
     return own.getId() != 0
         && request.getAppliedIndex() > 0
         && request.getLastResume().getId() != own.getId()
         && (Terms.getResumeNumber(request.getLastResume().getTerm())
                 >= Terms.getResumeNumber(own.getTerm())
-            || request.getAppliedIndex() >= getAppliedState().getAppliedIndex());
+            || request.getAppliedIndex() >= resumeIndex);
   }
 
   CompletableFuture<DepartureResponse> handleDeparture(int nodeId) {
@@ -393,6 +395,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public AppliedState getAppliedState() {
     return supervisor.getApplier().getAppliedState();
+  }
+
+  @Override
+  public Member getMember() {
+    return Objects.requireNonNull(getLifecycle().findRunning()).getNode().getMember();
   }
 
   @Override

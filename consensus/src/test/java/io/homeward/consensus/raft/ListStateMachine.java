@@ -52,7 +52,11 @@ final class ListStateMachine implements StateMachine<StringValue, EntryContext> 
     batch.put(LENGTH_KEY, Longs.toByteArray(length + 1));
     if (Terms.getResumeNumber(context.term()) != Terms.getResumeNumber(lastResume.getTerm())) {
       lastResume =
-          ResumeMark.newBuilder().setTerm(context.term()).setId(context.epochMillis()).build();
+          ResumeMark.newBuilder()
+              .setTerm(context.term())
+              .setIndex(context.index())
+              .setId(31 * lastResume.getId() + context.epochMillis())
+              .build();
       batch.put(RESUME_KEY, lastResume.toByteArray());
     }
     return context;

@@ -132,6 +132,38 @@ class ResumeConsentTest {
   }
 
   @Test
+  void aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge(@TempDir Path directory)
+      throws IOException {
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (int nodeId : FIVE_NODES) {
+      cluster.backUpDisk(nodeId);
+    }
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    cluster.assertConsistent(FIVE_NODES);
+    cluster.forgetWrites(1);
+    FIVE_NODES.forEach(cluster::stopNode);
+    Path lostDisk = Files.move(cluster.getDirectory(5), directory.resolve("lost"));
+    Files.createDirectory(cluster.getDirectory(5));
+    for (int nodeId : FIVE_NODES) {
+      cluster.restoreDisk(nodeId);
+      cluster.startNode(nodeId, false);
+    }
+    // Makes this history's log the best one, even after elections in the other.
+    for (int count = 0; count < 4; count++) {
+      int follower = cluster.awaitVoters(FIVE_NODES) % 4 + 1;
+      cluster.callLeader(group -> group.transferLeadership(follower));
+      cluster.assertConsistent(FIVE_NODES);
+    }
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.deleteDisk(5);
+    Files.move(lostDisk, cluster.getDirectory(5));
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    cluster.assertConsistent(FIVE_NODES);
+  }
+
+  @Test
   void losslessResumeNeedsNoConsentButChangesTheResumeNumber() {
     EntryContext before = proposeValue();
     cluster.witnessCommit(before);

@@ -1,5 +1,7 @@
 package io.homeward.index.shard;
 
+import com.google.common.hash.Hashing;
+import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
@@ -25,14 +27,22 @@ final class Resumes {
         : history.getResumesList().getLast().getMark();
   }
 
-  void recordResume(KeyValueBatch batch, long term, long seed, long previousLastIndex) {
+  void recordResume(KeyValueBatch batch, EntryContext entry, long seed, long previousLastIndex) {
     ResumeHistory.Builder changed = history.toBuilder();
     if (changed.getResumesCount() == MAX_RESUME_COUNT) {
       changed.removeResumes(0);
     }
+    long id =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putLong(getLastMark().getId())
+            .putLong(seed)
+            .hash()
+            .asLong();
     changed
         .addResumesBuilder()
-        .setMark(ResumeMark.newBuilder().setTerm(term).setId(seed | 1))
+        .setMark(
+            ResumeMark.newBuilder().setTerm(entry.term()).setIndex(entry.index()).setId(id | 1))
         .setPreviousId(getLastMark().getId())
         .setPreviousLastIndex(previousLastIndex);
     history = changed.build();

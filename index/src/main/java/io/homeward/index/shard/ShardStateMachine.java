@@ -101,7 +101,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
           catalog.skipIds(batch, context, command.getStartResume());
           if (command.hasResumedAfterIndex()) {
             resumes.recordResume(
-                batch, context.term(), command.getStartResume(), command.getResumedAfterIndex());
+                batch, context, command.getStartResume(), command.getResumedAfterIndex());
           }
         }
       }
