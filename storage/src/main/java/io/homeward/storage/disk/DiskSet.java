@@ -12,17 +12,21 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Presents several disks as one directory. A file stays on the disk where it was created. New files
  * go to the disks in proportion to their free space, and urgent ones to the journal's disk. Call
  * {@link #listFiles} first.
+ *
+ * <p>A file can be created again while its disk is absent. Once that returns, the second file found
+ * is listed under an alias, by which it can only be deleted.
  */
 public final class DiskSet implements Disk {
   /**
@@ -41,6 +45,9 @@ public final class DiskSet implements Disk {
     }
   }
 
+  /** The alias of a duplicate is its name, this separator and the index of its disk. */
+  public static final char ALIAS_SEPARATOR = '/';
+
   /** How long a disk gets no new file after a failed write, if another disk can take it. */
   private static final Duration FAILURE_PENALTY = Duration.ofSeconds(30);
 
@@ -51,7 +58,7 @@ public final class DiskSet implements Disk {
     final Member member;
     final DiskHealth health;
     final Disk disk;
-    final List<Supplier<CompletableFuture<Void>>> deferredDeletions = new ArrayList<>();
+    final PendingDeletions deletions = new PendingDeletions();
     long usableBytes;
     long penaltyEndNanos = scheduler.getNanoTime();
 
@@ -71,22 +78,18 @@ public final class DiskSet implements Disk {
           .forEach(name -> lossListener.accept(name, health.isLost()));
     }
 
-    /** A deletion that fails during a fault is repeated after it. */
-    CompletableFuture<Void> runDeletion(Supplier<CompletableFuture<Void>> deletion) {
-      return deletion
-          .get()
-          .whenComplete(
-              (_, failure) -> {
-                if (failure != null && health.hasFault()) {
-                  deferredDeletions.add(deletion);
-                }
-              });
+    Optional<String> findFault() {
+      return health.findFault().or(deletions::findFault);
     }
   }
+
+  /** A file whose name another disk has too. */
+  private record Duplicate(Device device, String name) {}
 
   private final Scheduler scheduler;
   private final List<Device> devices = new ArrayList<>();
   private final Map<String, Device> devicesByFile = new LinkedHashMap<>();
+  private final Map<String, Duplicate> duplicatesByAlias = new LinkedHashMap<>();
   private BiConsumer<String, Boolean> lossListener = (_, _) -> {};
 
   public DiskSet(List<Member> members, Scheduler scheduler) {
@@ -105,7 +108,10 @@ public final class DiskSet implements Disk {
   public CompletableFuture<List<String>> listFiles() {
     return Futures.collectAll(devices.stream().map(this::registerFiles).toList())
         .thenCompose(_ -> getUsableBytes())
-        .thenApply(_ -> List.copyOf(devicesByFile.keySet()));
+        .thenApply(
+            _ ->
+                Stream.concat(devicesByFile.keySet().stream(), duplicatesByAlias.keySet().stream())
+                    .toList());
   }
 
   private CompletableFuture<Void> registerFiles(Device device) {
@@ -116,7 +122,7 @@ public final class DiskSet implements Disk {
     return device
         .disk
         .listFiles()
-        .thenAccept(names -> names.forEach(name -> devicesByFile.putIfAbsent(name, device)))
+        .thenAccept(names -> names.forEach(name -> registerFile(device, name)))
         .exceptionally(
             failure -> {
               device.health.recordAbsence(Futures.unwrap(failure).toString());
@@ -124,16 +130,18 @@ public final class DiskSet implements Disk {
             });
   }
 
+  private void registerFile(Device device, String name) {
+    if (!device.equals(devicesByFile.computeIfAbsent(name, _ -> device))) {
+      duplicatesByAlias.put(
+          name + ALIAS_SEPARATOR + devices.indexOf(device), new Duplicate(device, name));
+    }
+  }
+
   @Override
   public List<String> listFaults() {
     return devices.stream()
         .flatMap(
-            device ->
-                device
-                    .health
-                    .findFault()
-                    .map(fault -> device.member.name() + ": " + fault)
-                    .stream())
+            device -> device.findFault().map(fault -> device.member.name() + ": " + fault).stream())
         .toList();
   }
 
@@ -164,8 +172,8 @@ public final class DiskSet implements Disk {
         .handle(
             (bytes, failure) -> {
               device.usableBytes = failure == null && !device.health.hasFault() ? bytes : 0;
-              while (!device.health.hasFault() && !device.deferredDeletions.isEmpty()) {
-                device.runDeletion(device.deferredDeletions.removeLast());
+              if (!device.health.hasFault()) {
+                device.deletions.retryDeletions();
               }
               return null;
             });
@@ -233,19 +241,30 @@ public final class DiskSet implements Disk {
     }
     // A rename that times out may still take effect, so no other disk may get the new name.
     devicesByFile.put(newName, device);
+    device.deletions.cancelDeletion(newName);
     return device.disk.rename(name, newName).thenRun(() -> devicesByFile.remove(name));
   }
 
   private void recordRename(Device device, String name, String newName) {
     devicesByFile.remove(name);
-    devicesByFile.put(newName, device);
+    // A rename replaces the file with newName on whichever disk it is.
+    Device previous = devicesByFile.put(newName, device);
+    if (previous != null && !previous.equals(device)) {
+      deleteFile(previous, newName);
+    }
   }
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    Device device = findDevice(name);
-    return device.runDeletion(
-        () -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
+    Duplicate duplicate = duplicatesByAlias.remove(name);
+    return duplicate == null
+        ? deleteFile(findDevice(name), name)
+        : deleteFile(duplicate.device(), duplicate.name());
+  }
+
+  private CompletableFuture<Void> deleteFile(Device device, String name) {
+    return device.deletions.runDeletion(
+        name, () -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
   }
 
   private CompletableFuture<Void> failLater(String message) {
@@ -275,6 +294,7 @@ public final class DiskSet implements Disk {
     private Target getTarget() {
       if (target == null) {
         Device device = devicesByFile.computeIfAbsent(name, _ -> selectDevice(mode));
+        device.deletions.cancelDeletion(name);
         target = new Target(device, device.disk.openWriter(name, mode));
       }
       return target;
@@ -297,6 +317,7 @@ public final class DiskSet implements Disk {
     @Override
     public CompletableFuture<Void> finish(long size, String finalName) {
       Device device = getTarget().device();
+      device.deletions.cancelDeletion(finalName);
       return getTarget()
           .writer()
           .finish(size, finalName)
@@ -312,8 +333,9 @@ public final class DiskSet implements Disk {
     public CompletableFuture<Void> delete() {
       return getTarget()
           .device()
+          .deletions
           .runDeletion(
-              () -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
+              name, () -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
     }
   }
 }

@@ -41,6 +41,7 @@ final class DirectoryLoader {
   private final NavigableMap<ReplicaId, StoredReplica> replicas = new TreeMap<>();
   private final Set<ReplicaId> openFiles = new TreeSet<>();
   private final List<CompletableFuture<Void>> replayFlushes = new ArrayList<>();
+  private final List<FileName.Duplicate> duplicates = new ArrayList<>();
   private boolean hasFormatFile;
 
   private DirectoryLoader(Disk disk, Scheduler scheduler) {
@@ -70,6 +71,9 @@ final class DirectoryLoader {
         case FileName.JournalSegment(_, var nonce) -> noncesByJournalFile.put(name, nonce);
         case FileName.UnappliedEntries(_, var nonce) -> noncesByJournalFile.put(name, nonce);
         case FileName.Cache _, FileName.Free _ -> temporaryFiles.add(name);
+        case FileName.Duplicate(FileName.Cache _, _), FileName.Duplicate(FileName.Free _, _) ->
+            temporaryFiles.add(name);
+        case FileName.Duplicate duplicate -> duplicates.add(duplicate);
         case FileName.Unknown _ -> LOG.warn("Ignoring unknown file={}", name);
       }
     }
@@ -199,7 +203,18 @@ final class DirectoryLoader {
     replica.writer = writer;
   }
 
+  private void addExtraFile(ReplicaId id, FileName name) {
+    replicas.computeIfAbsent(id, StoredReplica::new).addExtraFile(name);
+  }
+
   private NavigableMap<ReplicaId, StoredReplica> finishLoading() {
+    for (FileName.Duplicate duplicate : duplicates) {
+      switch (duplicate.original()) {
+        case FileName.OpenReplica(var id) -> addExtraFile(id, duplicate);
+        case FileName.SealedReplica(var id, _) -> addExtraFile(id, duplicate);
+        default -> {}
+      }
+    }
     Futures.collectAll(replayFlushes).thenRun(journal::deleteLoadedFiles);
     return replicas;
   }

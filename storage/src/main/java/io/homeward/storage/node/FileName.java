@@ -1,6 +1,7 @@
 package io.homeward.storage.node;
 
 import io.homeward.storage.cache.CacheFiles;
+import io.homeward.storage.disk.DiskSet;
 import java.util.HexFormat;
 
 /**
@@ -56,6 +57,14 @@ sealed interface FileName {
     }
   }
 
+  /** A second file with the name {@code original}, which {@link DiskSet} lists as {@code alias}. */
+  record Duplicate(FileName original, String alias) implements FileName {
+    @Override
+    public String toString() {
+      return alias;
+    }
+  }
+
   /** A file of the read cache, which does not outlive its process. */
   record Cache() implements FileName {}
 
@@ -63,6 +72,10 @@ sealed interface FileName {
   record Unknown() implements FileName {}
 
   static FileName parse(String name) {
+    int separatorIndex = name.indexOf(DiskSet.ALIAS_SEPARATOR);
+    if (separatorIndex >= 0) {
+      return new Duplicate(parse(name.substring(0, separatorIndex)), name);
+    }
     if (name.startsWith(CacheFiles.NAME_PREFIX)) {
       return new Cache();
     }

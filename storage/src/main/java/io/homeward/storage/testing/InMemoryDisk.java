@@ -63,6 +63,7 @@ public final class InMemoryDisk implements Disk {
   private long deviceSize = Long.MAX_VALUE;
   private boolean isFailingWrites;
   private boolean isFailingOpens;
+  private boolean isFailingDeletions;
   private boolean hasPower = true;
   private boolean hasDirectory = true;
   private int syncCount;
@@ -116,6 +117,10 @@ public final class InMemoryDisk implements Disk {
   /** Makes reads, renames and size queries fail as if their file could not be opened. */
   public void setFailingOpens(boolean isFailingOpens) {
     this.isFailingOpens = isFailingOpens;
+  }
+
+  public void setFailingDeletions(boolean isFailingDeletions) {
+    this.isFailingDeletions = isFailingDeletions;
   }
 
   /** Keeps all operations from completing until the returned action runs. */
@@ -286,7 +291,14 @@ public final class InMemoryDisk implements Disk {
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    return runLater(() -> files.remove(name)).thenApply(_ -> null);
+    return runLater(
+        () -> {
+          if (isFailingDeletions) {
+            throw new FileSystemException(name, null, "Read-only file system");
+          }
+          files.remove(name);
+          return null;
+        });
   }
 
   private StoredFile getFile(String name) throws FileSystemException {

@@ -360,6 +360,71 @@ class MultipleDisksTest {
     assertDeletionLeavesNoFile(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesTwoFilesWithOneName(boolean isSealed) {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    if (isSealed) {
+      store.sealReplica(new ReplicaId(1, 0));
+      runPeriodicTasks();
+    }
+    disks.add(disks.get(findDiskIndex(0)).takeSnapshot(scheduler));
+    restartNode();
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+
+    assertDeletionLeavesNoFile(0);
+  }
+
+  @Test
+  void deletesThePooledFilesOfEveryDiskAtAStart() {
+    InMemoryDisk disk = sealTwoReplicas();
+    store.deleteReplica(new ReplicaId(1, 0));
+    runPeriodicTasks();
+    assertThat(disk.getFileNames()).contains("free-0");
+    disks.add(disk.takeSnapshot(scheduler));
+
+    restartNode();
+
+    assertThat(disks).flatExtracting(InMemoryDisk::getFileNames).doesNotContain("free-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsAFailedDeletionOnADiskWhoseProbesSucceed(boolean isSealed) {
+    appendSuccessfully(0, 0, 200_000);
+    if (isSealed) {
+      store.sealReplica(new ReplicaId(1, 0));
+    }
+    runPeriodicTasks();
+    InMemoryDisk disk = disks.get(findDiskIndex(0));
+    disk.setFailingDeletions(true);
+    store.deleteReplica(new ReplicaId(1, 0));
+    runTicks(5);
+    List<String> faults = store.getDiskUsage().faults();
+
+    disk.setFailingDeletions(false);
+    runTicks(2);
+
+    assertThat(disk.getUsedBytes()).isZero();
+    assertThat(faults).singleElement().asString().contains("Cannot delete file=");
+    assertThat(store.getDiskUsage().faults()).isEmpty();
+  }
+
+  @Test
+  void aRepeatedDeletionSparesANewFileWithItsName() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    InMemoryDisk disk = disks.get(findDiskIndex(0));
+    disk.setFailingDeletions(true);
+    store.deleteReplica(new ReplicaId(1, 0));
+    runTicks(2);
+    appendSuccessfully(0, 0, LARGE_BYTES);
+
+    disk.setFailingDeletions(false);
+    runTicks(2);
+
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
   @Test
   void replaysAJournalThatReturns() {
     appendSuccessfully(0, 0, LARGE_BYTES);
