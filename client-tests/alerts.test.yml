@@ -60,3 +60,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: The certificate of a or of its authority expires soon.}
+  - name: Only the shard that has lost commits pages
+    interval: 1m
+    input_series:
+      - {series: 'homeward_cluster_group_has_lost_commits{group="1"}', values: 0x5}
+      - {series: 'homeward_cluster_group_has_lost_commits{group="2"}', values: 1x5}
+    alert_rule_test:
+      - alertname: HomewardCommitsLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page, group: "2"}
+            exp_annotations: {summary: Shard 2 has lost acknowledged writes; run homeward status.}

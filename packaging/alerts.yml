@@ -27,6 +27,10 @@ groups:
         expr: max(homeward_cluster_lost_extents) > 0
         labels: {severity: page}
         annotations: {summary: "Objects are lost; run homeward lost-keys."}
+      - alert: HomewardCommitsLost
+        expr: max by (group) (homeward_cluster_group_has_lost_commits) == 1
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.group }} has lost acknowledged writes; run homeward status."}
       - alert: HomewardExtentsUnavailable
         expr: max(homeward_cluster_unavailable_extents) > 0
         for: 1m
