@@ -45,11 +45,14 @@ class LargeMapTest {
   }
 
   @Test
-  void fullMapPermitsARotationButNoNewKey() {
+  void fullMapPermitsARotationButNoNewKeyExceptForAdmins() {
     fillMap();
 
-    assertThat(cluster.awaitFailure(keys.createKey(TestMaps.ADMIN_KEY)))
+    assertThat(
+            cluster.awaitFailure(
+                keys.createKey(AccessKey.newBuilder().setIsMonitoring(true).build())))
         .isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(cluster.awaitFailure(keys.createKey(TestMaps.ADMIN_KEY))).isNull();
     assertThat(
             cluster.awaitFailure(keys.rotateKey(TestMaps.ADMIN_KEY.getId(), Duration.ofHours(1))))
         .isNull();

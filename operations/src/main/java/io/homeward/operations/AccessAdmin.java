@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The admin API's methods for access keys and buckets. Its calls block. */
 final class AccessAdmin {
   private static final int MAX_KEY_SIZE_BYTES = 16 << 10;
+  private static final long MIN_LAST_KEY_GRACE_MILLIS = 60_000;
   private static final List<Action> ACTIONS =
       Arrays.stream(Action.values())
           .filter(action -> action != Action.ACTION_UNSPECIFIED && action != Action.UNRECOGNIZED)
@@ -85,6 +86,11 @@ final class AccessAdmin {
         request.graceMillis() >= 0 && request.graceMillis() <= Duration.ofDays(365).toMillis(),
         "graceMillis=%s must be from zero to one year",
         request.graceMillis());
+    checkArgument(
+        request.graceMillis() >= MIN_LAST_KEY_GRACE_MILLIS || !isLastAdminKey(request.accessKey()),
+        "key=%s is the last permanent admin key, so a lost answer would end admin access; give graceMillis=%s or more, and then revoke it with its successor",
+        request.accessKey(),
+        MIN_LAST_KEY_GRACE_MILLIS);
     AccessKeys.Rotation rotation =
         context
             .services()
@@ -93,6 +99,12 @@ final class AccessAdmin {
             .join();
     return describeKey(
         rotation.newKey(), rotation.newKey().getSecret(), rotation.unconfirmedNames(), null);
+  }
+
+  private boolean isLastAdminKey(String keyId) {
+    return context.cluster().getView().refresh().join().getMap().getAccessKeysList().stream()
+        .filter(key -> key.getIsAdmin() && key.getRevokeAtMillis() == 0)
+        .allMatch(key -> key.getId().equals(keyId));
   }
 
   private Revocation revokeKey(Name request) {

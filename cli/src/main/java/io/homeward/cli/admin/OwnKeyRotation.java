@@ -45,8 +45,12 @@ record OwnKeyRotation(AdminTarget caller, Duration gracePeriod) {
             AdminMethods.ROTATE_KEY, new KeyRotation(caller.accessKey(), gracePeriod.toMillis()));
     String secretKey = newKey.secretKey();
     checkState(secretKey != null, "key=%s was created without a secret", newKey.accessKey());
-    new AdminClient(caller.endpoints(), newKey.accessKey(), secretKey, caller.caCertificateFile())
-        .call(AdminMethods.REVOKE_KEY, new Name(redundantKey.accessKey()));
-    KeyCommands.checkExpiry(caller.accessKey(), redundantKey);
+    try {
+      new AdminClient(caller.endpoints(), newKey.accessKey(), secretKey, caller.caCertificateFile())
+          .call(AdminMethods.REVOKE_KEY, new Name(redundantKey.accessKey()));
+    } finally {
+      // An unconfirmed expiry matters more than a key whose secret nobody has seen.
+      KeyCommands.checkExpiry(caller.accessKey(), redundantKey);
+    }
   }
 }

@@ -141,7 +141,8 @@ public final class MapUpdater {
         ClusterMap.Builder builder = map.toBuilder();
         T value = function.apply(builder);
         ClusterMap changed = builder.build();
-        // Revocations, rotations and changes of voters must work on a full map.
+        // Revocations, rotations and changes of voters must work on a full map. An admin key
+        // rotates itself by creating its successor first.
         if (changed.getSerializedSize() > MAX_MAP_SIZE_BYTES && hasMoreUserData(changed, map)) {
           throw new ClusterException(
               Reason.LIMIT_EXCEEDED,
@@ -160,15 +161,14 @@ public final class MapUpdater {
     }
 
     private static boolean hasMoreUserData(ClusterMap changed, ClusterMap original) {
-      boolean countsExpiringKeys =
+      boolean countsAllKeys =
           changed.getSerializedSize() > MAX_MAP_SIZE_BYTES + ROTATION_MARGIN_BYTES;
-      return getUserDataSize(changed, countsExpiringKeys)
-          > getUserDataSize(original, countsExpiringKeys);
+      return getUserDataSize(changed, countsAllKeys) > getUserDataSize(original, countsAllKeys);
     }
 
-    private static long getUserDataSize(ClusterMap map, boolean countsExpiringKeys) {
+    private static long getUserDataSize(ClusterMap map, boolean countsAllKeys) {
       return map.getAccessKeysList().stream()
-              .filter(key -> countsExpiringKeys || key.getRevokeAtMillis() == 0)
+              .filter(key -> countsAllKeys || (key.getRevokeAtMillis() == 0 && !key.getIsAdmin()))
               .count()
           + map.getBucketsList().stream()
               .mapToLong(

@@ -201,6 +201,17 @@ class AdminIT {
   }
 
   @Test
+  void refusesToExpireTheOnlyAdminKeyBeforeItsSuccessorIsKnown() throws Exception {
+    String body =
+        "{\"access_key\": \"%s\", \"grace_millis\": 0}"
+            .formatted(CLUSTER.readClusterFile().accessKey());
+
+    assertThat(postBody("/api/keys/rotate", "application/json", body).body())
+        .contains("is the last permanent admin key");
+    CLUSTER.run("status").assertSuccess();
+  }
+
+  @Test
   void claimsNoMoveOfANodeThatIsNoVoter() {
     assertThat(CLUSTER.run("shard", "move", "1", "usw-1", "sin-1").output())
         .contains("Nothing is left to move: sin-1 is a voter of shard 1, and usw-1 is not.");
