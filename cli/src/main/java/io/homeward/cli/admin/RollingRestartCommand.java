@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.RestartStep;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
@@ -56,9 +57,12 @@ public final class RollingRestartCommand extends OperationCommand {
   Progress runStep(AdminClient client, long checkpoint) {
     checkArgument(isCancellation == (command == null), "Give either --command or --cancel");
     Progress progress =
-        client.call(
-            isCancellation ? AdminMethods.CANCEL_ROLLING_RESTART : AdminMethods.ROLLING_RESTART,
-            new Step(region, checkpoint));
+        isCancellation
+            ? client.call(AdminMethods.CANCEL_ROLLING_RESTART, new Step(region, checkpoint))
+            : client.call(
+                AdminMethods.ROLLING_RESTART,
+                new RestartStep(
+                    region, checkpoint, true, lastTarget == null ? 0 : lastTarget.bootId()));
     RestartTarget target = progress.nodeToRestart();
     // The steps go on during the drain, so a failure elsewhere still postpones the restart.
     return target == null || isDrained(client, target)

@@ -70,13 +70,37 @@ class NodeOperationsIT {
     operator.runOperation("rolling-restart", "--cancel");
   }
 
+  @Test
+  @Order(2)
+  void runsTheCommandOnANodeThatRebootsInItsTurnOrWasRestartedForAnotherScope() {
+    assertThat(runFailingRestart("usw")).contains("--command failed for node=usw-1");
+    CLUSTER.run("dev", "restart", "usw-1").assertSuccess();
+
+    assertThat(runFailingRestart("usw")).contains("--command failed for node=usw-1");
+
+    String restartingFirstNode = "[ \"$HOMEWARD_NODE\" = usw-1 ] && " + formatRestartCommand();
+    assertThat(runRestart("usw", restartingFirstNode)).contains("--command failed for node=usw-2");
+    int nodeCount = operator.getStatus().nodes().size();
+    assertThat(runFailingRestart("")).contains("(%d left)".formatted(nodeCount));
+    operator.runOperation("rolling-restart", "--cancel");
+  }
+
+  private static String formatRestartCommand() {
+    return "HOMEWARD_SKIP_BUILD=1 '%s' dev restart \"$HOMEWARD_NODE\" --dir '%s'"
+        .formatted(TestFiles.PROJECT_DIRECTORY.resolve("bin/homeward"), CLUSTER.getDirectory());
+  }
+
   private static String runFailingRestart(String region) {
+    return runRestart(region, "false");
+  }
+
+  private static String runRestart(String region, String command) {
     var result =
         CLUSTER.run(
             "rolling-restart",
             "--region=" + region,
             "--drain-time=0",
-            "--command=false",
+            "--command=" + command,
             "--timeout=3min");
     return result.output() + result.errors();
   }
@@ -86,9 +110,7 @@ class NodeOperationsIT {
   void resumesARollingRestart() {
     List<String> names = CLUSTER.listNodeNames("sin");
     List<Long> oldPids = names.stream().map(name -> CLUSTER.getNode(name).pid()).toList();
-    String restart =
-        "HOMEWARD_SKIP_BUILD=1 '%s' dev restart \"$HOMEWARD_NODE\" --dir '%s'"
-            .formatted(TestFiles.PROJECT_DIRECTORY.resolve("bin/homeward"), CLUSTER.getDirectory());
+    String restart = formatRestartCommand();
 
     operator.runUnderLoad(
         "usw",

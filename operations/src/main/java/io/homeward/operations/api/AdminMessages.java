@@ -57,6 +57,13 @@ public final class AdminMessages {
   /** One step of an operation on the node or region {@code name}. See {@link Progress}. */
   public record Step(String name, long checkpoint) {}
 
+  /**
+   * The {@link Step} of a rolling restart. If {@code reportsCommand} is set, only the end of {@code
+   * commandBootId}, the last boot for which the caller ran its command, counts as a restart.
+   */
+  public record RestartStep(
+      String name, long checkpoint, boolean reportsCommand, long commandBootId) {}
+
   /** The {@link Step} that removes a lost node or region. Bytes at risk need the consent. */
   public record LostRemoval(String name, boolean acceptDataLoss, boolean force) {}
 

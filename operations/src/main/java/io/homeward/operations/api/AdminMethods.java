@@ -18,6 +18,7 @@ import io.homeward.operations.api.AdminMessages.NewKey;
 import io.homeward.operations.api.AdminMessages.NewRegion;
 import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.AdminMessages.PageRequest;
+import io.homeward.operations.api.AdminMessages.RestartStep;
 import io.homeward.operations.api.AdminMessages.Revocation;
 import io.homeward.operations.api.AdminMessages.RiskRequest;
 import io.homeward.operations.api.AdminMessages.Step;
@@ -75,7 +76,8 @@ public final class AdminMethods {
   public static final AdminMethod<RiskRequest, LostKeyPage> LIST_REGION_KEYS_AT_RISK =
       new AdminMethod<>("/api/regions/keys-at-risk", QUERY, RiskRequest.class, LostKeyPage.class);
   public static final AdminMethod<Step, Progress> REBALANCE = defineStep("rebalance");
-  public static final AdminMethod<Step, Progress> ROLLING_RESTART = defineStep("restart");
+  public static final AdminMethod<RestartStep, Progress> ROLLING_RESTART =
+      new AdminMethod<>("/api/restart", CHANGE, RestartStep.class, Progress.class);
   public static final AdminMethod<Step, Progress> CANCEL_ROLLING_RESTART =
       defineStep("restart/cancel");
 

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
-import io.homeward.operations.api.AdminMessages.Step;
+import io.homeward.operations.api.AdminMessages.RestartStep;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.Progress;
@@ -45,7 +45,7 @@ public final class RollingRestart {
         });
   }
 
-  private Progress runStep(Step step) {
+  private Progress runStep(RestartStep step) {
     NodeSurvey survey = NodeSurvey.collect(context);
     List<Node> pending =
         survey.snapshot().getNodes().stream().filter(node -> node.getRestartBootId() != 0).toList();
@@ -54,7 +54,7 @@ public final class RollingRestart {
     }
     if (pending.isEmpty() || step.checkpoint() == ALL_RESTARTED) {
       return step.checkpoint() == 0
-          ? beginRestart(survey, step.name(), Set.of())
+          ? beginRestart(survey, step.name())
           : finishRestart(survey, step);
     }
     Set<String> pendingRegions = pending.stream().map(Node::getRegion).collect(Collectors.toSet());
@@ -69,7 +69,7 @@ public final class RollingRestart {
             || pendingRegions.size() > 1
             || pending.getFirst().getIsRestartClusterWide();
     if (step.checkpoint() == 0 && step.name().isEmpty() && !isClusterWide) {
-      return beginRestart(survey, step.name(), pendingRegions);
+      return beginRestart(survey, step.name());
     }
     Node node =
         pending.stream().filter(Node::getIsRestartImminent).findAny().orElse(pending.getFirst());
@@ -77,10 +77,11 @@ public final class RollingRestart {
     long version = step.checkpoint() == 0 ? survey.snapshot().getVersion() : step.checkpoint();
     Optional<NodeStateResponse> state = survey.findState(node.getId());
     if (state.isPresent() && state.get().getBootId() != node.getRestartBootId()) {
-      if (!node.getIsRestartImminent()) {
+      if (!node.getIsRestartImminent()
+          || (step.reportsCommand() && step.commandBootId() != node.getRestartBootId())) {
         // The operator's command, which may also upgrade the node, has not run yet.
         return Progress.createRunning(
-            prefix + "It has rebooted before its turn.",
+            prefix + "It has rebooted before the command ran.",
             changeNode(node, entry -> entry.setRestartBootId(state.get().getBootId())));
       }
       version = changeNode(node, RollingRestart::clearMarks);
@@ -104,7 +105,7 @@ public final class RollingRestart {
         new RestartTarget(node.getName(), node.getHost(), node.getRestartBootId()));
   }
 
-  private Progress finishRestart(NodeSurvey survey, Step step) {
+  private Progress finishRestart(NodeSurvey survey, RestartStep step) {
     boolean recordsScope = survey.snapshot().featureVersion() >= FeatureVersion.V3;
     // A node of an earlier release may have served the last step, and never sets ALL_RESTARTED.
     checkArgument(
@@ -119,8 +120,7 @@ public final class RollingRestart {
                     : "No node awaits a restart. If this run resumed one with --region, it covered only that region."));
   }
 
-  /** Keeps the progress of {@code resumedRegions}. */
-  private Progress beginRestart(NodeSurvey survey, String region, Set<String> resumedRegions) {
+  private Progress beginRestart(NodeSurvey survey, String region) {
     checkArgument(
         region.isEmpty() || survey.snapshot().getRegionNames().contains(region),
         "region=%s does not exist",
@@ -137,12 +137,10 @@ public final class RollingRestart {
                 region.isEmpty() || node.getRegion().equals(region)
                     ? node.setIsRestartClusterWide(isClusterWide)
                         .setRestartBootId(
-                            resumedRegions.contains(node.getRegion())
-                                ? node.getRestartBootId()
-                                : survey
-                                    .findState(node.getId())
-                                    .map(NodeStateResponse::getBootId)
-                                    .orElse(0L))
+                            survey
+                                .findState(node.getId())
+                                .map(NodeStateResponse::getBootId)
+                                .orElse(0L))
                     : node);
     return Progress.createRunning("Started a rolling restart.", version);
   }
