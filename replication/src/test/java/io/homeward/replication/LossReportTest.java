@@ -3,6 +3,7 @@ package io.homeward.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.replication.inventory.InventoryReconciler;
 import io.homeward.storage.testing.InMemoryDisk;
 import java.time.Duration;
 import java.util.List;
@@ -138,6 +139,21 @@ class LossReportTest {
     cluster.runForSeconds(5);
 
     assertThat(cluster.runFsck().missingExtentCount()).isOne();
+  }
+
+  @Test
+  void aStartedNodeHasUncheckedShardsUntilItsInventoryEnds() {
+    int nodeId = cluster.getNodeIds(writeHomeExtent()).getFirst();
+    cluster.setDropFilter(message -> message.sourceNodeId() == nodeId);
+    wipeDisk(nodeId);
+    cluster.runForSeconds(1);
+    assertThat(cluster.readGauge(nodeId, InventoryReconciler.UNCHECKED_GAUGE_NAME)).isPositive();
+
+    cluster.setDropFilter(_ -> false);
+    cluster.runUntil(
+        () -> cluster.readGauge(nodeId, InventoryReconciler.UNCHECKED_GAUGE_NAME) == 0, 30);
+
+    cluster.assertHealthyAfter(40);
   }
 
   @Test

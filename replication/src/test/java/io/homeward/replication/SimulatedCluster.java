@@ -80,6 +80,7 @@ final class SimulatedCluster {
     SimulatedNetwork.Endpoint endpoint;
     InMemoryDisk disk;
     StorageNode storage;
+    SimpleMeterRegistry meters;
     long lastAliveNanos;
   }
 
@@ -206,6 +207,7 @@ final class SimulatedCluster {
     SimulatedNetwork.Endpoint rpc = network.addNode(nodeId, process.scheduler);
     process.endpoint = rpc;
     var meters = new SimpleMeterRegistry();
+    process.meters = meters;
     process.storage =
         scheduler.await(
             StorageNode.start(
@@ -282,6 +284,10 @@ final class SimulatedCluster {
 
   StorageNode getStorage(int nodeId) {
     return processes.get(nodeId).storage;
+  }
+
+  double readGauge(int nodeId, String name) {
+    return processes.get(nodeId).meters.get(name).gauge().value();
   }
 
   InMemoryDisk getDisk(int nodeId) {

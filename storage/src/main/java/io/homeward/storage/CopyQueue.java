@@ -17,4 +17,9 @@ public interface CopyQueue {
 
   /** Returns the source bytes that targets have synced, including those of unfinished copies. */
   long getSyncedBytes();
+
+  /**
+   * Returns the finished source bytes of the running copies, except repairs. Any thread may call.
+   */
+  long getCopiedBytes();
 }

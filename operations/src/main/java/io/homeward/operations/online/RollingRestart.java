@@ -147,6 +147,16 @@ public final class RollingRestart {
 
   /** A restart uses up one of the two tolerated failures, so nothing else may be failing. */
   private Optional<String> findObstacle(NodeSurvey survey) {
+    // The survey precedes the totals, so they include what a finished inventory has reported.
+    return findNodeObstacle(survey)
+        .or(
+            () ->
+                Evacuation.fetchTotals(context).underReplicatedExtentCount() > 0
+                    ? Optional.of("Waiting for the repair of under-replicated extents.")
+                    : Optional.empty());
+  }
+
+  static Optional<String> findNodeObstacle(NodeSurvey survey) {
     List<String> absentNames =
         survey.snapshot().getNodes().stream()
             .filter(node -> survey.findState(node.getId()).isEmpty())
@@ -159,8 +169,8 @@ public final class RollingRestart {
         .allMatch(group -> group.state().equals(GroupStatus.HEALTHY))) {
       return Optional.of("Waiting for every shard to have all its voters.");
     }
-    return Evacuation.fetchTotals(context).underReplicatedExtentCount() > 0
-        ? Optional.of("Waiting for the repair of under-replicated extents.")
+    return survey.states().values().stream().anyMatch(NodeStateResponse::getIsInventoryPending)
+        ? Optional.of("Waiting for the inventory of a node that has just started.")
         : Optional.empty();
   }
 

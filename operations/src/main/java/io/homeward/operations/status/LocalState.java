@@ -14,6 +14,8 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateResponse;
+import io.homeward.replication.inventory.InventoryReconciler;
+import io.homeward.replication.worker.RelocationWorker;
 import io.homeward.rpc.RpcNode;
 import io.homeward.rpc.quic.QuicTransport;
 import io.micrometer.core.instrument.Counter;
@@ -73,11 +75,14 @@ public final class LocalState {
           .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
     }
     addLinks(state);
-    Gauge bbrRefusal = meters.find(RpcNode.BBR_GAUGE_NAME).gauge();
-    state.setIsBbrRefused(
-        snapshot.featureVersion() >= FeatureVersion.V3
-            && bbrRefusal != null
-            && bbrRefusal.value() > 0);
+    if (snapshot.featureVersion() >= FeatureVersion.V3) {
+      state.setIsBbrRefused(isGaugePositive(RpcNode.BBR_GAUGE_NAME));
+      state.setIsInventoryPending(isGaugePositive(InventoryReconciler.UNCHECKED_GAUGE_NAME));
+      for (Gauge gauge : meters.find(RelocationWorker.COPIED_GAUGE_NAME).gauges()) {
+        state.putCopiedBytesByRegion(
+            String.valueOf(gauge.getId().getTag("source_region")), (long) gauge.value());
+      }
+    }
     state.putAllQuicPathCountsByRegion(countPaths("quic"));
     state.putAllTcpPathCountsByRegion(countPaths("tcp"));
     Counter uploadCounter = meters.find(UPLOAD_COUNTER_NAME).counter();
@@ -85,6 +90,11 @@ public final class LocalState {
     return Futures.collectAll(
             cluster.getGroups().getGroupIds().stream().map(this::describeGroup).toList())
         .thenApply(groups -> state.addAllGroups(groups).build());
+  }
+
+  private boolean isGaugePositive(String name) {
+    Gauge gauge = meters.find(name).gauge();
+    return gauge != null && gauge.value() > 0;
   }
 
   private boolean isStaying() {

@@ -21,6 +21,7 @@ import io.homeward.replication.placement.PlacementRecords;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.StorageClient;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
  * interval grows with the number of nodes and replicas, so that a shard's load stays constant.
  */
 public final class InventoryReconciler {
+  public static final String UNCHECKED_GAUGE_NAME = "homeward.inventory.unchecked.shards";
   private static final Logger LOG = LoggerFactory.getLogger(InventoryReconciler.class);
   private static final Duration FIRST_INTERVAL = Duration.ofSeconds(4);
   private static final Duration MIN_STEADY_INTERVAL = Duration.ofSeconds(15);
@@ -77,6 +80,7 @@ public final class InventoryReconciler {
   private final RandomGenerator random;
   private final MeterRegistry registry;
   private final Map<Integer, ShardSchedule> schedulesByShardId = new HashMap<>();
+  private final Set<Integer> checkedShardIds = ConcurrentHashMap.newKeySet();
   private Set<ReplicaKey> reportedCorruptKeys = Set.of();
 
   public InventoryReconciler(
@@ -100,6 +104,15 @@ public final class InventoryReconciler {
     this.view = view;
     this.random = random;
     this.registry = registry;
+    Gauge.builder(UNCHECKED_GAUGE_NAME, this::countUncheckedShards)
+        .description("Shards with which this node has not compared its replicas since its start")
+        .register(registry);
+  }
+
+  private long countUncheckedShards() {
+    return view.getSnapshot().getShards().stream()
+        .filter(shard -> !checkedShardIds.contains(shard.getId()))
+        .count();
   }
 
   /** Starts the comparisons that are due, and reports newly found corruption. */
@@ -142,6 +155,7 @@ public final class InventoryReconciler {
             (_, failure) -> {
               schedule.isRunning = false;
               if (failure == null) {
+                checkedShardIds.add(shardId);
                 scheduleNext(schedule);
               } else {
                 LOG.debug("The inventory of shardId={} will be retried", shardId, failure);

@@ -15,6 +15,8 @@ import java.util.TreeMap;
 
 /** Pulls and runs the tasks that write to this node's region. It keeps no durable state. */
 public final class RelocationWorker {
+  public static final String COPIED_GAUGE_NAME = "homeward.relocation.copied.bytes";
+
   private final int nodeId;
   private final Scheduler scheduler;
   private final ShardRouter router;
@@ -57,6 +59,10 @@ public final class RelocationWorker {
     Gauge.builder(
             "homeward.relocation.in.flight.bytes", queue, each -> (double) each.getInFlightBytes())
         .description("Bytes that this node's copies have requested and not yet synced")
+        .tags(tags)
+        .register(registry);
+    Gauge.builder(COPIED_GAUGE_NAME, queue, each -> (double) each.getCopiedBytes())
+        .description("Bytes that this node's unfinished copies have synced, without repairs")
         .tags(tags)
         .register(registry);
     FunctionCounter.builder(

@@ -39,6 +39,7 @@ final class Transfer {
   private final WritePurpose purpose;
   private final List<Unit> units;
   private final long finalLength;
+  private final long totalBytes;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
   /** Completes once the last started unit has been sent or dropped. */
@@ -98,7 +99,8 @@ final class Transfer {
     this.purpose = purpose;
     this.units = units;
     this.finalLength = finalLength;
-    remainingBytes = units.stream().mapToLong(Unit::sourceBytes).sum();
+    totalBytes = units.stream().mapToLong(Unit::sourceBytes).sum();
+    remainingBytes = totalBytes;
     if (units.isEmpty()) {
       result.complete(null);
     }
@@ -120,6 +122,10 @@ final class Transfer {
   /** Returns the source bytes of the units that have not ended. */
   long getRemainingBytes() {
     return remainingBytes;
+  }
+
+  long getFinishedBytes() {
+    return totalBytes - remainingBytes;
   }
 
   boolean hasNextUnit() {

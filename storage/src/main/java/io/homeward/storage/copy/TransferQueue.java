@@ -44,6 +44,7 @@ final class TransferQueue implements CopyQueue {
   private long windowBytes = Math.min(INITIAL_WINDOW_BYTES, maxWindowBytes);
   private long inFlightBytes;
   private long syncedBytes;
+  private volatile long copiedBytes;
   private boolean isStarting = true;
 
   TransferQueue(Scheduler scheduler) {
@@ -57,7 +58,13 @@ final class TransferQueue implements CopyQueue {
             ? (int) transfers.stream().filter(TransferQueue::isMaintenance).count()
             : transfers.size();
     transfers.add(index, transfer);
-    transfer.getResult().whenComplete((_, _) -> transfers.remove(transfer));
+    transfer
+        .getResult()
+        .whenComplete(
+            (_, _) -> {
+              transfers.remove(transfer);
+              updateCopiedBytes();
+            });
     startUnits();
   }
 
@@ -88,6 +95,19 @@ final class TransferQueue implements CopyQueue {
   @Override
   public long getSyncedBytes() {
     return syncedBytes;
+  }
+
+  @Override
+  public long getCopiedBytes() {
+    return copiedBytes;
+  }
+
+  private void updateCopiedBytes() {
+    copiedBytes =
+        transfers.stream()
+            .filter(transfer -> !isMaintenance(transfer))
+            .mapToLong(Transfer::getFinishedBytes)
+            .sum();
   }
 
   private static boolean isMaintenance(Transfer transfer) {
@@ -131,6 +151,7 @@ final class TransferQueue implements CopyQueue {
   private void finishUnit(long unitBytes, long startNanos, boolean isSynced) {
     if (isSynced) {
       syncedBytes += unitBytes;
+      updateCopiedBytes();
       resizeWindow(unitBytes, scheduler.getNanoTime() - startNanos);
     }
     inFlightBytes -= unitBytes;
