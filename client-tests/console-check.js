@@ -144,6 +144,43 @@ async function checkUnreachableHolder(page) {
   }
 }
 
+/** Replaces the figures of the status with those of a drain, and then of a steady load. */
+async function checkDrainTime(page) {
+  const drainTime = page
+    .locator("#regions section", { hasText: /^usw/ })
+    .locator("dt:text-is('Time to drain') + dd");
+  let backlog = { pending_bytes: 2e9, copied_bytes: 1.999e9, oldest_pending_seconds: 600 };
+  let uploadRate = 0;
+  await page.route(/\/api\/status/, async (route) => {
+    const status = await (await route.fetch()).json();
+    const seconds = performance.now() / 1000;
+    Object.assign(status.regions.usw, backlog, { uploaded_bytes: seconds * uploadRate });
+    for (const link of status.links) link.transferred_bytes = seconds * 1e5;
+    await route.fulfill({ json: status });
+  });
+  await page.reload();
+  // Without the copies' progress, it would be hours.
+  await drainTime.getByText(/^\d+ s$/).waitFor();
+  backlog = { pending_bytes: 4e5, copied_bytes: 0, oldest_pending_seconds: 4 };
+  uploadRate = 1e5;
+  await drainTime.getByText("keeping up").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function checkCopyProgress(page) {
+  runDevCommand("link", "usw", "sin", "--bandwidth", "20Mbps");
+  try {
+    await writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) }));
+    await page.waitForResponse(
+      async (response) =>
+        response.url().includes("/api/status") &&
+        (await response.json()).regions?.usw.copied_bytes > 0,
+    );
+  } finally {
+    runDevCommand("link", "usw", "sin", "--bandwidth", "1Gbps");
+  }
+}
+
 async function checkServingNodeDown(page) {
   await page.locator("#nodes .good").first().waitFor();
   runDevCommand("kill", SERVING_NODE);
@@ -175,6 +212,8 @@ try {
   await checkPausedNode(page);
   await checkUnreachableHolder(page);
   await checkServingNodeDown(page);
+  await checkCopyProgress(page);
+  await checkDrainTime(page);
   assert.deepEqual(problems, []);
 } finally {
   await browser.close();

@@ -35,15 +35,20 @@ test("takes the rate from recent samples only", () => {
 
 /** Samples every 2 s a burst of 220 MB in 10 s, which leaves at 2.5 MB/s as two extents. */
 function estimateAfterBurst(seconds, firstSampleSeconds = 0) {
-  const [backlog, sent, uploaded] = [new History(), new History(), new History()];
+  const [sent, uploaded] = [new History(), new History()];
+  let region;
   for (let time = firstSampleSeconds; time <= seconds; time += 2) {
     const uploadedBytes = Math.min(time, 10) * 22e6;
     const sentBytes = Math.max(0, time - 10) * 2.5e6;
-    backlog.add(time, uploadedBytes - Math.floor(sentBytes / 110e6) * 110e6);
+    region = {
+      pending_bytes: uploadedBytes - Math.floor(sentBytes / 110e6) * 110e6,
+      copied_bytes: sentBytes % 110e6,
+      oldest_pending_seconds: time,
+    };
     sent.add(time, sentBytes);
     uploaded.add(time, uploadedBytes);
   }
-  return estimateDrainSeconds(backlog, sent, uploaded);
+  return estimateDrainSeconds(region, sent, uploaded);
 }
 
 test("estimates the drain from the link's rate while no extent has arrived", () => {
@@ -54,17 +59,26 @@ test("estimates the drain from the link's rate while no extent has arrived", () 
   assert.equal(estimateAfterBurst(98), 0);
 });
 
-// Expected to fail: see the README's known issues.
-test("known bug: a reload does not change the drain estimate", () => {
-  assert.throws(() => assert.equal(estimateAfterBurst(46, 40), estimateAfterBurst(46)), {
-    code: "ERR_ASSERTION",
-    actual: 82,
-    expected: 52,
-  });
+test("a reload does not change the drain estimate", () => {
+  assert.equal(estimateAfterBurst(46, 40), 52);
 });
 
-test("gives no drain estimate after a counter was reset", () => {
-  const backlog = createHistory([0, 800], [2, 800]);
+test("tells a steady load from a growing backlog, whichever rate is momentarily higher", () => {
+  const uploaded = createHistory([0, 0], [24, 24e6], [30, 30e6]);
+  for (const lastSentBytes of [28e6, 30e6]) {
+    const sent = createHistory([0, 0], [24, 23e6], [30, lastSentBytes]);
+    const region = { pending_bytes: 4e6, copied_bytes: 0, oldest_pending_seconds: 4 };
+    assert.equal(estimateDrainSeconds(region, sent, uploaded), "steady");
+  }
+  const slowlySent = createHistory([0, 0], [24, 2.4e6], [30, 3e6]);
+  const region = { pending_bytes: 27e6, copied_bytes: 0, oldest_pending_seconds: 27 };
+  assert.equal(estimateDrainSeconds(region, slowlySent, uploaded), Infinity);
+});
+
+test("gives no drain estimate after a counter was reset, or without the copies' progress", () => {
+  const region = { pending_bytes: 800, copied_bytes: 0, oldest_pending_seconds: 60 };
   const idle = createHistory([0, 0], [2, 0]);
-  assert.equal(estimateDrainSeconds(backlog, createHistory([0, 500], [2, 10]), idle), null);
+  assert.equal(estimateDrainSeconds(region, createHistory([0, 500], [2, 10]), idle), null);
+  const sent = createHistory([0, 10], [2, 500]);
+  assert.equal(estimateDrainSeconds({ ...region, copied_bytes: null }, sent, idle), null);
 });

@@ -30,6 +30,7 @@ public record ClusterStatus(
    *
    * @param state ACTIVE or DRAINING
    * @param pendingBytes live bytes here that are not home yet, once each, with open extents
+   * @param copiedBytes the part of those that unfinished copies have already taken home
    * @param storedBytes written extent bytes on the region's disks, with all copies
    * @param uploadedBytes accepted by the gateways since their start
    */
@@ -38,6 +39,7 @@ public record ClusterStatus(
       boolean isHome,
       boolean isReachable,
       @Nullable Long pendingBytes,
+      @Nullable Long copiedBytes,
       @Nullable Long storedBytes,
       @Nullable Long capacityBytes,
       @Nullable Long freeBytes,

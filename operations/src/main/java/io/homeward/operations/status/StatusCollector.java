@@ -3,6 +3,7 @@ package io.homeward.operations.status;
 import com.google.common.base.Ascii;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FailureDomains;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.SettingsPublisher;
 import io.homeward.operations.OperationsContext;
@@ -112,11 +113,23 @@ public final class StatusCollector {
         !snapshot.getShards(name).isEmpty(),
         !survey.getStates(name).isEmpty(),
         backlog.map(Backlog::pendingBytes).orElse(null),
+        sumCopiedBytes(name),
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getStoredBytes),
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getCapacityBytes),
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getFreeBytes),
         backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null),
         sumOverRegion(name, Role.ROLE_GATEWAY, NodeStateResponse::getUploadedBytes));
+  }
+
+  /** The copies of a node that does not answer start again elsewhere, so they count for nothing. */
+  private @Nullable Long sumCopiedBytes(String sourceRegion) {
+    return snapshot.featureVersion() < FeatureVersion.V3
+        ? null
+        : snapshot.getRegionNames().stream()
+            .filter(region -> !region.equals(sourceRegion))
+            .flatMap(region -> survey.getStates(region).stream())
+            .mapToLong(state -> state.getCopiedBytesByRegionOrDefault(sourceRegion, 0))
+            .sum();
   }
 
   /** Returns null unless every node with {@code role} has answered. */

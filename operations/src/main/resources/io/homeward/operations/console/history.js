@@ -1,6 +1,9 @@
 const RETENTION_SECONDS = 300;
 const RATE_WINDOW_SECONDS = 30;
 
+/** A steady load always leaves its last seconds pending, and that backlog never drains. */
+const STEADY_DELAY_SECONDS = 20;
+
 /** Counters of bytes grow smoothly, so three refreshes give their current rate. */
 export const COUNTER_WINDOW_SECONDS = 7;
 
@@ -39,30 +42,30 @@ export function estimateSecondsToZero(history) {
 }
 
 /**
- * Returns the seconds until a region's `backlog` is home, from the counters of the bytes that it
- * has `sent` home and that were `uploaded` to it. The backlog falls only by whole extents, so its
- * own rate says little. Returns Infinity if it is not shrinking, and null if that is unknown.
+ * Returns the seconds until the backlog of `region`, an entry of the status, is home. `sent` counts
+ * the bytes that it has sent home, and `uploaded` those uploaded to it. Returns "steady" if the link
+ * keeps up with the uploads, Infinity if the backlog grows, and null if that is unknown.
  */
-export function estimateDrainSeconds(backlog, sent, uploaded) {
-  const pendingBytes = backlog.samples.at(-1)?.value;
-  if (pendingBytes === 0) {
+export function estimateDrainSeconds(region, sent, uploaded) {
+  if (region.pending_bytes === 0) {
     return 0;
   }
   const [sendRate, uploadRate] = [sent, uploaded].map((counter) =>
     counter.getRate(COUNTER_WINDOW_SECONDS),
   );
   // A node that restarts resets its share of a counter.
-  if (pendingBytes === undefined || [sendRate, uploadRate].some((rate) => (rate ?? -1) < 0)) {
+  if (
+    [region.pending_bytes, region.copied_bytes, sendRate, uploadRate].some((x) => (x ?? -1) < 0)
+  ) {
     return null;
   }
-  if (sendRate <= uploadRate) {
-    return Infinity;
+  const remainingBytes = Math.max(0, region.pending_bytes - region.copied_bytes);
+  if (
+    uploadRate > 0 &&
+    region.oldest_pending_seconds <= STEADY_DELAY_SECONDS &&
+    remainingBytes <= sent.getRate() * STEADY_DELAY_SECONDS
+  ) {
+    return "steady";
   }
-  const lastDrop =
-    backlog.samples.findLast(
-      (sample, index) => sample.value === 0 || sample.value < backlog.samples[index - 1]?.value,
-    ) ?? backlog.samples[0];
-  const sentAtDrop = sent.samples.find((sample) => sample.seconds >= lastDrop.seconds);
-  const copiedBytes = sent.samples.at(-1).value - (sentAtDrop ?? sent.samples.at(-1)).value;
-  return Math.max(0, pendingBytes - Math.max(0, copiedBytes)) / (sendRate - uploadRate);
+  return sendRate <= uploadRate ? Infinity : remainingBytes / (sendRate - uploadRate);
 }

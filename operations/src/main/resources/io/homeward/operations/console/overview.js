@@ -52,12 +52,19 @@ function sumBytesSentHome(name, status) {
   return counts.length === 0 ? null : counts.reduce((sum, count) => sum + count);
 }
 
+function formatDrainTime(seconds) {
+  if (seconds === "steady") {
+    return "keeping up";
+  }
+  return seconds === Infinity ? "not shrinking" : formatDuration(seconds);
+}
+
 function describeRegion(name, status, uploads) {
   const region = status.regions[name];
   const backlog = recordSample(`backlog ${name}`, region.pending_bytes);
   const freeSpace = recordSample(`free ${name}`, region.free_bytes);
   const drainSeconds = estimateDrainSeconds(
-    backlog,
+    region,
     recordSample(`sent ${name}`, sumBytesSentHome(name, status)),
     recordSample(`uploaded ${name}`, region.uploaded_bytes),
   );
@@ -85,7 +92,7 @@ function describeRegion(name, status, uploads) {
         "Oldest pending",
         formatDuration(region.pending_bytes === 0 ? null : region.oldest_pending_seconds),
       ],
-      ["Time to drain", drainSeconds === Infinity ? "not shrinking" : formatDuration(drainSeconds)],
+      ["Time to drain", formatDrainTime(drainSeconds)],
       ["Disks", describeDiskUse(region)],
       [
         "Time until full",
