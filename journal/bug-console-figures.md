@@ -1,4 +1,4 @@
-# The console showed wrong figures (partly open)
+# The console showed wrong figures
 
 Found in a browser by an independent tester, a model that wrote none of the code.
 
@@ -7,13 +7,15 @@ Disks and "Groups led" showed partial sums as totals. Locate did not say that an
 down. The time to drain nearly doubled after a reload, and was noise under a light load.
 
 **Cause.** `status` summed over the nodes that answered, so a returning node's whole counter looked
-like new traffic. The backlog falls only by whole extents, and the page infers the progress of the
+like new traffic. The backlog falls only by whole extents, and the page inferred the progress of the
 running copies from its own samples, which a reload discards.
 
 **Fix.** A region's disk space, uploaded bytes and sent bytes are null in `status` unless every node
-that contributes has answered. `locate` names the unreachable nodes.
+that contributes has answered. `locate` names the unreachable nodes. The workers report how much of their
+running copies is done, as `copied_bytes`, so the page needs no earlier samples of the backlog. A load
+whose bytes arrive home within 20 s shows as "keeping up".
 
-**Open.** The time to drain. It needs the workers to report how much of each running copy is done.
+**Tests.** `checkPausedNode`, `checkUnreachableHolder`, `checkCopyProgress` and `checkDrainTime` in
+`client-tests/console-check.js`, and `console-estimates.test.js`.
 
-**Tests.** `checkPausedNode` and `checkUnreachableHolder` in `client-tests/console-check.js`. The
-reload has an expected failure in `console-estimates.test.js`.
+**Cost.** One field in the status. Below feature version 3 the time to drain is unknown.

@@ -11,9 +11,13 @@ Ctrl-C, or a crash of the answering node, the old key had expired and nobody had
 prints and stores the new key, and then withdraws the old one (`OwnKeyRotation`). With a longer grace
 period, the old key can repeat the command.
 
-**Limits.** A direct call of `/api/keys/rotate` is still one step. An interruption can leave the old
-key or an unused one valid; `key list` shows them.
+A direct call of `/api/keys/rotate` is one step, so it refuses to give the last permanent admin key less
+than a minute. A second tester found that a full map refused the command's first step; admin keys now
+use the margin for rotations.
 
-**Cost.** Up to three more admin calls. The API is unchanged.
+**Limits.** An interruption can leave the old key or an unused one valid; `key list` shows them.
 
-**Test.** `OwnKeyRotationTest`.
+**Cost.** Up to three more admin calls.
+
+**Tests.** `OwnKeyRotationTest`, `AdminIT.refusesToExpireTheOnlyAdminKeyBeforeItsSuccessorIsKnown` and
+`LargeMapTest.fullMapPermitsARotationButNoNewKeyExceptForAdmins`.

@@ -14,17 +14,22 @@ that had rebooted before its turn.
 
 ## Fix
 
-A run for one region refuses marks in another. A run for the whole cluster adds the regions that an
-unfinished run did not cover. A new boot id counts only in the node's turn. "Complete" requires that
-the run saw its last node restart.
+A run for one region refuses marks in another. A run for the whole cluster starts afresh after an
+unfinished one for a region: a second tester showed that keeping its progress skipped nodes. A new boot
+id counts only if this run has executed its command for the previous one. "Complete" requires that the
+run saw its last node restart.
+
+A node that returned empty looked healthy until its inventory had reported the loss, and the next node
+could stop in that time. The run now waits for every node's first inventory.
 
 ## Test
 
-`NodeOperationsIT.anUnfinishedRestartOfOneRegionDoesNotStandInForAnother` covers the scopes. The
-cancellation and the early reboot have no test.
+`NodeOperationsIT.anUnfinishedRestartOfOneRegionDoesNotStandInForAnother` and
+`runsTheCommandOnANodeThatRebootsInItsTurnOrWasRestartedForAnotherScope`, `RollingRestartTest`, and
+`LossReportTest.aStartedNodeHasUncheckedShardsUntilItsInventoryEnds`. The cancellation has no test.
 
 ## Cost
 
-One field in the map, from feature version 3 on. Below that version, a run without `--region` only
+Each node takes longer by its inventory, and a resumed run may restart one node again. One field in the map, from feature version 3 on. Below that version, a run without `--region` only
 resumes an unfinished one, and its last message says so. Adding the other regions there broke the
 resume of an upgrade, as `RollingUpgradeIT` showed.
