@@ -16,6 +16,7 @@ import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
@@ -25,6 +26,7 @@ import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ObjectInfo;
@@ -49,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -96,7 +99,17 @@ final class GatewayFixture {
       Relay.register(endpoint, endpoint, storage.getReader(), catalogClient);
       if (node.getId() == GATEWAY_NODE_ID) {
         var context =
-            new GatewayContext(node.getId(), "usw", 0, 1, endpoint, view, health, random, meters);
+            new GatewayContext(
+                node.getId(),
+                "usw",
+                0,
+                1,
+                endpoint,
+                view,
+                health,
+                random,
+                meters,
+                new SharedLinkState());
         created =
             new Gateway(
                 new SharedWriteLoad(),
@@ -130,6 +143,16 @@ final class GatewayFixture {
         new RequestDeadline(processes.get(GATEWAY_NODE_ID), isClientConnected));
   }
 
+  /** Adds a second access key to the map, and returns its access. */
+  BucketAccess createOtherAccess(BooleanSupplier isClientConnected) {
+    AccessKey key = TestMaps.ADMIN_KEY.toBuilder().setId("other").build();
+    if (view.getSnapshot().findAccessKey(key.getId()).isEmpty()) {
+      view.update(map -> map.addAccessKeys(key));
+    }
+    BucketAccess access = getAccess(isClientConnected);
+    return new BucketAccess(access.bucket(), key, access.deadline());
+  }
+
   byte[] createContent(int length) {
     byte[] content = new byte[length];
     random.nextBytes(content);
@@ -137,8 +160,13 @@ final class GatewayFixture {
   }
 
   CompletableFuture<UploadSink<ObjectInfo>> beginUpload(String key, long size) {
+    return beginUpload(getAccess(), key, size);
+  }
+
+  CompletableFuture<UploadSink<ObjectInfo>> beginUpload(
+      BucketAccess access, String key, long size) {
     return gateway.beginObject(
-        getAccess(),
+        access,
         key,
         size,
         ObjectMetadata.getDefaultInstance(),
@@ -163,7 +191,11 @@ final class GatewayFixture {
   }
 
   CompletableFuture<ObjectInfo> startPut(String key, byte[] content) {
-    return beginUpload(key, content.length)
+    return startPut(getAccess(), key, content);
+  }
+
+  CompletableFuture<ObjectInfo> startPut(BucketAccess access, String key, byte[] content) {
+    return beginUpload(access, key, content.length)
         .thenCompose(
             sink -> writeContent(sink, content).thenCompose(_ -> commitContent(sink, content)));
   }
@@ -199,6 +231,16 @@ final class GatewayFixture {
     Throwable failure = catchThrowable(() -> scheduler.await(operation));
     assertThat(failure).as("the operation's failure").isNotNull();
     return ((ObjectStoreException) Futures.unwrap(failure)).getReason();
+  }
+
+  static long countSuccesses(List<CompletableFuture<?>> requests) {
+    return requests.stream().filter(request -> request.state() == Future.State.SUCCESS).count();
+  }
+
+  static boolean isSlowDown(CompletableFuture<?> request) {
+    return request.isCompletedExceptionally()
+        && Futures.unwrap(request.exceptionNow()) instanceof ObjectStoreException failure
+        && failure.getReason() == ObjectStoreException.Reason.SLOW_DOWN;
   }
 
   ExtentLocation locateFirstExtent(String key) {

@@ -8,6 +8,7 @@ import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.index.client.ShardedIndexClient;
@@ -35,6 +36,7 @@ import java.util.function.Supplier;
 /** Starts the storage, index and gateway roles of one node. */
 final class NodeRoles {
   private final SharedWriteLoad sharedWriteLoad = new SharedWriteLoad();
+  private final SharedLinkState linkState = new SharedLinkState();
   private final NodeConfig config;
   private final NodeServices services;
   private final ShutdownSequence shutdown;
@@ -168,7 +170,8 @@ final class NodeRoles {
             view,
             health,
             loop.random(),
-            services.meters()),
+            services.meters(),
+            linkState),
         buckets,
         new ShardedIndexClient(loop.router(), services.meters()),
         loop.catalog(),

@@ -36,7 +36,7 @@ import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
-import io.homeward.storage.read.ReadAheadBudget;
+import io.homeward.storage.read.SharedReadState;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -65,7 +65,7 @@ public final class NodeRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final SecureRandom SEEDS = new SecureRandom();
 
-  private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
+  private final SharedReadState sharedReadState = new SharedReadState();
   private final NodeConfig config;
   private final Consumer<Throwable> onFatalError;
   private final WallClock wallClock;
@@ -314,7 +314,7 @@ public final class NodeRuntime implements AutoCloseable {
               random,
               router,
               new ExtentCatalogClient(router, cluster.getView(), random),
-              new ClusterExtentReader(client, topology, readAheadBudget)));
+              new ClusterExtentReader(client, topology, sharedReadState)));
     }
     return loops;
   }

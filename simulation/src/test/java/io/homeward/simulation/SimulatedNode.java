@@ -16,6 +16,7 @@ import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.index.client.IndexRouter;
@@ -207,7 +208,8 @@ final class SimulatedNode {
                 view,
                 member.getHealth(),
                 cluster.random,
-                METERS),
+                METERS,
+                new SharedLinkState()),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,

@@ -47,6 +47,11 @@ public final class ClusterStorageTopology implements StorageTopology {
   }
 
   @Override
+  public boolean supportsReadFlows() {
+    return view.getSnapshot().featureVersion() >= FeatureVersion.V3;
+  }
+
+  @Override
   public List<Integer> listCacheNodes() {
     ClusterSnapshot snapshot = view.getSnapshot();
     return snapshot.getActiveNodes(findRegion(snapshot, localNodeId), Role.ROLE_STORAGE).stream()

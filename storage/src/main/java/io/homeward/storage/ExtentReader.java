@@ -1,5 +1,6 @@
 package io.homeward.storage;
 
+import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import java.util.Collection;
@@ -24,5 +25,22 @@ public interface ExtentReader {
   ExtentStream openStream(
       List<Fragment> fragments,
       Collection<ExtentLocation> knownLocations,
-      LocationResolver resolver);
+      LocationResolver resolver,
+      FlowId flowId);
+
+  /** Opens a stream that belongs to no access key. */
+  default ExtentStream openStream(
+      List<Fragment> fragments,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver) {
+    return openStream(fragments, knownLocations, resolver, FlowId.INTERNAL);
+  }
+
+  /**
+   * Returns whether the first bytes of {@code fragment} would have to cross a link on which {@code
+   * flowId} is backlogged. The flow has {@code downloadCount} other downloads at this node. Never
+   * fails.
+   */
+  CompletableFuture<Boolean> isLinkBacklogged(
+      Fragment fragment, ExtentLocation extent, FlowId flowId, int downloadCount);
 }

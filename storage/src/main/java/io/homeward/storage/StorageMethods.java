@@ -3,6 +3,10 @@ package io.homeward.storage;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.CacheReadRequest;
+import io.homeward.protocol.storage.CancelReadsRequest;
+import io.homeward.protocol.storage.CancelReadsResponse;
+import io.homeward.protocol.storage.CheckBacklogRequest;
+import io.homeward.protocol.storage.CheckBacklogResponse;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.DeleteReplicasResponse;
 import io.homeward.protocol.storage.InspectReplicasRequest;
@@ -68,6 +72,24 @@ public final class StorageMethods {
           Callers.MEMBERS,
           ReconstructRequest.parser(),
           ReadResponse.parser());
+
+  /** Since feature version 3. */
+  public static final RpcMethod<CheckBacklogRequest, CheckBacklogResponse> CHECK_BACKLOG =
+      new RpcMethod<>(
+          330,
+          "storage.check_backlog",
+          Callers.MEMBERS,
+          CheckBacklogRequest.parser(),
+          CheckBacklogResponse.parser());
+
+  /** Since feature version 3. */
+  public static final RpcMethod<CancelReadsRequest, CancelReadsResponse> CANCEL_READS =
+      new RpcMethod<>(
+          331,
+          "storage.cancel_reads",
+          Callers.MEMBERS,
+          CancelReadsRequest.parser(),
+          CancelReadsResponse.parser());
 
   private StorageMethods() {}
 }

@@ -20,6 +20,11 @@ public interface StorageTopology {
     return true;
   }
 
+  /** Returns whether every cache node tells streams apart, and reports the backlog of its links. */
+  default boolean supportsReadFlows() {
+    return true;
+  }
+
   /** Returns the storage nodes of this node's region, which share its read cache. */
   List<Integer> listCacheNodes();
 

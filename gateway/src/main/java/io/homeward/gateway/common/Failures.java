@@ -8,6 +8,7 @@ import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.rpc.RpcException;
+import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.StorageException;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +35,12 @@ public final class Failures {
     return new ObjectStoreException(
         Reason.SLOW_DOWN,
         "The index disks in the bucket's home region %s are full.".formatted(homeRegion));
+  }
+
+  public static ObjectStoreException createLinkOverloaded() {
+    return new ObjectStoreException(
+        Reason.SLOW_DOWN,
+        "The link to another region is overloaded, and this access key is above its share.");
   }
 
   public static ObjectStoreException createObjectChanged() {
@@ -66,6 +73,7 @@ public final class Failures {
           new ObjectStoreException(getReason(e.getStatus()), String.valueOf(e.getMessage()));
       case ClusterException e ->
           new ObjectStoreException(getReason(e.getReason()), String.valueOf(e.getMessage()));
+      case LinkOverloadException _ -> createLinkOverloaded();
       case StorageException _ ->
           new ObjectStoreException(
               Reason.UNAVAILABLE, "No good copy of the object's bytes is reachable.", cause);

@@ -22,7 +22,8 @@ public record GatewayContext(
     ClusterView clusterView,
     ClusterHealth health,
     RandomGenerator random,
-    MeterRegistry meters) {
+    MeterRegistry meters,
+    SharedLinkState linkState) {
   public Scheduler getScheduler() {
     return rpc.getScheduler();
   }

@@ -63,6 +63,7 @@ public final class ReadService {
   private final IndexClient index;
   private final IndexAccess indexAccess;
   private final SourceReader sources;
+  private final DownloadAdmission admission;
   private final Cache<CacheKey, FirstBytes> cache;
   private final FragmentListBudget downloadBudget = new FragmentListBudget(MAX_FRAGMENT_LIST_BYTES);
 
@@ -82,6 +83,7 @@ public final class ReadService {
     this.index = index;
     this.indexAccess = indexAccess;
     this.sources = sources;
+    admission = new DownloadAdmission(context, sources.reader());
     cache =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -98,13 +100,16 @@ public final class ReadService {
         bucket -> {
           var cacheKey = new CacheKey(bucket.bucketId(), key, selection);
           boolean isDistant = !bucket.homeRegion().equals(context.region());
+          boolean allowsInlineBytes = admission.allowsInlineBytes(bucket.homeRegion());
           boolean isInlined = intent == ReadIntent.PREFETCH && isDistant;
           // A small source of a copy is read here, and a large one where it is.
-          boolean isWholeInlined = intent == ReadIntent.LOCATE && isDistant;
+          boolean isWholeInlined = intent == ReadIntent.LOCATE && isDistant && allowsInlineBytes;
           FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
           // The readers of a new, popular object would otherwise all fetch the same bytes.
-          boolean isFetcher = isInlined && cached == null && fetchedKeys.add(cacheKey);
-          int firstByteCount = isFetcher || cached != null ? MAX_INLINE_BYTES : 0;
+          boolean isFetcher =
+              isInlined && allowsInlineBytes && cached == null && fetchedKeys.add(cacheKey);
+          int firstByteCount =
+              isFetcher || (cached != null && allowsInlineBytes) ? MAX_INLINE_BYTES : 0;
           LookupRequest request =
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
@@ -113,10 +118,14 @@ public final class ReadService {
                   .setReaderRegion(context.region())
                   .setCachedVersion(cached == null ? 0 : cached.version())
                   .build();
+          long startNanos = context.getNanoTime();
           return index
               .lookUpObject(bucket, request)
               .whenComplete(
-                  (_, _) -> {
+                  (response, failure) -> {
+                    if (failure == null && response.payload().isReadable()) {
+                      admission.recordLatency(bucket.homeRegion(), startNanos);
+                    }
                     if (isFetcher) {
                       fetchedKeys.remove(cacheKey);
                     }
@@ -125,6 +134,7 @@ public final class ReadService {
                   response ->
                       createReader(
                           intent == ReadIntent.LOCATE ? copyBudget : downloadBudget,
+                          access,
                           bucket,
                           cacheKey,
                           isInlined && cached == null ? cache.getIfPresent(cacheKey) : cached,
@@ -150,6 +160,7 @@ public final class ReadService {
 
   private ObjectReader createReader(
       FragmentListBudget budget,
+      BucketAccess access,
       BucketRef bucket,
       CacheKey cacheKey,
       @Nullable FirstBytes cached,
@@ -172,11 +183,13 @@ public final class ReadService {
     } else if (cached != null && cached.belongsTo(lookup)) {
       firstBytes = Unpooled.wrappedBuffer(cached.bytes());
     }
+    Optional<Span> selectedSpan = resolveSpan(cacheKey.selection(), lookup);
     return new VersionReader(
         sources,
+        admission.createDownload(access, selectedSpan.map(Span::length).orElse(0L)),
         budget,
         lookup,
-        resolveSpan(cacheKey.selection(), lookup),
+        selectedSpan,
         firstBytes,
         lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
         span -> lookUpSpan(bucket, cacheKey.key(), version, span));

@@ -1,5 +1,6 @@
 package io.homeward.gateway.read;
 
+import io.homeward.common.load.FlowId;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
@@ -14,14 +15,15 @@ import java.util.function.Consumer;
 
 /** Reads fragments, and asks the index for the location of an extent that has moved. */
 public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
-  public ExtentStream openStream(List<Fragment> fragments, List<ExtentLocation> knownLocations) {
-    return reader.openStream(fragments, knownLocations, this::resolveLocation);
+  public ExtentStream openStream(
+      List<Fragment> fragments, List<ExtentLocation> knownLocations, FlowId flowId) {
+    return reader.openStream(fragments, knownLocations, this::resolveLocation, flowId);
   }
 
   /** Passes all bytes of {@code fragments} to {@code consumer}, which does not own them. */
   public CompletableFuture<Void> consumeBytes(
       List<Fragment> fragments, List<ExtentLocation> knownLocations, Consumer<ByteBuf> consumer) {
-    ExtentStream stream = openStream(fragments, knownLocations);
+    ExtentStream stream = openStream(fragments, knownLocations, FlowId.INTERNAL);
     return AsyncLoops.repeatWhile(
             stream::hasNext,
             () ->

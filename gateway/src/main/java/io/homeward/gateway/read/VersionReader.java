@@ -2,11 +2,14 @@ package io.homeward.gateway.read;
 
 import com.google.common.math.LongMath;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.read.DownloadAdmission.Download;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,6 +24,7 @@ public final class VersionReader implements ObjectReader {
   private static final long RESUMED_STREAM_BYTES = 128 << 10;
 
   private final SourceReader sources;
+  private final Download download;
   private final FragmentListBudget budget;
   private final ObjectInfo info;
   private final Optional<PartInfo> part;
@@ -45,11 +49,13 @@ public final class VersionReader implements ObjectReader {
   /** Bounds the read-ahead of a reader that was suspended, and is likely to be suspended again. */
   private long maxStreamBytes = Long.MAX_VALUE;
 
+  private boolean hasStarted;
   private boolean isClosed;
 
   /** Takes ownership of {@code firstBytes}. */
   VersionReader(
       SourceReader sources,
+      Download download,
       FragmentListBudget budget,
       LookupResult lookup,
       Optional<Span> span,
@@ -57,6 +63,7 @@ public final class VersionReader implements ObjectReader {
       Consumer<ByteBuf> onFirstBytes,
       Function<Span, CompletableFuture<LookupResult>> lookUpSpan) {
     this.sources = sources;
+    this.download = download;
     this.budget = budget;
     info = lookup.getInfo();
     part = lookup.getPartsList().stream().findFirst();
@@ -89,13 +96,15 @@ public final class VersionReader implements ObjectReader {
 
   @Override
   public CompletableFuture<ByteBuf> read() {
-    return readNextBytes()
+    long startNanos = download.getNanoTime();
+    return (hasStarted || isClosed ? readNextBytes() : startReading())
         .thenApply(
             bytes -> {
               if (position == 0) {
                 onFirstBytes.accept(bytes);
               }
               position += bytes.readableBytes();
+              download.recordRead(startNanos, position == span.orElseThrow().length());
               return bytes;
             });
   }
@@ -110,10 +119,30 @@ public final class VersionReader implements ObjectReader {
   @Override
   public void close() {
     isClosed = true;
+    download.close();
     releaseReservation();
     firstBytes.release();
     firstBytes = Unpooled.EMPTY_BUFFER;
     closeStream();
+  }
+
+  /** Only the first read precedes the response's status, so only it can be refused. */
+  private CompletableFuture<ByteBuf> startReading() {
+    hasStarted = true;
+    long skippedBytes = firstBytes.readableBytes();
+    for (Fragment fragment : page.getFragmentsList()) {
+      if (skippedBytes < fragment.getLength()) {
+        CompletableFuture<ByteBuf> read =
+            download
+                .requestAdmission(fragment, skippedBytes, page.getLocationsList())
+                .thenCompose(_ -> readNextBytes());
+        download.watchClient(read, this::close);
+        return read.exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(isClosed ? createCancellation() : failure));
+      }
+      skippedBytes -= fragment.getLength();
+    }
+    return readNextBytes();
   }
 
   private CompletableFuture<ByteBuf> readNextBytes() {
@@ -143,14 +172,20 @@ public final class VersionReader implements ObjectReader {
 
   private CompletableFuture<ByteBuf> readPage() {
     if (isClosed) {
-      return CompletableFuture.failedFuture(Failures.createUnavailable("The read was cancelled."));
+      return CompletableFuture.failedFuture(createCancellation());
     }
     closeStream();
     var cursor = new FragmentCursor(page.getFragmentsList());
     cursor.takeBytes(position - pagePosition);
-    stream = sources.openStream(cursor.takeBytes(maxStreamBytes), page.getLocationsList());
+    stream =
+        sources.openStream(
+            cursor.takeBytes(maxStreamBytes), page.getLocationsList(), download.getFlowId());
     maxStreamBytes = LongMath.saturatedMultiply(maxStreamBytes, 4);
     return Failures.translate(stream.readNext());
+  }
+
+  private static ObjectStoreException createCancellation() {
+    return Failures.createUnavailable("The read was cancelled.");
   }
 
   private void replacePage(LookupResult nextPage) {

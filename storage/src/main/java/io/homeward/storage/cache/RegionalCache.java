@@ -4,18 +4,32 @@ import static io.homeward.storage.Placements.getEndOffset;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.common.Futures;
+import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.CacheReadRequest;
+import io.homeward.protocol.storage.CancelReadsRequest;
+import io.homeward.protocol.storage.CancelReadsResponse;
+import io.homeward.protocol.storage.CheckBacklogRequest;
+import io.homeward.protocol.storage.CheckBacklogResponse;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.ReadFlow;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.rpc.Envelope;
 import io.homeward.storage.ByteRanges;
+import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.MemoryLimits;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
+import io.homeward.storage.cache.ReadWaiters.StreamKey;
 import io.homeward.storage.disk.Buffers;
+import io.homeward.storage.read.ClusterExtentReader;
 import io.homeward.storage.read.PlacementReader;
 import io.homeward.storage.read.ReadPriority;
+import io.homeward.storage.read.RemoteReadQueue;
+import io.homeward.storage.read.RemoteReadQueue.QueuedRead;
+import io.homeward.storage.read.RouteMonitor;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +55,21 @@ import org.jspecify.annotations.Nullable;
 public final class RegionalCache {
   private static final int SHARE_DIVISOR = 4;
 
-  private record ExtentKey(long extentId, long nonce) {}
+  private record ExtentKey(long extentId, long nonce) {
+    static ExtentKey create(ExtentLocation extent) {
+      return new ExtentKey(extent.getExtentId(), extent.getNonce());
+    }
+  }
 
   /** A range of one extent. Its bytes are on their way, then in memory, then in a file. */
   private static final class Entry {
     final ExtentKey extentKey;
     final ByteRange range;
     final CompletableFuture<Void> loaded = new CompletableFuture<>();
+
+    /** The read that loads the entry for a client, until it ends. */
+    @Nullable QueuedRead read;
+
     @Nullable ByteBuf data;
     CacheFiles.@Nullable Address address;
 
@@ -57,6 +80,9 @@ public final class RegionalCache {
   }
 
   private final PlacementReader reader;
+  private final RemoteReadQueue remoteReads;
+  private final RouteMonitor routes;
+  private final ReadWaiters waiters = new ReadWaiters();
   private final CacheFiles files;
   private final Counter hitBytesCounter;
   private final Counter missBytesCounter;
@@ -68,8 +94,10 @@ public final class RegionalCache {
   private long recentForegroundBytes;
   private long recentBackgroundBytes;
 
-  public RegionalCache(PlacementReader reader, CacheFiles files, MeterRegistry meters) {
-    this.reader = reader;
+  public RegionalCache(ClusterExtentReader reader, CacheFiles files, MeterRegistry meters) {
+    this.reader = reader.getPlacementReader();
+    remoteReads = reader.getRemoteReadQueue();
+    routes = reader.createRouteMonitor();
     this.files = files;
     hitBytesCounter =
         Counter.builder("homeward.storage.cache.bytes")
@@ -89,10 +117,25 @@ public final class RegionalCache {
     files.deleteExpiredFiles();
   }
 
-  public CompletableFuture<Envelope<ReadResponse>> handleRead(CacheReadRequest request) {
+  /** Cached bytes need no link, so their readers are never refused. */
+  public CheckBacklogResponse handleBacklogCheck(CheckBacklogRequest request) {
+    ExtentLocation extent = request.getLocation();
+    boolean isBacklogged =
+        remoteReads.isBacklogged(
+                extent.getRegion(), decodeFlow(request.getFlow()), request.getDownloadCount())
+            && !findGaps(ExtentKey.create(extent), List.of(request.getRange())).isEmpty();
+    return CheckBacklogResponse.newBuilder().setIsBacklogged(isBacklogged).build();
+  }
+
+  public CancelReadsResponse handleCancellation(int sourceNodeId, CancelReadsRequest request) {
+    waiters.cancelStream(new StreamKey(sourceNodeId, request.getStreamId()));
+    return CancelReadsResponse.getDefaultInstance();
+  }
+
+  public CompletableFuture<Envelope<ReadResponse>> handleRead(
+      int sourceNodeId, CacheReadRequest request) {
     ByteRanges.checkReadable(request.getRangesList());
-    var extentKey =
-        new ExtentKey(request.getLocation().getExtentId(), request.getLocation().getNonce());
+    ExtentKey extentKey = ExtentKey.create(request.getLocation());
     long byteCount = Placements.sumLengths(request.getRangesList());
     List<ByteRange> gaps = findGaps(extentKey, request.getRangesList());
     long missingBytes = Placements.sumLengths(gaps);
@@ -105,28 +148,49 @@ public final class RegionalCache {
     } else if (!request.getLocation().getPlacement().hasPacking()) {
       recentForegroundBytes += byteCount;
     }
-    if (pendingBytes + byteCount > maxPendingBytes) {
+    if (pendingBytes + byteCount > maxPendingBytes
+        || (!gaps.isEmpty() && routes.isUnreachable(request.getLocation()))) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
     }
-    pendingBytes += byteCount;
+    // The missing bytes count from the start of their read, since a queued read holds no memory.
+    pendingBytes += byteCount - missingBytes;
     hitBytesCounter.increment((double) (byteCount - missingBytes));
     missBytesCounter.increment((double) missingBytes);
     List<Entry> newEntries = gaps.stream().map(gap -> addEntry(extentKey, gap)).toList();
     List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
     for (ByteRange range : request.getRangesList()) {
-      findEntries(extentKey, range).forEach(entry -> parts.add(readEntry(entry, range)));
+      for (Entry entry : findEntries(extentKey, range)) {
+        entries.add(entry);
+        parts.add(readEntry(entry, range));
+      }
     }
     if (!gaps.isEmpty()) {
       loadEntries(request, gaps, newEntries);
     }
-    return Buffers.collectAll(parts)
-        .handle(
-            (buffers, failure) -> {
-              pendingBytes -= byteCount;
-              return failure == null
-                  ? ReadResponses.createSuccess(Buffers.concatenate(buffers))
-                  : ReadResponses.describeFailure(failure);
-            });
+    CompletableFuture<Envelope<ReadResponse>> response =
+        Buffers.collectAll(parts)
+            .handle(
+                (buffers, failure) -> {
+                  pendingBytes -= byteCount - missingBytes;
+                  return failure == null
+                      ? ReadResponses.createSuccess(Buffers.concatenate(buffers))
+                      : describeFailure(request, failure);
+                });
+    List<QueuedRead> reads =
+        entries.stream().map(entry -> entry.read).filter(Objects::nonNull).distinct().toList();
+    return waiters.addWaiter(new StreamKey(sourceNodeId, request.getStreamId()), reads, response);
+  }
+
+  private static Envelope<ReadResponse> describeFailure(
+      CacheReadRequest request, Throwable failure) {
+    return request.getStreamId() != 0 && Futures.unwrap(failure) instanceof LinkOverloadException
+        ? ReadResponses.createFailure(ReadStatus.READ_STATUS_OVERLOADED)
+        : ReadResponses.describeFailure(failure);
+  }
+
+  private static FlowId decodeFlow(ReadFlow flow) {
+    return new FlowId(flow.getKeyHash(), flow.getIsSmall());
   }
 
   /** Returns the entries that overlap {@code range}, in order. */
@@ -172,12 +236,29 @@ public final class RegionalCache {
   }
 
   private void loadEntries(CacheReadRequest request, List<ByteRange> gaps, List<Entry> entries) {
-    ReadPriority priority =
-        request.getBackground() ? ReadPriority.BACKGROUND : ReadPriority.FOREGROUND;
-    completedFuture(gaps)
-        .thenCompose(ranges -> reader.readLogical(request.getLocation(), ranges, priority))
+    ExtentLocation extent = request.getLocation();
+    CompletableFuture<Void> started;
+    CompletableFuture<ByteBuf> loaded;
+    if (request.getBackground()) {
+      started = completedFuture(null);
+      loaded = started.thenCompose(_ -> reader.readLogical(extent, gaps, ReadPriority.BACKGROUND));
+    } else {
+      QueuedRead read = remoteReads.addRead(extent, gaps, decodeFlow(request.getFlow()));
+      entries.forEach(entry -> entry.read = read);
+      started = read.whenStarted();
+      loaded = read.getData();
+    }
+    long byteCount = Placements.sumLengths(gaps);
+    started.thenRun(
+        () -> {
+          pendingBytes += byteCount;
+          loaded.whenComplete((_, _) -> pendingBytes -= byteCount);
+        });
+    routes
+        .failWhenUnreachable(extent, loaded)
         .whenComplete(
             (data, failure) -> {
+              entries.forEach(entry -> entry.read = null);
               if (failure != null) {
                 entries.forEach(this::removeEntry);
                 entries.forEach(entry -> entry.loaded.completeExceptionally(failure));

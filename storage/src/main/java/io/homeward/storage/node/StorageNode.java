@@ -85,7 +85,7 @@ public final class StorageNode implements AutoCloseable {
             store.getSpace().getCacheBytes(),
             settings.cacheRetention(),
             () -> hasCacheSpace);
-    cache = new RegionalCache(reader.getPlacementReader(), cacheFiles, meters);
+    cache = new RegionalCache(reader, cacheFiles, meters);
     diskUsage = store.getDiskUsage();
     hasCacheSpace = store.getSpace().hasCacheSpace();
     cacheConnections = reader.warmRemoteConnections();
@@ -202,10 +202,18 @@ public final class StorageNode implements AutoCloseable {
     server.registerWithPayload(
         StorageMethods.READ_CACHED,
         copyScheduler,
-        (_, request) -> {
+        (nodeId, request) -> {
           request.payload().release();
-          return cache.handleRead(request.message());
+          return cache.handleRead(nodeId, request.message());
         });
+    server.register(
+        StorageMethods.CHECK_BACKLOG,
+        copyScheduler,
+        (_, request) -> completedFuture(cache.handleBacklogCheck(request)));
+    server.register(
+        StorageMethods.CANCEL_READS,
+        copyScheduler,
+        (nodeId, request) -> completedFuture(cache.handleCancellation(nodeId, request)));
     server.registerWithPayload(
         StorageMethods.RECONSTRUCT,
         copyScheduler,

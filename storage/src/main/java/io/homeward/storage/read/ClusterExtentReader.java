@@ -2,15 +2,20 @@ package io.homeward.storage.read;
 
 import com.google.common.hash.Hashing;
 import io.homeward.common.Futures;
+import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.CacheReadRequest;
+import io.homeward.protocol.storage.CheckBacklogRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.ExtentReader.LocationResolver;
 import io.homeward.storage.ExtentStream;
+import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
@@ -20,44 +25,80 @@ import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.read.HedgePolicy.CallKind;
 import io.homeward.storage.read.HedgedRead.Source;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads this region's bytes from their replicas, and other regions' through its cache nodes. */
 public final class ClusterExtentReader implements ExtentReader {
   /** One node of each region caches each segment of an extent. */
   private static final int CACHE_SEGMENT_BYTES = 4 << 20;
 
+  /** A cache node that takes longer counts as not backlogged, and the read finds out the rest. */
+  private static final CallOptions BACKLOG_CHECK_OPTIONS =
+      new CallOptions(TrafficClass.READ, Duration.ofMillis(300));
+
   private final RpcClient rpc;
   private final StorageTopology topology;
   private final SourceHealth health;
   private final PlacementReader placementReader;
-  private final ReadAheadBudget readAheadBudget;
+  private final SharedReadState sharedState;
+  private final RemoteReadQueue remoteReads;
 
   /** The reader belongs to the scheduler of {@code rpc}. */
   public ClusterExtentReader(RpcClient rpc, StorageTopology topology) {
-    this(rpc, topology, new ReadAheadBudget());
+    this(rpc, topology, new SharedReadState());
   }
 
-  /** Creates one of several readers that share {@code readAheadBudget}. */
-  public ClusterExtentReader(
-      RpcClient rpc, StorageTopology topology, ReadAheadBudget readAheadBudget) {
-    this.readAheadBudget = readAheadBudget;
+  /** Creates one of several readers that share {@code sharedState}. */
+  public ClusterExtentReader(RpcClient rpc, StorageTopology topology, SharedReadState sharedState) {
+    this.sharedState = sharedState;
     this.rpc = rpc;
     this.topology = topology;
     health = new SourceHealth(rpc, topology);
     placementReader = new PlacementReader(rpc, topology, health);
+    remoteReads = new RemoteReadQueue(placementReader, sharedState.linkQueues, rpc.getScheduler());
   }
 
   @Override
   public ExtentStream openStream(
       List<Fragment> fragments,
       Collection<ExtentLocation> knownLocations,
-      LocationResolver resolver) {
-    var reads = new RelocatingReads(this, health.getScheduler(), knownLocations, resolver);
-    return new FragmentStream(fragments, reads, health.getScheduler(), readAheadBudget);
+      LocationResolver resolver,
+      FlowId flowId) {
+    var requests = new StreamRequests(sharedState.createStreamId(), flowId, rpc);
+    var reads =
+        new RelocatingReads(this, requests, health.getScheduler(), knownLocations, resolver);
+    return new FragmentStream(fragments, reads, health.getScheduler(), sharedState.readAheadBudget);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isLinkBacklogged(
+      Fragment fragment, ExtentLocation extent, FlowId flowId, int downloadCount) {
+    long offset = fragment.getOffset();
+    ExtentLocation source = selectLocation(extent, offset + 1);
+    if (placementReader.isLocal(source)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    int cacheNodeId = selectCacheNode(source.getExtentId(), offset / CACHE_SEGMENT_BYTES);
+    if (cacheNodeId == 0 || !topology.supportsReadFlows()) {
+      return CompletableFuture.completedFuture(
+          remoteReads.isBacklogged(source.getRegion(), flowId, downloadCount));
+    }
+    long length =
+        Math.min(fragment.getLength(), CACHE_SEGMENT_BYTES - offset % CACHE_SEGMENT_BYTES);
+    CheckBacklogRequest request =
+        CheckBacklogRequest.newBuilder()
+            .setLocation(source.toBuilder().clearPlacement().clearHomePrefix())
+            .setRange(Placements.createRange(offset, length))
+            .setFlow(StreamRequests.encodeFlow(flowId))
+            .setDownloadCount(downloadCount)
+            .build();
+    return rpc.call(cacheNodeId, StorageMethods.CHECK_BACKLOG, request, BACKLOG_CHECK_OPTIONS)
+        .handle((response, failure) -> failure == null && response.getIsBacklogged());
   }
 
   /** Keeps a gateway's or an index node's reader connected to this region's storage nodes. */
@@ -80,29 +121,50 @@ public final class ClusterExtentReader implements ExtentReader {
     return placementReader;
   }
 
+  public RouteMonitor createRouteMonitor() {
+    return new RouteMonitor(health);
+  }
+
+  public RemoteReadQueue getRemoteReadQueue() {
+    return remoteReads;
+  }
+
   /** Returns the bytes of ascending logical {@code ranges}, back to back. */
   public CompletableFuture<ByteBuf> readRanges(
       ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
+    return readRanges(extent, ranges, priority, /* requests= */ null);
+  }
+
+  /** {@code requests} is null for a read that belongs to no stream. */
+  CompletableFuture<ByteBuf> readRanges(
+      ExtentLocation extent,
+      List<ByteRange> ranges,
+      ReadPriority priority,
+      @Nullable StreamRequests requests) {
     long endOffset = Placements.getEndOffset(ranges.getLast());
     long prefixLength = Placements.getHomePrefixLength(extent);
     if (ranges.getFirst().getOffset() >= prefixLength) {
-      return readLocation(extent, ranges, priority);
+      return readLocation(extent, ranges, priority, requests);
     }
     if (endOffset > prefixLength) {
       return Buffers.collectAll(
               List.of(
-                  readRanges(extent, ByteRanges.clip(ranges, 0, prefixLength), priority),
-                  readLocation(extent, ByteRanges.clip(ranges, prefixLength, endOffset), priority)))
+                  readRanges(extent, ByteRanges.clip(ranges, 0, prefixLength), priority, requests),
+                  readLocation(
+                      extent,
+                      ByteRanges.clip(ranges, prefixLength, endOffset),
+                      priority,
+                      requests)))
           .thenApply(Buffers::concatenate);
     }
     ExtentLocation first = selectLocation(extent, endOffset);
     ExtentLocation second = first.hasHomePrefix() ? extent.getHomePrefix() : extent;
-    return readLocation(first, ranges, priority)
+    return readLocation(first, ranges, priority, requests)
         .exceptionallyCompose(
             failure ->
-                isCutOff(second)
+                isCutOff(second) || Futures.unwrap(failure) instanceof LinkOverloadException
                     ? CompletableFuture.failedFuture(failure)
-                    : readLocation(second, ranges, priority));
+                    : readLocation(second, ranges, priority, requests));
   }
 
   /**
@@ -116,9 +178,15 @@ public final class ClusterExtentReader implements ExtentReader {
   }
 
   private CompletableFuture<ByteBuf> readLocation(
-      ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
+      ExtentLocation extent,
+      List<ByteRange> ranges,
+      ReadPriority priority,
+      @Nullable StreamRequests requests) {
     if (placementReader.isLocal(extent)) {
       return placementReader.readLogical(extent, ranges, priority);
+    }
+    if (requests != null && requests.isCancelled()) {
+      return StreamRequests.createCancelledRead();
     }
     List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
     List<ByteRange> remaining = ranges;
@@ -129,8 +197,8 @@ public final class ClusterExtentReader implements ExtentReader {
       List<ByteRange> segmentRanges = ByteRanges.clip(remaining, 0, endOffset);
       parts.add(
           cacheNodeId == 0
-              ? placementReader.readLogical(extent, segmentRanges, priority)
-              : readThroughCache(cacheNodeId, extent, segmentRanges, priority));
+              ? readDirectly(extent, segmentRanges, priority, requests)
+              : readThroughCache(cacheNodeId, extent, segmentRanges, priority, requests));
       remaining = ByteRanges.clip(remaining, endOffset, Long.MAX_VALUE);
     }
     return Buffers.collectAll(parts).thenApply(Buffers::concatenate);
@@ -157,24 +225,51 @@ public final class ClusterExtentReader implements ExtentReader {
     return bestNodeId;
   }
 
+  /** Reads another region's replicas without the cache. */
+  private CompletableFuture<ByteBuf> readDirectly(
+      ExtentLocation extent,
+      List<ByteRange> ranges,
+      ReadPriority priority,
+      @Nullable StreamRequests requests) {
+    if (requests == null) {
+      return placementReader.readLogical(extent, ranges, priority);
+    }
+    return requests.isCancelled()
+        ? StreamRequests.createCancelledRead()
+        : requests.trackDirectRead(remoteReads.addRead(extent, ranges, requests.getFlowId()));
+  }
+
   private CompletableFuture<ByteBuf> readThroughCache(
-      int cacheNodeId, ExtentLocation extent, List<ByteRange> ranges, ReadPriority priority) {
-    CacheReadRequest request =
+      int cacheNodeId,
+      ExtentLocation extent,
+      List<ByteRange> ranges,
+      ReadPriority priority,
+      @Nullable StreamRequests requests) {
+    CacheReadRequest.Builder request =
         CacheReadRequest.newBuilder()
             .setLocation(extent)
             .addAllRanges(ranges)
-            .setBackground(priority == ReadPriority.BACKGROUND)
-            .build();
+            .setBackground(priority == ReadPriority.BACKGROUND);
+    StreamRequests tracker = topology.supportsReadFlows() ? requests : null;
+    if (tracker != null) {
+      request
+          .setStreamId(tracker.getStreamId())
+          .setFlow(StreamRequests.encodeFlow(tracker.getFlowId()));
+    }
     CompletableFuture<ByteBuf> cached =
         placementReader.callNode(
-            cacheNodeId, StorageMethods.READ_CACHED, request, ranges, priority);
+            cacheNodeId, StorageMethods.READ_CACHED, request.build(), ranges, priority);
+    if (tracker != null) {
+      tracker.trackCacheCall(cacheNodeId, cached);
+    }
     Source direct =
         new Source(
             0,
             () ->
-                priority == ReadPriority.FOREGROUND && hasFoundNoCopy(cached)
+                priority == ReadPriority.FOREGROUND
+                        && (hasFoundNoCopy(cached) || hasLeftQueue(cached))
                     ? cached
-                    : placementReader.readLogical(extent, ranges, priority));
+                    : readDirectly(extent, ranges, priority, requests));
     // A cache failure is reported as missing bytes, so that the replicas' own failure outweighs it.
     CompletableFuture<ByteBuf> cachedOrMissing =
         cached.exceptionally(
@@ -192,5 +287,11 @@ public final class ClusterExtentReader implements ExtentReader {
     return cached.isCompletedExceptionally()
         && Futures.unwrap(cached.exceptionNow()) instanceof StorageException failure
         && failure.getReason() == Reason.SOURCE_DAMAGED;
+  }
+
+  /** Then a direct read would only add to the load of the same link. */
+  private static boolean hasLeftQueue(CompletableFuture<ByteBuf> cached) {
+    return cached.isCompletedExceptionally()
+        && Futures.unwrap(cached.exceptionNow()) instanceof LinkOverloadException;
   }
 }

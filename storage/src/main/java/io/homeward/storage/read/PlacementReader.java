@@ -16,6 +16,7 @@ import io.homeward.protocol.storage.Packing;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.protocol.storage.ReconstructRequest;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
@@ -23,6 +24,7 @@ import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.storage.ByteRanges;
+import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
 import io.homeward.storage.StorageException;
@@ -373,6 +375,10 @@ public final class PlacementReader {
                 return response.payload();
               }
               response.payload().release();
+              if (response.message().getStatus() == ReadStatus.READ_STATUS_OVERLOADED) {
+                throw new LinkOverloadException(
+                    "nodeId=" + nodeId + " dropped the read from its link's queue");
+              }
               Reason reason =
                   switch (response.message().getStatus()) {
                     case READ_STATUS_MISSING, READ_STATUS_CORRUPT -> Reason.SOURCE_DAMAGED;

@@ -34,6 +34,7 @@ final class RelocatingReads {
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(3);
 
   private final ClusterExtentReader reader;
+  private final StreamRequests requests;
   private final Scheduler scheduler;
   private final LocationResolver resolver;
   private final Map<Long, CompletableFuture<ExtentLocation>> locations = new HashMap<>();
@@ -41,18 +42,21 @@ final class RelocatingReads {
 
   RelocatingReads(
       ClusterExtentReader reader,
+      StreamRequests requests,
       Scheduler scheduler,
       Collection<ExtentLocation> knownLocations,
       LocationResolver resolver) {
     this.reader = reader;
+    this.requests = requests;
     this.scheduler = scheduler;
     this.resolver = resolver;
     knownLocations.forEach(known -> locations.put(known.getExtentId(), completedFuture(known)));
   }
 
-  /** Ends all retries. */
+  /** Ends all retries, and cancels the reads that wait for a link. */
   void stop() {
     isStopped = true;
+    requests.cancelReads();
   }
 
   /** Returns whether the first bytes of {@code fragment} are known to be in this region. */
@@ -109,7 +113,7 @@ final class RelocatingReads {
     var result = new CompletableFuture<ByteBuf>();
     failWhenCutOff(result, extent, range, getCutOffDelay(startNanos));
     reader
-        .readRanges(extent, List.of(range), ReadPriority.FOREGROUND)
+        .readRanges(extent, List.of(range), ReadPriority.FOREGROUND, requests)
         .whenComplete(
             (data, failure) -> {
               if (failure != null) {

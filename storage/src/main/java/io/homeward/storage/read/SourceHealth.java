@@ -59,6 +59,16 @@ final class SourceHealth {
    * it another. Probes are never paced, so they tell a stopped node from a congested link.
    */
   boolean probeIsStopped(int nodeId) {
+    sendProbeIfDue(nodeId);
+    return isInFuture(stoppedEndNanosByNode, nodeId) || !topology.isLive(nodeId);
+  }
+
+  /** Returns whether the latest probe of {@code nodeId} has failed, however long ago. */
+  boolean hasFailedLastProbe(int nodeId) {
+    return stoppedEndNanosByNode.containsKey(nodeId);
+  }
+
+  void sendProbeIfDue(int nodeId) {
     if (!isInFuture(probeEndNanosByNode, nodeId)) {
       probeEndNanosByNode.put(nodeId, getScheduler().getNanoTime() + PROBE_PERIOD.toNanos());
       CallOptions options =
@@ -75,7 +85,6 @@ final class SourceHealth {
                 }
               });
     }
-    return isInFuture(stoppedEndNanosByNode, nodeId) || !topology.isLive(nodeId);
   }
 
   boolean hasAnsweredProbeSince(int nodeId, long startNanos) {

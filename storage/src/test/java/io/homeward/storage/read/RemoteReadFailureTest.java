@@ -8,7 +8,6 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.SimulatedStorageCluster;
-import io.homeward.testkit.KnownBug;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,6 @@ class RemoteReadFailureTest {
   private final SimulatedStorageCluster cluster = new SimulatedStorageCluster(1);
 
   @Test
-  @KnownBug(failureMessage = "the read within 10 s")
   void servesReadSoonAfterOverloadingClientsHaveClosed() {
     ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(101 * READ_BYTES));
     cluster.setReadTransmissionTime(Duration.ofMillis(500));
@@ -37,7 +35,6 @@ class RemoteReadFailureTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "the read within 10 s")
   void bypassesCacheNodeThatCannotReachTheSourceRegion() {
     ExtentLocation extent = cluster.writeExtent(REPLICATED, cluster.createBytes(READ_BYTES));
 
@@ -49,6 +46,12 @@ class RemoteReadFailureTest {
     }
 
     assertReadCompletes(extent);
+
+    long startNanos = cluster.scheduler.getNanoTime();
+    cluster.read(HOME_CLIENT, extent, 0, READ_BYTES);
+    assertThat(Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos))
+        .as("a read after the loss of the route is known")
+        .isLessThan(Duration.ofMillis(300));
   }
 
   private void assertReadCompletes(ExtentLocation extent) {

@@ -1,0 +1,18 @@
+package io.homeward.storage.read;
+
+import io.homeward.common.load.LinkQueues;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the readers of a node's event loops share. Thread-safe. */
+public final class SharedReadState {
+  /** One cache node's part of the read-ahead of a fast download. */
+  private static final long INITIAL_WINDOW_BYTES = 16 << 20;
+
+  final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
+  final LinkQueues linkQueues = new LinkQueues(INITIAL_WINDOW_BYTES);
+  private final AtomicLong lastStreamId = new AtomicLong();
+
+  long createStreamId() {
+    return lastStreamId.incrementAndGet();
+  }
+}
