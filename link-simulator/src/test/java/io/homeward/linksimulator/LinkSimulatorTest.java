@@ -58,6 +58,13 @@ class LinkSimulatorTest {
   }
 
   @Test
+  void keepsAConnectionWhoseRequestTakesEightSeconds() throws IOException {
+    regions.control.setLink("usw", "sin", ROUND_TRIP, 1_000_000);
+
+    assertThat(regions.sendPayload(1, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
   void passesNothingDuringAPartition() throws InterruptedException {
     regions.fetch(1, HOME_NODE_ID, 0, CONTROL).join();
     regions.control.partition("sin", "usw");

@@ -72,9 +72,11 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
       node.registerWithPayload(
           FETCH,
           eventLoops.getScheduler(nodeId),
-          (_, request) ->
-              completedFuture(
-                  new Envelope<>(request.message(), ZEROS.slice(0, request.message().getValue()))));
+          (_, request) -> {
+            request.payload().release();
+            return completedFuture(
+                new Envelope<>(request.message(), ZEROS.slice(0, request.message().getValue())));
+          });
       peers.put(nodeId, new Peer(nodeId, region, "127.0.0.1", node.start().getPort()));
       nodes.add(node);
     }
@@ -96,6 +98,18 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
               response.payload().release();
               return receivedBytes;
             });
+  }
+
+  /** Sends a request with a payload of {@code sizeBytes} to the home node. */
+  CompletableFuture<?> sendPayload(int callerId, int sizeBytes) {
+    return nodes
+        .get(callerId - 1)
+        .getClient(eventLoops.getScheduler(callerId))
+        .callWithPayload(
+            HOME_NODE_ID,
+            FETCH,
+            new Envelope<>(Int32Value.of(0), ZEROS.slice(0, sizeBytes)),
+            new CallOptions(TrafficClass.WRITE, Duration.ofMinutes(2)));
   }
 
   void stopNode(int nodeId) {

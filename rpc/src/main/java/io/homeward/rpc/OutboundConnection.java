@@ -47,6 +47,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   /** A paced connection may wait long for its turn on a slow link. */
   private static final int MAX_SILENT_CHECKS_WHEN_PACED = 20;
 
+  /** On a congested link, a ping waits as long behind a request of this size. */
+  private static final int MIN_LARGE_REQUEST_BYTES = 256 << 10;
+
   // Pacing hardly delays a shorter response, and a longer one primes the connection by itself.
   private static final int MIN_MEDIUM_RESPONSE_BYTES = 8 << 10;
   private static final int MAX_MEDIUM_RESPONSE_BYTES = 384 << 10;
@@ -212,10 +215,19 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (silentCheckCount == 2) {
       writer.writeSignal(Frame.Type.PING);
     }
-    int limit = trafficClass.isPaced() ? MAX_SILENT_CHECKS_WHEN_PACED : MAX_SILENT_CHECKS;
+    int limit =
+        trafficClass.isPaced() || isSendingLargeRemoteRequest()
+            ? MAX_SILENT_CHECKS_WHEN_PACED
+            : MAX_SILENT_CHECKS;
     if (silentCheckCount > limit) {
       close("no bytes received for " + limit + " s");
     }
+  }
+
+  private boolean isSendingLargeRemoteRequest() {
+    return !peer.region().equals(node.getOptions().region())
+        && calls.values().stream()
+            .anyMatch(call -> call.requestPayloadBytes >= MIN_LARGE_REQUEST_BYTES);
   }
 
   void close(String cause) {

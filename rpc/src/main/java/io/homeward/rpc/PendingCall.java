@@ -14,6 +14,7 @@ final class PendingCall<R extends MessageLite> {
   final RpcMethod<?, R> method;
   final long deadlineNanos;
   final boolean isRedundant;
+  final int requestPayloadBytes;
   private final NettyRpcClient client;
 
   /** Null once the request has been handed to a connection or a local handler. */
@@ -34,6 +35,7 @@ final class PendingCall<R extends MessageLite> {
     this.nodeId = nodeId;
     this.method = method;
     this.unsentRequest = request;
+    requestPayloadBytes = request.payload().readableBytes();
     deadlineNanos = client.getScheduler().getNanoTime() + options.timeout().toNanos();
     isRedundant = options.isRedundant();
     this.client = client;

@@ -19,6 +19,7 @@ final class Append {
   private final long offset;
   private long sentNanos;
   private boolean isPending = true;
+  private Runnable onDecided = () -> {};
 
   Append(Chunk chunk, OpenExtent extent, Listener listener, long nowNanos) {
     this.chunk = chunk;
@@ -47,6 +48,15 @@ final class Append {
 
   void recordSend(long nowNanos) {
     sentNanos = nowNanos;
+  }
+
+  /** {@code callback} runs when the replicas have answered, also after {@link #abandon}. */
+  void setOnDecided(Runnable callback) {
+    onDecided = callback;
+  }
+
+  void notifyDecided() {
+    onDecided.run();
   }
 
   /** Steers other chunks away from the nodes for which this append waits, until they answer. */

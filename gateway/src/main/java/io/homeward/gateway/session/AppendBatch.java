@@ -181,6 +181,7 @@ final class AppendBatch {
       isDecided = true;
       onDecided.accept(this);
       appends.forEach(outcome);
+      appends.forEach(Append::notifyDecided);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.homeward.gateway.session;
 
+import io.homeward.common.load.FlowId;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.gateway.SourceBytes;
@@ -17,6 +18,11 @@ public final class Chunk {
 
     /** Returns false only if the client is still sending, and so does not wait for an answer. */
     boolean mayHaveSentLastByte();
+
+    FlowId getFlowId();
+
+    /** Precedes {@link #onStored} for a chunk that has crossed a link in {@code delayNanos}. */
+    void onRelayed(long delayNanos);
 
     void onStored(Chunk chunk, StoredRange range);
 
@@ -50,6 +56,9 @@ public final class Chunk {
   final List<Append> appends = new ArrayList<>(1);
 
   long createdNanos;
+
+  /** Whether the chunk waits for a link, before its first attempt. */
+  boolean isQueued;
 
   /** When the chunk is next hedged or, without any attempt, sent again. */
   long dueNanos;

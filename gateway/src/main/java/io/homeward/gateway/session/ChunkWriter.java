@@ -60,6 +60,7 @@ public final class ChunkWriter implements Append.Listener {
   private final GatewayMetrics metrics;
   private final IndexClient index;
   private final Session session;
+  private final RelayedChunks relayedChunks;
   private final Map<String, RegionExtents> extentsByRegion = new LinkedHashMap<>();
   private final Map<ChunkKind, LatencyEstimator> latencies = new EnumMap<>(ChunkKind.class);
   private final LatencyEstimator relayedLatency = createEstimator(MIN_RELAYED_HEDGE_DELAY);
@@ -88,6 +89,7 @@ public final class ChunkWriter implements Append.Listener {
     this.index = index;
     this.session = session;
     homeWaitNanos = context.getNanoTime();
+    relayedChunks = new RelayedChunks(context);
   }
 
   public Session getSession() {
@@ -113,16 +115,21 @@ public final class ChunkWriter implements Append.Listener {
     chunk.createdNanos = context.getNanoTime();
     hedgeBudget.recordCall();
     unfinishedChunks.add(chunk);
-    if (session.acceptsUploads()) {
+    RegionStatus region = chunk.destination.get();
+    if (!session.acceptsUploads()) {
+      failChunk(chunk, Failures.createSessionEnded());
+    } else if (region.isLocal() || chunk.source != null) {
       sendChunk(chunk, chunk.createdNanos);
     } else {
-      failChunk(chunk, Failures.createSessionEnded());
+      relayedChunks.addChunk(
+          chunk, region.getName(), () -> sendChunk(chunk, context.getNanoTime()));
     }
   }
 
   /** Ends a chunk without calling its listener. Has no effect on a chunk that has ended. */
   public void cancelChunk(Chunk chunk) {
     if (unfinishedChunks.remove(chunk)) {
+      relayedChunks.removeChunk(chunk);
       chunk.appends.forEach(Append::abandon);
       chunk.bytes.release();
     }
@@ -131,6 +138,7 @@ public final class ChunkWriter implements Append.Listener {
   public void maintainExtents() {
     long nowNanos = context.getNanoTime();
     extentsByRegion.values().forEach(extents -> extents.maintainExtents(nowNanos));
+    relayedChunks.failAbandonedChunks(nowNanos, this::failChunk);
     unfinishedChunks.stream()
         .filter(chunk -> isCutOff(chunk, nowNanos))
         .toList()
@@ -159,6 +167,7 @@ public final class ChunkWriter implements Append.Listener {
     if (latency != relayedLatency && chunk.kind == ChunkKind.SMALL) {
       smallAppendDelay.addSample(nowNanos - range.sentNanos(), nowNanos);
     }
+    relayedChunks.recordSync(chunk, range.sentNanos());
     cancelChunk(chunk);
     chunk.listener.onStored(chunk, range);
   }
@@ -287,7 +296,7 @@ public final class ChunkWriter implements Append.Listener {
   private void sendWaitingChunks() {
     long nowNanos = context.getNanoTime();
     for (Chunk chunk : List.copyOf(unfinishedChunks)) {
-      if (chunk.appends.isEmpty() && unfinishedChunks.contains(chunk)) {
+      if (chunk.appends.isEmpty() && !chunk.isQueued && unfinishedChunks.contains(chunk)) {
         sendChunk(chunk, nowNanos);
       }
     }
@@ -297,7 +306,9 @@ public final class ChunkWriter implements Append.Listener {
     timer = null;
     long nowNanos = context.getNanoTime();
     List<Chunk> dueChunks =
-        unfinishedChunks.stream().filter(chunk -> updateIsDue(chunk, nowNanos)).toList();
+        unfinishedChunks.stream()
+            .filter(chunk -> !chunk.isQueued && updateIsDue(chunk, nowNanos))
+            .toList();
     dueChunks.forEach(chunk -> chunk.appends.forEach(Append::markLate));
     for (Chunk chunk : dueChunks) {
       if (!unfinishedChunks.contains(chunk)) {
@@ -311,7 +322,11 @@ public final class ChunkWriter implements Append.Listener {
         hedgeChunk(chunk, nowNanos);
       }
     }
-    unfinishedChunks.forEach(chunk -> setDueTime(chunk, chunk.dueNanos, nowNanos));
+    for (Chunk chunk : unfinishedChunks) {
+      if (!chunk.isQueued) {
+        setDueTime(chunk, chunk.dueNanos, nowNanos);
+      }
+    }
   }
 
   /** The time that an append has spent in its queue does not count against its nodes. */
@@ -319,6 +334,9 @@ public final class ChunkWriter implements Append.Listener {
     if (nowNanos - chunk.dueNanos >= 0 && !chunk.appends.isEmpty()) {
       Append append = chunk.appends.getLast();
       chunk.dueNanos = append.getSentNanos() + getDelayNanos(chunk, append.getExtent());
+      if (nowNanos - chunk.dueNanos >= 0 && !relayedChunks.tryStartHedge(chunk, nowNanos)) {
+        chunk.dueNanos = nowNanos + Deadlines.CHECK_INTERVAL.toNanos();
+      }
     }
     return nowNanos - chunk.dueNanos >= 0;
   }

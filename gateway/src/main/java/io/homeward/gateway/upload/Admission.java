@@ -1,10 +1,13 @@
 package io.homeward.gateway.upload;
 
 import io.homeward.common.Futures;
+import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.LinkRequests;
+import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -89,6 +92,25 @@ final class Admission {
     }
     metrics.delayedUploads().increment();
     return Futures.sleep(context.getScheduler(), Duration.ofNanos(delayNanos));
+  }
+
+  /**
+   * Returns the open request of an upload that is relayed to {@code region}, or throws SlowDown.
+   */
+  LinkRequests.Request admitToLink(RegionStatus region, FlowId flowId) {
+    SharedLinkState links = context.linkState();
+    long nowNanos = context.getNanoTime();
+    LinkRequests.Request request = links.uploads().openRequest(flowId, nowNanos);
+    if (!request.hasCredit()
+        && links
+            .relayQueues()
+            .getQueue(region.getName())
+            .isBacklogged(flowId, request.getOtherRequestCount(), nowNanos)) {
+      request.close();
+      metrics.refusedUploads().increment();
+      throw Failures.createLinkOverloaded();
+    }
+    return request;
   }
 
   private static Priority selectPriority(long size, boolean isLaterPart) {

@@ -115,6 +115,7 @@ public final class Upload<T> implements UploadSink<T> {
               resolution.thenAccept(this::resolveRanges);
               if (failure == null) {
                 metrics.commitWait().record(context.getNanoTime() - syncedNanos, NANOSECONDS);
+                body.recordSuccess(context.getNanoTime());
                 metrics.uploadedBytes().increment((double) body.getSize());
               }
             });

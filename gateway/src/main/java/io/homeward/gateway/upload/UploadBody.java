@@ -1,7 +1,9 @@
 package io.homeward.gateway.upload;
 
 import io.homeward.common.PayloadAllocator;
+import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.LinkRequests;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.session.Chunk;
@@ -59,6 +61,11 @@ final class UploadBody implements Chunk.Listener {
   private final Supplier<RegionStatus> destination;
   private final long maxSize;
   private final RequestDeadline deadline;
+  private final FlowId flowId;
+
+  /** Null if the upload was admitted for this region. */
+  private final LinkRequests.@Nullable Request linkRequest;
+
   private final List<Chunk> chunksInFlight = new ArrayList<>();
   private final TreeMap<Integer, StoredRange> rangesByChunkIndex = new TreeMap<>();
 
@@ -79,7 +86,14 @@ final class UploadBody implements Chunk.Listener {
       BufferBudget buffers,
       Supplier<RegionStatus> destination,
       long maxSize,
-      RequestDeadline deadline) {
+      RequestDeadline deadline,
+      FlowId flowId,
+      LinkRequests.@Nullable Request linkRequest) {
+    this.linkRequest = linkRequest;
+    if (linkRequest != null) {
+      stored.whenComplete((_, _) -> linkRequest.close());
+    }
+    this.flowId = flowId;
     this.deadline = deadline;
     this.writer = writer;
     this.buffers = buffers;
@@ -213,6 +227,25 @@ final class UploadBody implements Chunk.Listener {
   @Override
   public boolean mayHaveSentLastByte() {
     return isCopy || hasEnded || maxSize - getSize() <= MAX_SOCKET_BYTES;
+  }
+
+  @Override
+  public FlowId getFlowId() {
+    return flowId;
+  }
+
+  @Override
+  public void onRelayed(long delayNanos) {
+    if (linkRequest != null) {
+      linkRequest.recordDelay(delayNanos);
+    }
+  }
+
+  /** Records that the client is about to be told of the upload's success. */
+  void recordSuccess(long nowNanos) {
+    if (linkRequest != null) {
+      linkRequest.recordSuccess(nowNanos);
+    }
   }
 
   @Override

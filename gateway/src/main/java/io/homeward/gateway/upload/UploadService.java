@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.IndexSpace;
+import io.homeward.common.load.FlowId;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.common.LinkRequests;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.session.ChunkWriter;
@@ -86,7 +88,19 @@ public final class UploadService {
             writer -> {
               metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
               access.deadline().endAdmission();
-              var body = new UploadBody(writer, buffers, destination, maxSize, access.deadline());
+              FlowId flowId = FlowId.create(access.getAccessKeyId(), maxSize);
+              RegionStatus region = destination.get();
+              LinkRequests.Request linkRequest =
+                  region.isLocal() ? null : admission.admitToLink(region, flowId);
+              var body =
+                  new UploadBody(
+                      writer,
+                      buffers,
+                      destination,
+                      maxSize,
+                      access.deadline(),
+                      flowId,
+                      linkRequest);
               return new Upload<>(
                   context, metrics, indexAccess, writer.getSession(), access, body, committer);
             });
