@@ -31,8 +31,8 @@ of eight seeds.
 | `TOKEN_BUCKET` | the same | 14, over 30 | 4, 5 | 4.3 | 10.3 |
 | `AVERAGED_SHARES` | a fifth and back | 26, over 30 | 3.5, 4.5 | 5.5 | 10.5 |
 
-So commits wait up to 7 ms longer at p99 while a link is degraded. At the full rate they wait 1.6 ms
-longer under `JITTER`, and 1 ms under `AVERAGED_SHARES`.
+So commits wait up to 7 ms longer at p99 while a link is degraded. At the full rate they wait up to
+1.7 ms longer in the scenarios with jitter, and no longer in the others.
 
 **Not changed.** Behind a token bucket or averaged shares, a link above 40 Mbps that becomes faster than
 its coordinator has ever seen it still takes 10 to over 30 s.
