@@ -41,6 +41,14 @@ class MultipartChecksumTest {
   }
 
   @Test
+  void issuesDistinctIdsWhenTheIndexRepeatsAnUploadNumber() {
+    String firstId = createUpload("CRC32");
+    server.createRequest("DELETE", "/clips/k?uploadId=" + firstId).send().assertStatus(204);
+
+    assertThat(createUpload("CRC32")).startsWith("upload-0-").isNotEqualTo(firstId);
+  }
+
+  @Test
   void readsAlgorithmFromUploadIdWithoutIndexRead() {
     startPart(createUpload("SHA256")).send().assertStatus(200);
 

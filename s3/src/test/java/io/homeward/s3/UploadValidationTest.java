@@ -135,7 +135,8 @@ class UploadValidationTest {
 
   @Test
   void acceptsCompletionOfTenThousandPartsWithByteOrderMark() {
-    server.createRequest("POST", "/clips/k?uploads").send().assertStatus(200);
+    String uploadId =
+        server.createRequest("POST", "/clips/k?uploads").send().getElementText("UploadId");
     var document = new StringBuilder("\uFEFF<CompleteMultipartUpload>\r\n");
     for (int number = 1; number <= 10_000; number++) {
       document.append(
@@ -144,7 +145,7 @@ class UploadValidationTest {
     }
 
     server
-        .createRequest("POST", "/clips/k?uploadId=upload-0-none")
+        .createRequest("POST", "/clips/k?uploadId=" + uploadId)
         .setBody(document + "</CompleteMultipartUpload>")
         .send()
         .assertStatus(200);

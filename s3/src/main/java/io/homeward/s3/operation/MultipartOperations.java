@@ -36,7 +36,8 @@ final class MultipartOperations {
       upload.setChecksumAlgorithm(format.getAlgorithm()).setChecksumType(type);
     }
     upload.setUploadIdSuffix(
-        UploadIds.createConditionSuffix(context)
+        UploadIds.createNonceSuffix()
+            + UploadIds.createConditionSuffix(context)
             + UploadIds.createSuffix(upload.getChecksumAlgorithm()));
     return context
         .authorize(Action.ACTION_WRITE)

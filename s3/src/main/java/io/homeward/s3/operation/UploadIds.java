@@ -8,17 +8,20 @@ import io.homeward.s3.wire.ChecksumFormat;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An upload id ends with the upload's checksum algorithm, as in {@code 000000000000002a-crc32}. A
- * gateway thus knows what to compute for a part without a request to the home region, and no client
- * takes the id for a number. The index compares the whole id, so an edited suffix names no upload.
+ * An upload id ends with the upload's checksum algorithm, as in {@code
+ * 000000000000002a-NONCE-crc32}. A gateway thus knows what to compute for a part without a request
+ * to the home region, and no client takes the id for a number. The index compares the whole id, so
+ * an edited suffix names no upload.
  *
  * <p>A condition of the upload's creation precedes the algorithm, as {@code -if.absent} or {@code
- * -if.ETAG}.
+ * -if.ETAG}. Before both comes a random nonce, because each shard numbers its uploads from 1.
  */
 final class UploadIds {
   private static final int MAX_LENGTH = 128;
@@ -35,6 +38,11 @@ final class UploadIds {
       throw S3Error.NO_SUCH_UPLOAD.createException("The uploadId is malformed");
     }
     return uploadId;
+  }
+
+  /** Returns the suffix that makes an upload id unique across shards. */
+  static String createNonceSuffix() {
+    return '-' + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   }
 
   static String createSuffix(ChecksumAlgorithm algorithm) {
