@@ -18,6 +18,9 @@ minio-js 8.0.7 and 1,002 keys, a page that ended at `m%` or `m ` then lost a key
 `m+` or a no-break space repeated one. Every version listing failed after its first page, because
 minio-js puts that marker into the query unescaped.
 
+Omitting `NextMarker` in turn broke rclone with `list_url_encode`, as another tester found: without it,
+rclone decodes a page's last key twice. So rclone gets it without a delimiter too, as in 0.2.0.
+
 **Test.** `ListingDocumentTest`, and `client-tests/minio-check.js` with the real client.
 
 **Cost.** A proxy must forward `User-Agent`. Gateways of earlier releases take an opaque marker for a

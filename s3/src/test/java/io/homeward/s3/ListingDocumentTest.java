@@ -27,6 +27,20 @@ class ListingDocumentTest {
         .doesNotContain("NextMarker");
   }
 
+  @Test
+  void sendsNextMarkerToRcloneWithoutDelimiter() {
+    server.store.putObject("c++", new byte[0]);
+    server.store.putObject("z", new byte[0]);
+
+    RawResponse page =
+        server
+            .createRequest("GET", "/clips?encoding-type=url&max-keys=1")
+            .setUnsignedHeader("user-agent", "rclone/v1.70.0")
+            .send();
+
+    assertThat(page.getElementText("NextMarker")).isEqualTo("c%2B%2B");
+  }
+
   @ParameterizedTest
   @MethodSource("listBoundaryKeys")
   void encodesNextMarkerLikeTheKey(String key) {

@@ -18,6 +18,7 @@ import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.XmlWriter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -59,7 +60,7 @@ final class Listing {
         page -> {
           XmlWriter document = startObjectDocument("ListBucketResult", page);
           document.add("Marker", encode(marker));
-          if (page.getTruncated() && !delimiter.isEmpty()) {
+          if (page.getTruncated() && needsNextMarker()) {
             document.add("NextMarker", encodeMarker(page.getNextStartAfter()));
           }
           for (ListedObject object : page.getObjectsList()) {
@@ -234,6 +235,14 @@ final class Listing {
 
   private String encode(String text) {
     return isUrlEncoded ? UriEncoding.encodePath(text) : text;
+  }
+
+  /**
+   * S3 sends NextMarker only with a delimiter. Without one, rclone decodes a page's last key twice.
+   */
+  private boolean needsNextMarker() {
+    return !delimiter.isEmpty()
+        || request.headers().get(HttpHeaderNames.USER_AGENT, "").contains("rclone/");
   }
 
   private String getMarker(String parameterName) {
