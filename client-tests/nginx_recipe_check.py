@@ -15,6 +15,9 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
+import boto3
+from botocore import UNSIGNED
+from botocore.config import Config
 from recipes import MIB, create_client, read_code_blocks
 
 ORIGIN = os.environ["UPLOAD_ENDPOINT"]
@@ -109,6 +112,11 @@ def check_uncacheable_object(proxy: str) -> None:
     assert fetch_url(url, byte_range | {"If-Range": old_etag}) == (200, VIDEO)
     assert fetch_url(url, byte_range | {"If-Range": old_date}) == (200, VIDEO)
     assert download_with_cli(proxy, key, "--no-sign-request") == VIDEO
+    viewer = boto3.client(
+        "s3", endpoint_url=proxy, region_name="us-east-1", config=Config(signature_version=UNSIGNED)
+    )
+    response = viewer.get_object(Bucket=BUCKET, Key=key, Range="bytes=100-199")
+    assert response["Body"].read() == VIDEO[100:200]
 
 
 def check_cached_object(proxy: str) -> None:

@@ -14,6 +14,9 @@ block looked for a signature only in `Authorization`.
 `If-Range` goes to a location without a cache. `proxy_force_ranges` applies the remaining ranges to
 uncacheable answers too.
 
+Such a range still carried the whole object's checksum, so SDKs rejected correct bytes, as another tester
+found. The cached location now removes `x-amz-checksum-mode` from the request.
+
 **Cost.** A public URL with a query is not cached. A range of an uncacheable public object makes
 nginx read the object from its start.
 
