@@ -1,5 +1,6 @@
 package io.homeward.rpc;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
@@ -21,10 +22,14 @@ import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Serves the requests of one connection that another node opened. */
 final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+
+  /** Any host that reaches the port can cause a warning per connection, without a certificate. */
+  private static final RateLimiter CLOSE_WARNING_LIMITER = RateLimiter.create(1);
 
   private static final int PADDING_BYTES = 1_000_000;
 
@@ -226,8 +231,12 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     MemoryExhaustion.inspectFailure(cause);
     if (cause instanceof RuntimeException || cause instanceof Error) {
-      LOG.warn(
-          "Closing connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+      boolean isWarning = cause instanceof Error || CLOSE_WARNING_LIMITER.tryAcquire();
+      LOG.atLevel(isWarning ? Level.WARN : Level.DEBUG)
+          .log(
+              "Closing connection from {}: {}",
+              context.channel().remoteAddress(),
+              cause.toString());
     }
     context.close();
   }

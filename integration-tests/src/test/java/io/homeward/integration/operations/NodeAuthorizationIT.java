@@ -28,9 +28,12 @@ import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.storage.StorageMethods;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -47,6 +50,34 @@ class NodeAuthorizationIT {
       new TestCluster("--regions=sin,usw", "--home-nodes=5", "--nodes-per-region=5");
 
   private final Operator operator = new Operator(CLUSTER);
+
+  @Test
+  void limitsWarningsAboutInvalidHandshakes() throws IOException {
+    int port =
+        new ClusterSnapshot(PeerClient.readStoredMap(CLUSTER, "sin-1"))
+            .findPeer(CLUSTER.getNode("sin-1").id())
+            .orElseThrow()
+            .port();
+    long startNanos = System.nanoTime();
+    int logLength = CLUSTER.readLog("sin-1").length();
+
+    for (int i = 0; i < 200; i++) {
+      try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        socket.getOutputStream().write("no TLS record".getBytes(UTF_8));
+        socket.getInputStream().readAllBytes();
+      }
+    }
+
+    long warningCount =
+        CLUSTER
+            .readLog("sin-1")
+            .substring(logLength)
+            .lines()
+            .filter(line -> line.contains("Closing connection from"))
+            .count();
+    long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+    assertThat(warningCount).isLessThanOrEqualTo(elapsedSeconds + 3);
+  }
 
   @Test
   void refusesCallsOutsideTheRolesAndEveryCallAfterTheRemoval() throws Exception {
