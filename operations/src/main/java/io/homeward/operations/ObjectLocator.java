@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the extents and nodes that hold an object's bytes now. Its calls block. */
 final class ObjectLocator {
+  private static final Set<IndexStatus> OUTDATED_MAP_STATUSES =
+      Set.of(IndexStatus.INDEX_STATUS_STALE_MAP, IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
+
   private final OperationsContext context;
   private final ExtentCatalogClient catalog;
 
@@ -38,8 +41,23 @@ final class ObjectLocator {
     catalog = new ExtentCatalogClient(context.router(), context.cluster().getView(), random);
   }
 
+  /** Needs the map's leader only if this node's copy lacks the bucket or a shard refuses it. */
   ObjectLocation locateObject(ObjectName name) {
-    ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
+    ClusterSnapshot snapshot = context.getSnapshot();
+    if (snapshot.findBucket(name.bucket()).isPresent()) {
+      try {
+        return locateInSnapshot(name, snapshot);
+      } catch (CompletionException e) {
+        if (!(Futures.unwrap(e) instanceof IndexException failure
+            && OUTDATED_MAP_STATUSES.contains(failure.getStatus()))) {
+          throw e;
+        }
+      }
+    }
+    return locateInSnapshot(name, context.cluster().getView().refresh().join());
+  }
+
+  private ObjectLocation locateInSnapshot(ObjectName name, ClusterSnapshot snapshot) {
     Bucket bucket =
         snapshot
             .findBucket(name.bucket())

@@ -41,6 +41,7 @@ final class BucketOperations {
     return context
         .readText(S3Limits.MAX_CONFIGURATION_BYTES)
         .thenApply(BucketOperations::parseHomeRegion)
+        .thenCompose(region -> checkBucketAbsent(context, name).thenApply(_ -> region))
         .thenCompose(
             region ->
                 context.changeMap(
@@ -104,6 +105,23 @@ final class BucketOperations {
 
   /** rclone creates the bucket before each upload, and gives up after a 403 but not after a 409. */
   private static CompletableFuture<S3Response> refuseCreation(RequestContext context, String name) {
+    return confirmBucketAbsent(context, name)
+        .thenApply(
+            _ -> {
+              throw AccessControl.createDenial(context.caller(), Action.ACTION_MANAGE, name, "");
+            });
+  }
+
+  /**
+   * The home of an existing bucket can refuse its creation while the cluster map is unreachable.
+   */
+  private static CompletableFuture<Void> checkBucketAbsent(RequestContext context, String name) {
+    return context.store().findCachedBucket(name).isPresent()
+        ? confirmBucketAbsent(context, name)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private static CompletableFuture<Void> confirmBucketAbsent(RequestContext context, String name) {
     return context
         .findVisibleBucket()
         .handle(
@@ -113,9 +131,10 @@ final class BucketOperations {
                     "The bucket %s exists", name);
               }
               S3Exception cause = S3Exception.from(failure);
-              throw cause.getError() == S3Error.NO_SUCH_BUCKET
-                  ? AccessControl.createDenial(context.caller(), Action.ACTION_MANAGE, name, "")
-                  : cause;
+              if (cause.getError() != S3Error.NO_SUCH_BUCKET) {
+                throw cause;
+              }
+              return null;
             });
   }
 
