@@ -19,6 +19,10 @@ A node that had read fewer than two other clocks still trusted its own. Its repl
 nor resume until it has a median, and it rotates no key. Delaying only the deletions was rejected,
 because such a leader would still store wrong times.
 
+An independent tester then showed that two wrong clocks decided while a third node was down, because of two medians
+each node took the one nearer to its system clock. A node now keeps its corrected time unless the answers prove that
+the median of all clocks lies elsewhere, and a starting node asks for its peers' corrected times.
+
 **Limits.** A majority of wrong clocks, as from one bad time server, still decides. So does one clock
 below feature version 3, and for a second after the rise.
 

@@ -10,10 +10,13 @@ import io.homeward.common.WallClock;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -29,6 +32,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClockSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(ClockSurvey.class);
+  private static final RpcMethod<Empty, Int64Value> READ_CORRECTED_CLOCK =
+      new RpcMethod<>(
+          239,
+          "cluster.readCorrectedClock",
+          Callers.INDEX_NODES,
+          Empty.parser(),
+          Int64Value.parser());
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration INITIAL_PERIOD = Duration.ofMillis(200);
   private static final Duration MAX_READING_AGE = Duration.ofSeconds(5);
@@ -70,6 +80,10 @@ public final class ClockSurvey {
         ClusterMethods.READ_SYSTEM_CLOCK,
         scheduler,
         (_, _) -> completedFuture(Int64Value.of(clock.getSystemMillis())));
+    server.register(
+        READ_CORRECTED_CLOCK,
+        scheduler,
+        (_, _) -> completedFuture(Int64Value.of(clock.getEpochMillis())));
     clock.requireReference(() -> snapshots.get().featureVersion() >= FeatureVersion.V3);
     scheduler.execute(this::surveyUntilConfirmed);
     return scheduler.scheduleRepeatedly(PERIOD, this::requestReadings);
@@ -88,17 +102,22 @@ public final class ClockSurvey {
     if (snapshot.featureVersion() < FeatureVersion.V3) {
       return;
     }
-    for (Node node : snapshot.getIndexNodes()) {
-      if (node.getId() != self.getId() && node.getRegion().equals(self.getRegion())) {
-        requestReading(node.getId());
-      }
-    }
+    listPeerIds().forEach(this::requestReading);
+  }
+
+  private List<Integer> listPeerIds() {
+    return snapshots.get().getIndexNodes().stream()
+        .filter(node -> node.getId() != self.getId() && node.getRegion().equals(self.getRegion()))
+        .map(Node::getId)
+        .toList();
   }
 
   private void requestReading(int nodeId) {
     long sentNanos = scheduler.getNanoTime();
+    // A starting node benefits from the clocks that its peers have read, and that may be down now.
+    var method = clock.isConfirmed() ? ClusterMethods.READ_SYSTEM_CLOCK : READ_CORRECTED_CLOCK;
     client
-        .call(nodeId, ClusterMethods.READ_SYSTEM_CLOCK, Empty.getDefaultInstance(), OPTIONS)
+        .call(nodeId, method, Empty.getDefaultInstance(), OPTIONS)
         .thenAccept(
             response -> {
               long nowNanos = scheduler.getNanoTime();
@@ -125,9 +144,7 @@ public final class ClockSurvey {
     if (times.length < MIN_CLOCK_COUNT) {
       return;
     }
-    // Of an even count's two medians, the one nearer to this node's clock applies.
-    long medianMillis =
-        Math.clamp(systemMillis, times[(times.length - 1) / 2], times[times.length / 2]);
+    long medianMillis = estimateMedianMillis(times);
     clock.setReference(medianMillis);
     boolean wasSkewed = isSkewed;
     isSkewed = Math.abs(systemMillis - medianMillis) > WallClock.TOLERANCE.toMillis();
@@ -136,5 +153,23 @@ public final class ClockSurvey {
           "The system clock differs by skewMillis={} from the median of the region's index nodes; using the median",
           systemMillis - medianMillis);
     }
+  }
+
+  /**
+   * Returns the time nearest to this node's that may be the median of all clocks, whatever the
+   * absent ones read. The first estimate has no earlier one to keep, so it ignores those.
+   */
+  private long estimateMedianMillis(long[] sortedTimes) {
+    int clockCount =
+        clock.isConfirmed()
+            ? Math.max(sortedTimes.length, listPeerIds().size() + 1)
+            : sortedTimes.length;
+    int highIndex = clockCount / 2;
+    return highIndex >= sortedTimes.length
+        ? clock.getEpochMillis()
+        : Math.clamp(
+            clock.getEpochMillis(),
+            sortedTimes[sortedTimes.length - 1 - highIndex],
+            sortedTimes[highIndex]);
   }
 }

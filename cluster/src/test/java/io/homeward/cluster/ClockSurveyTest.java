@@ -11,6 +11,7 @@ import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,41 @@ class ClockSurveyTest {
     assertCorrectTime(1);
     scheduler.runFor(Duration.ofMinutes(1));
     assertCorrectTime(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoWrongClocksStayOutvotedWhileCorrectOnesAreDown(int downCount) {
+    skewDays.putAll(Map.of(1, 8, 2, 8));
+    startNodes(1, 2, 3, 4, 5);
+
+    List.of(4, 5).subList(0, downCount).forEach(network::removeNode);
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertCorrectTime(1, 2, 3);
+  }
+
+  @Test
+  void aStartingNodeAdoptsTheCorrectedTimeOfItsPeers() {
+    skewDays.putAll(Map.of(1, 8, 2, 8));
+    startNodes(1, 2, 3, 4, 5);
+    List.of(1, 5).forEach(network::removeNode);
+
+    startNodes(1);
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertCorrectTime(1, 2, 3, 4);
+  }
+
+  @Test
+  void followsTheCorrectionOfAllClocksWhileANodeIsDown() {
+    skewDays.putAll(Map.of(1, 8, 2, 8, 3, 8, 4, 8));
+    startNodes(1, 2, 3, 4);
+
+    skewDays.clear();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertCorrectTime(1, 2, 3, 4);
   }
 
   @Test
