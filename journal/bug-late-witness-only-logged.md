@@ -22,6 +22,10 @@ Random bits in the term were rejected, because they miss a lost history with mor
 A resume makes voters without a join, so each id also depends on the one before, and a voter sends its id once
 after each resume.
 
+If the leader's node returned with such a disk before the election, the group resumed from that longer log, and lost
+later writes. A running majority whose identities the best log does not know now elects its leader instead
+(`SurveyElectionTest`).
+
 **Limits.** If disks of both histories start together, the best log wins, whichever history it belongs to. A
 diverged voter needs about a second to notice, and would pass its rows on if it were elected in that time.
 

@@ -7,6 +7,7 @@ import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -178,11 +179,21 @@ record Survey(
     return reports.values().stream().anyMatch(ReplicaReport::getIsResuming);
   }
 
-  /** Returns whether enough voters still run under their identities to elect a leader. */
+  /**
+   * Returns whether enough voters still run under their identities to elect a leader. If the best
+   * log knows none of them, it belongs to a lost history, from which the group must not resume.
+   */
   boolean canElectLeader() {
     ReplicaReport best = getBestReport();
-    return hasRunningMajority(best.getVotersList())
-        && (best.getOldVotersCount() == 0 || hasRunningMajority(best.getOldVotersList()));
+    return isElectable(best)
+        || reports.values().stream()
+            .filter(report -> Collections.disjoint(report.getVotersList(), best.getVotersList()))
+            .anyMatch(this::isElectable);
+  }
+
+  private boolean isElectable(ReplicaReport report) {
+    return hasRunningMajority(report.getVotersList())
+        && (report.getOldVotersCount() == 0 || hasRunningMajority(report.getOldVotersList()));
   }
 
   private boolean hasRunningMajority(List<Member> voters) {
