@@ -19,6 +19,7 @@ import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.RebalanceState;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
+import io.homeward.storage.HeadroomShare;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -253,7 +254,7 @@ public final class CatalogLeader implements AutoCloseable {
 
   private CompletableFuture<CatalogResponse> abandonTask(AbandonTask abandon) {
     if (abandon.getFailedTargetNodeId() != 0) {
-      policy.recordFailedTarget(abandon.getFailedTargetNodeId());
+      policy.recordFailedTarget(abandon.getFailedTargetNodeId(), getFailedShare(abandon));
     }
     if (leases.isHeld(abandon.getLease())) {
       backoff.recordFailure(
@@ -266,6 +267,19 @@ public final class CatalogLeader implements AutoCloseable {
         provesLoss(abandon)
             ? command.setMarkUnreadable(abandon.getLease())
             : command.setRevokeLease(abandon.getLease()));
+  }
+
+  private HeadroomShare getFailedShare(AbandonTask abandon) {
+    return log.getLocalState()
+        .findExtent(abandon.getLease().getExtentId())
+        .flatMap(
+            row ->
+                ExtentRows.findLease(row, abandon.getLease().getLeaseId())
+                    .map(
+                        lease ->
+                            CompactionPlanner.getShare(
+                                row, lease, abandon.getFailedTargetNodeId())))
+        .orElse(HeadroomShare.NONE);
   }
 
   /** Damage alone proves no loss: replicas with different bad blocks still repair each other. */

@@ -2,6 +2,7 @@ package io.homeward.extents.leader;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FailureDomains;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ReplicaSpread;
 import io.homeward.extents.TaskPriority;
@@ -26,6 +27,7 @@ final class LeasePlanner {
 
   private final PlacementPolicy policy;
   private final NodeStates nodes;
+  private final CompactionPlanner compactions;
   private final CatalogLog log;
   private final OpenExtentReports reports;
 
@@ -35,6 +37,7 @@ final class LeasePlanner {
     this.log = log;
     this.policy = policy;
     this.nodes = nodes;
+    compactions = new CompactionPlanner(policy, nodes);
   }
 
   /** Returns whether the extent's region has a node for each of {@code replaced}. */
@@ -95,18 +98,28 @@ final class LeasePlanner {
 
   /** Returns no lease if too few nodes have room. */
   Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
-    boolean isMaintenance = TaskPriority.isRepair(task.rank()) || task.action() == Action.COMPACT;
     TaskLease.Builder lease =
         TaskLease.newBuilder()
             .setWorkerNodeId(workerNodeId)
             .setTargetRegion(task.route().workerRegion())
-            .setPurpose(
-                isMaintenance
-                    ? WritePurpose.WRITE_PURPOSE_MAINTENANCE
-                    : WritePurpose.WRITE_PURPOSE_RELOCATION);
+            .setPurpose(choosePurpose(task));
+    if (task.action() == Action.COMPACT
+        && lease.getPurpose() == WritePurpose.WRITE_PURPOSE_HOME_REPAIR) {
+      return compactions.planLease(row, lease.build());
+    }
     return task.replaced().isEmpty()
         ? planRewrite(row, task, lease)
         : planRebuild(row, task, lease);
+  }
+
+  private WritePurpose choosePurpose(Task task) {
+    if (!TaskPriority.isRepair(task.rank()) && task.action() != Action.COMPACT) {
+      return WritePurpose.WRITE_PURPOSE_RELOCATION;
+    }
+    return policy.isHomeRegion(task.route().workerRegion())
+            && nodes.view().getSnapshot().featureVersion() >= FeatureVersion.V3
+        ? WritePurpose.WRITE_PURPOSE_HOME_REPAIR
+        : WritePurpose.WRITE_PURPOSE_MAINTENANCE;
   }
 
   private Optional<TaskLease> planRewrite(ExtentRow row, Task task, TaskLease.Builder lease) {
@@ -136,12 +149,7 @@ final class LeasePlanner {
     }
     List<Integer> nodeIds =
         policy.chooseNodes(candidates, replicaCount, List.of(), lease.getWorkerNodeId());
-    for (int i = 0; i < replicaCount; i++) {
-      lease.addTargets(
-          Replica.newBuilder()
-              .setNodeId(nodeIds.get(i))
-              .setCodeIndex(Placements.isCoded(layout) ? i : 0));
-    }
+    lease.addAllTargets(PlacementPolicy.createTargets(layout, nodeIds));
     return Optional.of(
         lease
             .setKind(isStream ? TaskKind.TASK_KIND_STREAM : TaskKind.TASK_KIND_REWRITE)

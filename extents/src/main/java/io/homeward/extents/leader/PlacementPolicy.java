@@ -12,15 +12,19 @@ import io.homeward.extents.ReplicaSpread;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.storage.Layout;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.HeadroomShare;
 import io.homeward.storage.Placements;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Chooses the layout of home extents, and the nodes of new replicas. */
 final class PlacementPolicy {
@@ -44,8 +48,10 @@ final class PlacementPolicy {
   private final NodeStates nodes;
   private final String homeRegion;
 
+  private record FailedWrite(int nodeId, HeadroomShare share) {}
+
   /** Rebalancing is planned on another thread. */
-  private final Map<Integer, Long> failureNanosByNodeId = new ConcurrentHashMap<>();
+  private final Map<FailedWrite, Long> failureNanosByWrite = new ConcurrentHashMap<>();
 
   PlacementPolicy(LeaderEnvironment environment, String homeRegion) {
     this.environment = environment;
@@ -82,9 +88,13 @@ final class PlacementPolicy {
   /** Returns the widest layout that suits the home region and fits on {@code availableCount}. */
   Layout chooseLayout(long bytes, int availableCount) {
     long minCodedBytes = getMinCodedBytes();
-    if (minCodedBytes == 0 || bytes < minCodedBytes) {
-      return Placements.REPLICATED;
-    }
+    return minCodedBytes == 0 || bytes < minCodedBytes
+        ? Placements.REPLICATED
+        : chooseCode(bytes, availableCount);
+  }
+
+  /** Like {@link #chooseLayout}, but also codes {@code bytes} below {@code min_coded_bytes}. */
+  Layout chooseCode(long bytes, int availableCount) {
     List<Node> homeNodes = listHomeNodes();
     int parityCount = getParityCount();
     int width =
@@ -94,6 +104,18 @@ final class PlacementPolicy {
     return dataCount < MIN_DATA_COUNT
         ? Placements.REPLICATED
         : Placements.createRelocatedLayout(dataCount, parityCount, bytes);
+  }
+
+  /** Returns the replicas of a new placement, without their ids. */
+  static List<Replica> createTargets(Layout layout, List<Integer> nodeIds) {
+    return IntStream.range(0, nodeIds.size())
+        .mapToObj(
+            i ->
+                Replica.newBuilder()
+                    .setNodeId(nodeIds.get(i))
+                    .setCodeIndex(Placements.isCoded(layout) ? i : 0)
+                    .build())
+        .toList();
   }
 
   static int getReplicaCount(Layout layout) {
@@ -106,12 +128,8 @@ final class PlacementPolicy {
    * Returns the working nodes with {@code requiredBytes} free that have not just failed a write.
    */
   List<Node> listCandidates(String region, long requiredBytes) {
-    long nowNanos = environment.getNanoTime();
-    failureNanosByNodeId
-        .values()
-        .removeIf(failureNanos -> nowNanos - failureNanos > FAILED_TARGET_BACKOFF.toNanos());
     return nodes.listWorkingNodes(region).stream()
-        .filter(node -> !failureNanosByNodeId.containsKey(node.getId()))
+        .filter(node -> !hasJustFailed(node.getId(), HeadroomShare.NONE))
         .filter(node -> getDisk(node).freeBytes() >= requiredBytes)
         .toList();
   }
@@ -134,6 +152,41 @@ final class PlacementPolicy {
             node.getId() == workerNodeId && getFreeRatio(node) >= meanFreeRatio
                 ? 0
                 : environment.random().nextExponential() / getWeight(node));
+  }
+
+  /** Returns whether {@code bytes} in {@code layout} fit on {@code candidates} without headroom. */
+  boolean hasRoom(List<Node> candidates, Layout layout, long bytes) {
+    long requiredBytes = Placements.getReplicaLength(layout, bytes);
+    return candidates.stream().filter(node -> getDisk(node).freeBytes() >= requiredBytes).count()
+        >= getReplicaCount(layout);
+  }
+
+  /**
+   * Like {@link #chooseNodes}, for replicas that may need the headroom. After the nodes with room
+   * come {@code holderNodeIds}, whose old replicas will be retired.
+   */
+  List<Integer> chooseCompactionNodes(
+      List<Node> candidates,
+      Layout layout,
+      long bytes,
+      List<Integer> holderNodeIds,
+      int workerNodeId) {
+    int count = getReplicaCount(layout);
+    long requiredBytes = Placements.getReplicaLength(layout, bytes);
+    if (hasRoom(candidates, layout, bytes)) {
+      return chooseNodes(candidates, count, List.of(), workerNodeId);
+    }
+    return chooseLowestNodes(
+        candidates,
+        count,
+        List.of(),
+        node -> {
+          int rank =
+              getDisk(node).freeBytes() >= requiredBytes
+                  ? 0
+                  : holderNodeIds.contains(node.getId()) ? 1 : 2;
+          return rank + environment.random().nextDouble();
+        });
   }
 
   /**
@@ -172,8 +225,22 @@ final class PlacementPolicy {
     return chosen;
   }
 
-  void recordFailedTarget(int nodeId) {
-    failureNanosByNodeId.put(nodeId, environment.getNanoTime());
+  /** A node that was too full for a write with {@code share} may still take one with a larger. */
+  void recordFailedTarget(int nodeId, HeadroomShare share) {
+    for (HeadroomShare smaller : EnumSet.range(HeadroomShare.NONE, share)) {
+      failureNanosByWrite.put(new FailedWrite(nodeId, smaller), environment.getNanoTime());
+    }
+  }
+
+  /** Returns whether the node has just failed a write with at least {@code share}. */
+  boolean hasJustFailed(int nodeId, HeadroomShare share) {
+    Long failureNanos = failureNanosByWrite.get(new FailedWrite(nodeId, share));
+    return failureNanos != null
+        && environment.getNanoTime() - failureNanos <= FAILED_TARGET_BACKOFF.toNanos();
+  }
+
+  boolean isHomeRegion(String region) {
+    return region.equals(homeRegion);
   }
 
   private double getFreeRatio(Node node) {

@@ -166,16 +166,21 @@ final class TaskPlanner {
   private Optional<Task> planRepair(ExtentRow row, List<Replica> failed, TaskPriority priority) {
     // The home prefix alone completes the copy once the objects after it are deleted.
     boolean needsHomePrefix = row.getUnreadable() && row.getLocation().hasHomePrefix();
-    if (!needsHomePrefix && canRepairInPlace(row, failed)) {
+    boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
+    // A compaction replaces the failed replicas too, and adds fewer bytes to a full region.
+    boolean prefersCompaction =
+        isHome
+            && isCompactionDue(row)
+            && !leasePlanner.canReplace(row, failed, /* mayUseHeadroom= */ false);
+    if (!needsHomePrefix && !prefersCompaction && canRepairInPlace(row, failed)) {
       return createTask(row, Action.REPAIR, priority, failed);
     }
-    boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
     return createTask(row, isHome ? Action.COMPACT : Action.RELOCATE, priority, List.of());
   }
 
   private Optional<Task> planMaintenance(ExtentRow row) {
     long compactAtMillis = row.getCompactAtMillis();
-    if (compactAtMillis > 0 && compactAtMillis <= environment.getScheduler().getEpochMillis()) {
+    if (isCompactionDue(row)) {
       return createTimedTask(row, Action.COMPACT, compactAtMillis);
     }
     if (row.getNeedsCoding()) {
@@ -213,6 +218,11 @@ final class TaskPlanner {
     return movable.isEmpty()
         ? Optional.empty()
         : createTask(row, Action.MOVE, TaskPriority.MOVE, movable);
+  }
+
+  private boolean isCompactionDue(ExtentRow row) {
+    return row.getCompactAtMillis() > 0
+        && row.getCompactAtMillis() <= environment.getScheduler().getEpochMillis();
   }
 
   private List<Replica> listFailedReplicas(

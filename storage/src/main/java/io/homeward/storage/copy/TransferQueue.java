@@ -1,8 +1,8 @@
 package io.homeward.storage.copy;
 
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.storage.CopyQueue;
+import io.homeward.storage.HeadroomShare;
 import io.homeward.storage.MemoryLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,7 +111,8 @@ final class TransferQueue implements CopyQueue {
   }
 
   private static boolean isMaintenance(Transfer transfer) {
-    return transfer.getPurpose() == WritePurpose.WRITE_PURPOSE_MAINTENANCE;
+    return HeadroomShare.of(transfer.getPurpose(), /* isReplacement= */ false)
+        != HeadroomShare.NONE;
   }
 
   private void startUnits() {

@@ -10,6 +10,7 @@ import io.homeward.protocol.storage.AppendStatus;
 import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ListReplicasResponse;
 import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.HeadroomShare;
 import io.homeward.storage.MemoryLimits;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.BlockFormat;
@@ -220,12 +221,22 @@ final class ReplicaStore {
     long length = Math.max(request.getOffset() + byteCount, request.getFinalLength());
     long missingBytes = BlockFormat.getFileSize(length) - replica.reservedBytes;
     if (missingBytes > 0) {
-      if (!space.tryReserve(missingBytes, request.getPurpose())) {
+      boolean isReplacement =
+          request.getFinalLength() > 0 && hasReplicaOfLength(request.getExtentId(), length);
+      if (!space.tryReserve(missingBytes, HeadroomShare.of(request.getPurpose(), isReplacement))) {
         return AppendStatus.APPEND_STATUS_NO_SPACE;
       }
       replica.reservedBytes += missingBytes;
     }
     return null;
+  }
+
+  private boolean hasReplicaOfLength(long extentId, long minLength) {
+    return replicas
+        .subMap(new ReplicaId(extentId, 0), new ReplicaId(extentId + 1, 0))
+        .values()
+        .stream()
+        .anyMatch(replica -> replica.getLength() >= minLength);
   }
 
   private StoredReplica createReplica(ReplicaId id) {

@@ -1,6 +1,6 @@
 package io.homeward.storage.node;
 
-import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.HeadroomShare;
 
 /**
  * Reserves disk space before it is written. The capacity is divided into the journal, the read
@@ -64,9 +64,8 @@ final class SpaceLedger {
     return freeBytes <= 0 ? 1 : (float) usedBytes / (usedBytes + freeBytes);
   }
 
-  boolean tryReserve(long bytes, WritePurpose purpose) {
-    long headroomBytes = purpose == WritePurpose.WRITE_PURPOSE_MAINTENANCE ? getHeadroomBytes() : 0;
-    if (bytes > getFreeBytes() + headroomBytes) {
+  boolean tryReserve(long bytes, HeadroomShare share) {
+    if (bytes > getFreeBytes() + share.getBytes(getHeadroomBytes())) {
       return false;
     }
     adjustUsedBytes(bytes);
