@@ -1,15 +1,24 @@
 # Deletes did not free a full home that had lost a node
 
-Open. Found by an independent tester, a model that wrote none of the code.
+Found by an independent tester, a model that wrote none of the code.
 
 **Symptom.** A full home region lost a node. Deleting half of the objects then freed nothing, and the
 drain stayed stopped.
 
 **Cause.** Repair filled all of the headroom, which compaction needs for its new replicas. Its failures
 also excluded the nodes as targets of compactions, and an extent that needed repair was rebuilt with its
-garbage.
+garbage. A coded extent that shrank below `min_coded_bytes` became three copies, which can be larger.
 
-**State.** A fix was drafted, but not finished: repairs at home leave half of the headroom, and a due
-compaction that needs no more space than the intact replicas replaces the repair.
+**Fix.** Each write gets a [share of the headroom](../docs/relocation.md#on-a-full-home). The last quarter
+is only for a replica whose node is about to free one at least as long, so no node stays at its limit. A
+failed write excludes its node only for writes with the same or a smaller share. On full disks a due
+compaction replaces the repair, and keeps the code.
 
-**Test.** `FullHomeRepairTest`, which is expected to fail.
+**Tried.** The shares alone left a home of eight nodes stuck, because half of a 4+2 extent takes as much
+space in three copies as the whole did.
+
+**Test.** `FullHomeRepairTest`.
+
+**Cost.** A full home repairs half as many bytes before it needs deletes or another node. The shares need
+feature version 3. Headroom that an older release has filled is freed only by deleting whole extents or
+adding nodes.
