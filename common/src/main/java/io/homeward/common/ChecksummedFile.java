@@ -27,7 +27,7 @@ public final class ChecksummedFile {
 
   /** Returns nothing if the file is absent or its checksum is wrong. */
   public Optional<ByteBuffer> readContent() throws IOException {
-    if (!Files.exists(file)) {
+    if (!FileExistence.isPresent(file)) {
       return Optional.empty();
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));

@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.common.DurableFiles;
+import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.rpc.HistoryGuard;
@@ -60,7 +61,7 @@ public final class DataDirectory implements Closeable {
         throw createRefusal(path, "is in use by another process");
       }
       var identity = new Identity(FeatureVersion.V1, clusterId, nodeId);
-      if (Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
+      if (FileExistence.isPresent(path.resolve(IDENTITY_FILE_NAME))) {
         identity = readIdentity(path, identity);
       } else {
         initialize(path, identity);

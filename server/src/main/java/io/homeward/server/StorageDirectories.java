@@ -2,6 +2,7 @@ package io.homeward.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.FeatureVersion;
+import io.homeward.common.FileExistence;
 import io.homeward.common.Scheduler;
 import io.homeward.server.config.Section;
 import io.homeward.server.config.YamlFiles;
@@ -195,7 +196,9 @@ public final class StorageDirectories implements Closeable {
 
   private List<Path> readPaths(String fileName) throws IOException {
     Path file = dataDirectory.getPath().resolve(fileName);
-    return Files.exists(file) ? YamlFiles.read(file, KnownDirectories.class).paths() : List.of();
+    return FileExistence.isPresent(file)
+        ? YamlFiles.read(file, KnownDirectories.class).paths()
+        : List.of();
   }
 
   private void addPaths(String fileName, String comment, List<Path> newPaths) throws IOException {

@@ -1,6 +1,7 @@
 package io.homeward.cluster.map;
 
 import io.homeward.common.ChecksummedFile;
+import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.HistoryGuard;
@@ -62,7 +63,7 @@ public final class FileMapStore implements MapStore {
   public long loadHistoryId() {
     Path historyFile = file.resolveSibling(HISTORY_FILE_NAME);
     try {
-      return Files.exists(historyFile)
+      return FileExistence.isPresent(historyFile)
           ? Long.parseUnsignedLong(Files.readString(historyFile).strip(), 16)
           : HistoryGuard.LEGACY_HISTORY;
     } catch (IOException | NumberFormatException e) {

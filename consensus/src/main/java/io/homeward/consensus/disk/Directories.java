@@ -3,8 +3,8 @@ package io.homeward.consensus.disk;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.homeward.common.DurableFiles;
+import io.homeward.common.FileExistence;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -16,13 +16,13 @@ final class Directories {
   private Directories() {}
 
   static void deleteIfExists(Path path) throws IOException {
-    if (Files.exists(path)) {
+    if (FileExistence.isPresent(path)) {
       MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
   static List<Path> listChildren(Path directory) throws IOException {
-    return Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.of();
+    return FileExistence.isPresent(directory) ? MoreFiles.listFiles(directory) : List.of();
   }
 
   /** Returns the highest {@code N} among the children named {@code prefix + N}. */

@@ -57,6 +57,11 @@ public final class DiskException extends IOException {
     return kind;
   }
 
+  /** Returns whether the device has reported {@code EIO}, which a later attempt may not get. */
+  boolean isIoError() {
+    return SystemError.EIO.isReportedBy(Throwables.getRootCause(this));
+  }
+
   /** Neither RocksDB nor the JDK reports {@code errno}, except as its message. */
   private static Kind classify(Throwable failure) {
     Throwable root = Throwables.getRootCause(failure);

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import io.homeward.common.DurableFiles;
+import io.homeward.common.FileExistence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,12 +33,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replica whose history is damaged reports none, like an empty disk. Its files stay in place
  * until {@link #startRebuild}, because they may be the last copy of everything that is not damaged.
+ * Until then, a history that verifies in full is taken back.
  */
 public final class GroupDisk {
   private static final Logger LOG = LoggerFactory.getLogger(GroupDisk.class);
   private static final String ROWS_PREFIX = "rows-";
 
   private final NodeDisk nodeDisk;
+  private final int groupId;
   private final Path directory;
   private final GroupLog log;
   private final Options rowOptions;
@@ -50,12 +53,14 @@ public final class GroupDisk {
 
   GroupDisk(
       NodeDisk nodeDisk,
+      int groupId,
       Path directory,
       GroupLog log,
       Options rowOptions,
       Consumer<DiskException> onFailure)
       throws DiskException {
     this.nodeDisk = nodeDisk;
+    this.groupId = groupId;
     this.directory = directory;
     this.log = log;
     this.rowOptions = rowOptions;
@@ -71,6 +76,13 @@ public final class GroupDisk {
   }
 
   private void checkLogStart() throws IOException {
+    if (!verifyHistoryStart()) {
+      eraseHistory();
+    }
+  }
+
+  /** Fails if entries are missing after the snapshot. Returns whether there is a history. */
+  private boolean verifyHistoryStart() throws IOException {
     Optional<SnapshotFiles> snapshot = findSnapshot();
     if (snapshot.isPresent()) {
       snapshot.get().verifyMetadata();
@@ -78,15 +90,13 @@ public final class GroupDisk {
     long snapshotIndex = readSnapshotMeta().getLastIncludedIndex();
     LogEntry first = log.findFirstEntry();
     boolean hasGap = first != null && first.getId().getIndex() > snapshotIndex + 1;
-    if (hasGap && Files.exists(directory)) {
+    if (hasGap && FileExistence.isPresent(directory)) {
       throw DiskException.createDamage(
           directory,
           "the snapshot ends at index=%d, before the log starts".formatted(snapshotIndex));
     }
     // A gap remains of an interrupted erase. Rows without any history belong to no known group.
-    if (hasGap || (first == null && snapshotIndex == 0)) {
-      eraseHistory();
-    }
+    return !hasGap && (first != null || snapshotIndex > 0);
   }
 
   /** Marks the replica as damaged if {@code check} finds it so. */
@@ -98,11 +108,10 @@ public final class GroupDisk {
         }
       } catch (IOException | UncheckedIOException e) {
         DiskException failure = DiskException.wrap(directory, e);
-        if (failure.getKind() != DiskException.Kind.DAMAGED) {
-          throw failure;
-        }
+        nodeDisk.getIoErrorTimer().rethrowUnlessDamage(directory, failure);
         LOG.error("The replica needs a copy from its group: {}", failure.getMessage());
-        quarantine.writeMarker(failure);
+        quarantine.writeMarker(
+            String.valueOf(failure.getMessage()), Optional.of(Quarantine.CURRENT_LOG_NAME));
       }
       unrepairedDamage = quarantine.readCause();
       isDamaged = quarantine.isMarked();
@@ -116,12 +125,72 @@ public final class GroupDisk {
    * be closed, so that they are rebuilt from it.
    */
   public void diagnoseFailure() throws DiskException {
+    if (isDamaged) {
+      revokeMarkerIfIntact();
+    }
     checkHistory(
         () -> {
-          verifySnapshot(_ -> {});
-          log.verifyEntries();
+          verifyHistory();
           Directories.deleteIfExists(getRowsDirectory());
+          nodeDisk.getIoErrorTimer().resetTimeout(directory);
         });
+  }
+
+  private void verifyHistory() throws IOException {
+    verifySnapshot(_ -> {});
+    log.verifyEntries();
+    verifyHistoryStart();
+  }
+
+  /**
+   * Reads a damaged history again, and changes nothing. If all of it is readable now, this reports
+   * a failure, so that the replica reopens and calls {@link #diagnoseFailure}.
+   */
+  public void recheckDamage() {
+    try {
+      Optional<String> logName = quarantine.readLogName();
+      if (logName.isEmpty()) {
+        return;
+      }
+      if (logName.get().equals(Quarantine.CURRENT_LOG_NAME)) {
+        verifyHistory();
+      } else {
+        nodeDisk.verifyReplacedLog(logName.get(), groupId);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("The history in directory={} is still damaged", directory, e);
+      return;
+    }
+    if (isDamaged) {
+      onFailure.accept(
+          new DiskException(
+              DiskException.Kind.UNEXPLAINED,
+              directory + ": reopening, because files that failed before are readable",
+              null));
+    }
+  }
+
+  private void revokeMarkerIfIntact() throws DiskException {
+    try {
+      Optional<String> logName = quarantine.readLogName();
+      if (logName.isEmpty()) {
+        return;
+      }
+      if (!logName.get().equals(Quarantine.CURRENT_LOG_NAME)) {
+        log.raiseTerm(nodeDisk.restoreEntries(logName.get(), groupId));
+        quarantine.writeMarker(
+            unrepairedDamage.orElse(""), Optional.of(Quarantine.CURRENT_LOG_NAME));
+      }
+      verifyHistory();
+      checkLogStart();
+      quarantine.deleteMarker();
+      LOG.info("The history in directory={} is intact, and is used again", directory);
+    } catch (IOException | UncheckedIOException e) {
+      DiskException failure = DiskException.wrap(directory, e);
+      if (failure.getKind() != DiskException.Kind.DAMAGED) {
+        throw failure;
+      }
+    }
   }
 
   /** Returns whether the history is damaged. Its rows must then not be opened. Never blocks. */
@@ -141,8 +210,13 @@ public final class GroupDisk {
 
   /** Empties a damaged replica. Call it only when the group has another history to copy. */
   public void startRebuild() throws IOException {
+    // What remains after a crash in this method must never pass for an intact history.
+    quarantine.makeMarkerFinal(unrepairedDamage.orElse(""));
+    nodeDisk.getIoErrorTimer().resetTimeout(directory);
     // The files of an earlier attempt are worth more than those of its unfinished rebuild.
-    if (Files.exists(directory) && !Files.exists(quarantine.getDirectory()) && hasSpaceForCopy()) {
+    if (FileExistence.isPresent(directory)
+        && !FileExistence.isPresent(quarantine.getDirectory())
+        && hasSpaceForCopy()) {
       Files.move(directory, quarantine.getDirectory());
       log.createCheckpoint(quarantine.getDirectory().resolve("log"));
     }
@@ -275,7 +349,7 @@ public final class GroupDisk {
   }
 
   /** The result is exact only while the replica is stopped. */
-  public LogSummary readSummary() throws IOException {
+  public LogSummary readSummary() throws DiskException {
     if (isDamaged) {
       return new LogSummary(new LogId(0, 0), List.of(), List.of());
     }
@@ -308,7 +382,8 @@ public final class GroupDisk {
     try {
       return openStore(current);
     } catch (DiskException e) {
-      if (e.getKind() == DiskException.Kind.FULL) {
+      // After an I/O error, the rows stay until diagnoseFailure has verified the history.
+      if (e.getKind() == DiskException.Kind.FULL || e.isIoError()) {
         throw e;
       }
       LOG.warn("Rebuilding the rows in {} from the snapshot and the log", current, e);
@@ -339,20 +414,28 @@ public final class GroupDisk {
   }
 
   /** Closes and deletes rows that {@link #restoreRows} has superseded. */
-  public void deleteRows(RocksKeyValueStore store) throws IOException {
+  public void deleteRows(RocksKeyValueStore store) throws DiskException {
     store.close();
-    Directories.deleteIfExists(store.getDirectory());
+    try {
+      Directories.deleteIfExists(store.getDirectory());
+    } catch (IOException e) {
+      throw DiskException.wrap(store.getDirectory(), e);
+    }
   }
 
   /** Deletes everything but the term. The replica must be stopped and its rows closed. */
-  public void erase() throws IOException {
-    eraseHistory();
-    quarantine.delete();
-    nodeDisk.deleteDamagedLogs();
+  public void erase() throws DiskException {
+    try {
+      eraseHistory();
+      quarantine.delete();
+      nodeDisk.deleteDamagedLogs();
+    } catch (IOException e) {
+      throw DiskException.wrap(directory, e);
+    }
   }
 
   private void eraseHistory() throws IOException {
-    if (Files.exists(directory)) {
+    if (FileExistence.isPresent(directory)) {
       Path parent = Directories.getParent(directory);
       Path erased = parent.resolve(directory.getFileName() + ".erased");
       Directories.deleteIfExists(erased);
@@ -384,13 +467,17 @@ public final class GroupDisk {
     return Directories.findHighestNumber(directory, ROWS_PREFIX).orElse(1L);
   }
 
-  private Optional<SnapshotFiles> findSnapshot() throws IOException {
-    return Directories.findHighestNumber(getSnapshotDirectory(), Snapshot.JRAFT_SNAPSHOT_PREFIX)
-        .map(index -> getSnapshotDirectory().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index))
-        .map(SnapshotFiles::new);
+  private Optional<SnapshotFiles> findSnapshot() throws DiskException {
+    try {
+      return Directories.findHighestNumber(getSnapshotDirectory(), Snapshot.JRAFT_SNAPSHOT_PREFIX)
+          .map(index -> getSnapshotDirectory().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index))
+          .map(SnapshotFiles::new);
+    } catch (IOException e) {
+      throw DiskException.wrap(getSnapshotDirectory(), e);
+    }
   }
 
-  private SnapshotMeta readSnapshotMeta() throws IOException {
+  private SnapshotMeta readSnapshotMeta() throws DiskException {
     Optional<SnapshotFiles> snapshot = findSnapshot();
     return snapshot.isEmpty()
         ? SnapshotMeta.getDefaultInstance()

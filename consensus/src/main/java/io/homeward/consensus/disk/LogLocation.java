@@ -1,6 +1,7 @@
 package io.homeward.consensus.disk;
 
 import io.homeward.common.DurableFiles;
+import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +22,9 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
   Path prepareDirectory() throws IOException {
     Path pointer = consensusDirectory.resolve(POINTER_NAME);
     Optional<Path> external =
-        Files.exists(pointer) ? Optional.of(Path.of(Files.readString(pointer))) : Optional.empty();
+        FileExistence.isPresent(pointer)
+            ? Optional.of(Path.of(Files.readString(pointer)))
+            : Optional.empty();
     if (external.isPresent()) {
       if (!Files.isDirectory(external.get())) {
         throw new DiskException(
@@ -58,7 +61,7 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
     DurableFiles.createDirectories(targetParent);
     PrivateFiles.restrictToOwner(targetParent);
     Directories.deleteIfExists(target);
-    if (Files.exists(source)) {
+    if (FileExistence.isPresent(source)) {
       DurableFiles.createDirectories(target);
       for (Path file : Directories.listChildren(source)) {
         DurableFiles.syncPath(Files.copy(file, target.resolve(file.getFileName())));

@@ -1,11 +1,11 @@
 package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Ints;
+import io.homeward.common.FileExistence;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.DiskSpace;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -38,7 +38,9 @@ public final class NodeDisk implements AutoCloseable {
   private final Path directory;
   private final RocksResources resources;
   private final LogLocation logLocation;
+  private final IoErrorTimer ioErrorTimer;
   private @Nullable LogSalvage salvage;
+  private boolean isClosed;
   private volatile @Nullable SharedLog log;
   private volatile boolean isLogBlocked;
 
@@ -51,6 +53,7 @@ public final class NodeDisk implements AutoCloseable {
     resources = new RocksResources(settings);
     spareFile = new SpareFile(directory.resolve("spare"));
     logLocation = new LogLocation(directory, settings.logDirectory());
+    ioErrorTimer = new IoErrorTimer(settings.electionTimeout());
   }
 
   /**
@@ -65,6 +68,7 @@ public final class NodeDisk implements AutoCloseable {
     var group =
         new GroupDisk(
             this,
+            groupId,
             directory.resolve(GROUP_PREFIX + groupId),
             new GroupLog(sharedLog, groupId),
             resources.getRowOptions(),
@@ -151,6 +155,32 @@ public final class NodeDisk implements AutoCloseable {
     }
   }
 
+  IoErrorTimer getIoErrorTimer() {
+    return ioErrorTimer;
+  }
+
+  /** Fails unless all of the group's keys in the replaced log {@code logName} are readable. */
+  synchronized void verifyReplacedLog(String logName, int groupId) throws IOException {
+    getSalvage().readReplacedLog(logName, groupId, _ -> {});
+  }
+
+  /**
+   * Copies the group's keys from the replaced log {@code logName} to the current one, and returns
+   * the term among them.
+   */
+  synchronized long restoreEntries(String logName, int groupId) throws IOException {
+    SharedLog sharedLog = openLog();
+    getSalvage().readReplacedLog(logName, groupId, sharedLog::writeSynced);
+    return new GroupLog(sharedLog, groupId).getTerm();
+  }
+
+  private LogSalvage getSalvage() throws IOException {
+    if (salvage == null || isClosed) {
+      throw new IOException("The Raft log of directory=" + directory + " is not open");
+    }
+    return salvage;
+  }
+
   private synchronized SharedLog openLog() throws IOException {
     SharedLog previous = log;
     if (previous != null) {
@@ -181,11 +211,14 @@ public final class NodeDisk implements AutoCloseable {
   private Path prepareLog() throws DiskException {
     try {
       Path logDirectory = logLocation.prepareDirectory();
-      var current = new LogSalvage(resources.getLogOptions(), logDirectory);
+      var current = new LogSalvage(resources.getLogOptions(), logDirectory, ioErrorTimer);
       salvage = current;
       current.finishReplacement();
-      if (!Files.exists(logDirectory) && !listQuarantines().isEmpty()) {
+      if (!FileExistence.isPresent(logDirectory) && !listQuarantines().isEmpty()) {
         logDamage = DiskException.createDamage(logDirectory, "the directory is missing");
+      }
+      if (logDamage == null && current.hasUnfinishedCopy()) {
+        logDamage = DiskException.createDamage(logDirectory, "its replacement was interrupted");
       }
       if (logDamage != null) {
         current.replaceLog(listQuarantines(), logDamage);
@@ -211,6 +244,7 @@ public final class NodeDisk implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    isClosed = true;
     if (log != null) {
       log.close();
     }

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.homeward.common.DurableFiles;
+import io.homeward.common.FileExistence;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -60,7 +61,7 @@ public record SnapshotFiles(Path directory) {
       byte[] actual = computeChecksum(description.getMeta(), description.listFiles());
       Path file = directory.resolve(CHECKSUM_NAME);
       // A snapshot of release 0.1.0 has no checksum.
-      if ((description.listFiles().contains(CHECKSUM_NAME) || Files.exists(file))
+      if ((description.listFiles().contains(CHECKSUM_NAME) || FileExistence.isPresent(file))
           && !Arrays.equals(actual, Files.readAllBytes(file))) {
         throw DiskException.createDamage(directory, "checksum mismatch");
       }

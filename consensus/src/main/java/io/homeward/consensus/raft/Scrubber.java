@@ -1,5 +1,6 @@
 package io.homeward.consensus.raft;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.consensus.disk.GroupDisk;
 import java.time.Duration;
@@ -14,12 +15,21 @@ final class Scrubber {
 
   private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
 
+  /** How often a damaged history is read again, until a rebuild replaces it. */
+  private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(2);
+
   private final CountDownLatch stopped = new CountDownLatch(1);
 
   /** Blocks until {@link #stop}. {@code disk} reports what is found. */
   void run(GroupDisk disk) {
     try {
       while (true) {
+        while (disk.isDamaged()) {
+          pause(RECHECK_INTERVAL.toMillis());
+          Stopwatch stopwatch = Stopwatch.createStarted();
+          disk.recheckDamage();
+          pause(stopwatch.elapsed().toMillis());
+        }
         pause(PASS_INTERVAL.toMillis());
         disk.verifyFiles(byteCount -> pause(byteCount / BYTES_PER_MILLISECOND));
       }

@@ -18,12 +18,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What verification finds in a replica's files, and what is kept of them. */
 class DamageDetectionTest {
@@ -127,6 +131,88 @@ class DamageDetectionTest {
       group.diagnoseFailure();
 
       assertThat(group.isDamaged()).isTrue();
+    }
+  }
+
+  @Test
+  void aBriefReadErrorMarksNothing() throws IOException {
+    createHistory();
+    FileDamage.makeUnreadable(directory.resolve("log/CURRENT"));
+    var settings =
+        new ConsensusSettings(
+            Duration.ofHours(1), Duration.ZERO, 1 << 20, 1 << 20, 1 << 20, Optional.empty());
+    try (var disk = new NodeDisk(directory, settings)) {
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertThatThrownBy(() -> disk.openGroup(1, _ -> {})).isInstanceOf(DiskException.class);
+      }
+      FileDamage.restoreFile(directory.resolve("log/CURRENT"));
+
+      assertThat(disk.openGroup(1, _ -> {}).readSummary().lastId().getIndex()).isEqualTo(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "group-1", "group-1/snapshots"})
+  void aFailedStatIsNoMissingFile(String name) throws IOException {
+    createHistory();
+    FileDamage.makeInaccessible(directory.resolve(name));
+    try (NodeDisk disk = openDisk()) {
+      assertThatThrownBy(() -> disk.openGroup(1, _ -> {})).isInstanceOf(DiskException.class);
+      FileDamage.restoreFile(directory.resolve(name));
+
+      assertThat(disk.openGroup(1, _ -> {}).readSummary().lastId().getIndex()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void aFailedListingOfSnapshotsIsADiskFailure() throws IOException {
+    createHistory();
+    try (NodeDisk disk = openDisk()) {
+      GroupDisk group = disk.openGroup(1, _ -> {});
+      FileDamage.makeInaccessible(group.getSnapshotDirectory());
+
+      assertThatThrownBy(group::readSummary).isInstanceOf(DiskException.class);
+    }
+  }
+
+  @Test
+  void aMissingLogIsNeverTakenBack() throws IOException {
+    createHistory();
+    Directories.deleteIfExists(directory.resolve("log"));
+    try (NodeDisk disk = openDisk()) {
+      GroupDisk group = disk.openGroup(1, _ -> {});
+
+      group.diagnoseFailure();
+
+      assertThat(group.isDamaged()).isTrue();
+    }
+  }
+
+  @Test
+  void aDamagedLogIsTakenBackOnlyOnceItVerifies() throws IOException {
+    createHistory();
+    FileDamage.flipBit(directory.resolve("log/CURRENT"), 2);
+    try (NodeDisk disk = openDisk()) {
+      assertThatThrownBy(() -> disk.openGroup(1, _ -> {})).isInstanceOf(DiskException.class);
+      GroupDisk group = disk.openGroup(1, _ -> {});
+      group.diagnoseFailure();
+      assertThat(group.isDamaged()).isTrue();
+
+      FileDamage.flipBit(directory.resolve("log.damaged-1/CURRENT"), 2);
+      group.diagnoseFailure();
+
+      assertThat(group.readSummary().lastId().getIndex()).isEqualTo(10);
+      assertThat(group.getLog().getTerm()).isEqualTo(6);
+    }
+  }
+
+  /** Gives group 1 a snapshot up to index 9, the entry 10 and the term 6. */
+  private void createHistory() throws IOException {
+    try (NodeDisk disk = openDisk()) {
+      GroupDisk group = disk.openGroup(1, _ -> {});
+      createSnapshot(group);
+      group.getLog().appendEntries(List.of(createEntry(10)));
+      group.getLog().raiseTerm(6);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,6 +21,34 @@ public final class FileDamage {
           .sorted()
           .toList();
     }
+  }
+
+  /** Makes each read of {@code file} fail with {@code EIO}, until {@link #restoreFile}. */
+  public static void makeUnreadable(Path file) throws IOException {
+    // The first page of a process's memory is never mapped.
+    replaceWithLink(file, Path.of("/proc/self/mem"));
+  }
+
+  /** Makes even {@code stat} fail for {@code file}, until {@link #restoreFile}. */
+  public static void makeInaccessible(Path file) throws IOException {
+    replaceWithLink(file, file);
+  }
+
+  /** {@code file} may have moved with its directory in the meantime. */
+  public static void restoreFile(Path file) throws IOException {
+    if (Files.isDirectory(getBackup(file))) {
+      Files.delete(file);
+    }
+    Files.move(getBackup(file), file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void replaceWithLink(Path file, Path target) throws IOException {
+    Files.move(file, getBackup(file));
+    Files.createSymbolicLink(file, target);
+  }
+
+  private static Path getBackup(Path file) {
+    return file.resolveSibling("backup-" + file.getFileName());
   }
 
   /** A second call with the same arguments restores the file. */

@@ -93,6 +93,57 @@ class DamagedReplicaTest {
     assertRecovered();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"log/CURRENT", "group-7/snapshots/snapshot_.*/checksum"})
+  void resumesOnceReadErrorsOnEveryNodeHaveEnded(String pattern) throws IOException {
+    takeSnapshots(FIVE_NODES, 1);
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (int nodeId : FIVE_NODES) {
+      for (Path file : listFiles(nodeId, pattern)) {
+        FileDamage.makeUnreadable(file);
+      }
+    }
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    for (int nodeId : FIVE_NODES) {
+      awaitWithTimeout()
+          .until(() -> Files.exists(cluster.getDirectory(nodeId).resolve("group-7.damaged")));
+    }
+    // Node 5 must recover after a restart, and the others without one.
+    cluster.stopNode(5);
+
+    for (int nodeId : FIVE_NODES) {
+      // The node may rename the log's directory meanwhile.
+      awaitWithTimeout()
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                List<Path> backups = listFiles(nodeId, ".*/backup-.*");
+                assertThat(backups).hasSize(1);
+                FileDamage.restoreFile(
+                    Path.of(backups.getFirst().toString().replace("/backup-", "/")));
+              });
+    }
+    cluster.startNode(5, false);
+
+    cluster.awaitVoters(FIVE_NODES);
+    assertRecovered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log/CURRENT", "group-7/snapshots/snapshot_.*/checksum"})
+  void rebuildsAReplicaWithAPermanentReadError(String pattern) throws IOException {
+    takeSnapshots(FIVE_NODES, 1);
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (Path file : listFiles(5, pattern)) {
+      FileDamage.makeUnreadable(file);
+    }
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    cluster.awaitVoters(FIVE_NODES);
+    assertRecovered();
+  }
+
   @Test
   void aDownloadedSnapshotIsDeletedAfterTheNextOne() throws IOException {
     cluster.stopNode(1);

@@ -1,0 +1,22 @@
+package io.homeward.common;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+
+/** Replaces {@link Files#exists}, which reports a file as absent after any I/O error. */
+public final class FileExistence {
+  private FileExistence() {}
+
+  /** Returns false only if the file system says that {@code path} does not exist. */
+  public static boolean isPresent(Path path) throws IOException {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+}
