@@ -29,7 +29,9 @@ public record DiskUsage(
     return new DiskUsage(capacityBytes, freeBytes, storedBytes, isFull, isStorageFailed, faults);
   }
 
+  /** With {@code isFailed}, nothing can be reserved. */
   public DiskUsage withFaults(boolean isFailed, List<String> newFaults) {
-    return new DiskUsage(capacityBytes, freeBytes, storedBytes, isIndexFull, isFailed, newFaults);
+    return new DiskUsage(
+        capacityBytes, isFailed ? 0 : freeBytes, storedBytes, isIndexFull, isFailed, newFaults);
   }
 }

@@ -43,7 +43,7 @@ free space on those disks, or add index nodes.\
 """
                 .formatted(region));
       }
-      if (areExtentDisksFull(survey, region)) {
+      if (areExtentDisksFull(survey, health, region)) {
         warnings.add(
             "The extent disks in %s are nearly full, so it refuses new bytes. Add storage nodes, or delete objects."
                 .formatted(region));
@@ -53,9 +53,11 @@ free space on those disks, or add index nodes.\
   }
 
   /** An extent needs three nodes with room, however much room fewer nodes have. */
-  private static boolean areExtentDisksFull(NodeSurvey survey, String region) {
+  private static boolean areExtentDisksFull(
+      NodeSurvey survey, ClusterHealth health, String region) {
     List<NodeStateResponse> states =
         survey.snapshot().getActiveNodes(region, Role.ROLE_STORAGE).stream()
+            .filter(node -> !health.getHealth(node.getId()).disk().isStorageFailed())
             .flatMap(node -> survey.findState(node.getId()).stream())
             .toList();
     long fullCount = states.stream().filter(state -> isNearlyFull(List.of(state))).count();

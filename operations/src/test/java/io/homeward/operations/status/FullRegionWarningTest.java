@@ -3,11 +3,16 @@ package io.homeward.operations.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.NodeHealth;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.operations.NodeStateResponse;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,5 +34,24 @@ class FullRegionWarningTest {
     assertThat(DiskWarnings.listWarnings(survey, new InMemoryClusterHealth()))
         .filteredOn(warning -> warning.startsWith("The extent disks in sin are nearly full"))
         .hasSize(expectedWarningCount);
+  }
+
+  @Test
+  void failedDisksAreNotFull() {
+    Map<Integer, NodeStateResponse> states = new TreeMap<>();
+    var health = new InMemoryClusterHealth();
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      DiskUsage disk = new DiskUsage(1000, 1000, 0).withFaults(nodeId > 2, List.of());
+      health.setHealth(nodeId, new NodeHealth(NodeHealth.Liveness.ALIVE, 1, Duration.ZERO, disk));
+      states.put(
+          nodeId,
+          NodeStateResponse.newBuilder()
+              .setCapacityBytes(disk.capacityBytes())
+              .setFreeBytes(disk.freeBytes())
+              .build());
+    }
+    var survey = new NodeSurvey(new ClusterSnapshot(TestMaps.createMap(6, 1, "sin")), states);
+
+    assertThat(DiskWarnings.listWarnings(survey, health)).isEmpty();
   }
 }

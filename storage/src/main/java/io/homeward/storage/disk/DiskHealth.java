@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether one disk works. A disk has a <em>fault</em> from an operation's timeout or a
- * failed probe until a probe succeeds, and takes no write meanwhile. It is <em>lost</em> once the
- * fault has lasted, and then counts as no copy. Time is counted in checks, so a pause of the
- * process is no timeout.
+ * failed probe until a probe succeeds, or several in a row if the fault has recurred, and takes no
+ * write meanwhile. It is <em>lost</em> once the fault has lasted, and then counts as no copy. Time
+ * is counted in checks, so a pause of the process is no timeout.
  */
 final class DiskHealth {
   /** Operations that start in the order of their submission. */
@@ -30,6 +30,14 @@ final class DiskHealth {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int TIMEOUT_CHECK_COUNT = 10;
   private static final int LOSS_CHECK_COUNT = 20;
+
+  /**
+   * A fault this soon after a recovery multiplies the successful probes that the next one needs.
+   */
+  private static final Duration RECURRENCE_WINDOW = Duration.ofMinutes(1);
+
+  private static final int PROBE_COUNT_FACTOR = 4;
+  private static final int MAX_REQUIRED_PROBE_COUNT = 16;
 
   private static final class Operation {
     final Runnable onTimeout;
@@ -49,6 +57,9 @@ final class DiskHealth {
       new EnumMap<>(OperationQueue.class);
   private @Nullable String fault;
   private int faultCheckCount;
+  private int successfulProbeCount;
+  private int requiredProbeCount = 1;
+  private long recurrenceEndNanos;
   private int operationCount;
   private boolean isHung;
   private boolean isAbsent;
@@ -59,6 +70,7 @@ final class DiskHealth {
     this.name = name;
     this.scheduler = scheduler;
     this.onLossChanged = onLossChanged;
+    recurrenceEndNanos = scheduler.getNanoTime();
   }
 
   Optional<String> findFault() {
@@ -99,7 +111,12 @@ final class DiskHealth {
   }
 
   void recordFault(String cause) {
+    successfulProbeCount = 0;
     if (fault == null) {
+      requiredProbeCount =
+          scheduler.getNanoTime() - recurrenceEndNanos < 0
+              ? Math.min(MAX_REQUIRED_PROBE_COUNT, requiredProbeCount * PROBE_COUNT_FACTOR)
+              : 1;
       LOG.error("No more writes go to disk={}: {}", name, cause);
       fault = cause;
       faultCheckCount = 0;
@@ -109,6 +126,7 @@ final class DiskHealth {
 
   void recordLoss(String cause) {
     fault = cause;
+    successfulProbeCount = 0;
     if (!isLost) {
       LOG.error("Lost disk={}: {}", name, cause);
       isLost = true;
@@ -123,10 +141,12 @@ final class DiskHealth {
   }
 
   void recordSuccessfulProbe() {
-    if (fault != null) {
-      LOG.info("The disk={} works again", name);
-      fault = null;
+    if (fault == null || ++successfulProbeCount < requiredProbeCount) {
+      return;
     }
+    LOG.info("The disk={} works again", name);
+    fault = null;
+    recurrenceEndNanos = scheduler.getNanoTime() + RECURRENCE_WINDOW.toNanos();
     if (isLost) {
       isLost = false;
       onLossChanged.run();
@@ -143,7 +163,7 @@ final class DiskHealth {
   private void checkProgress() {
     isCheckScheduled = false;
     scheduleCheck();
-    if (fault != null && ++faultCheckCount >= LOSS_CHECK_COUNT) {
+    if (fault != null && successfulProbeCount == 0 && ++faultCheckCount >= LOSS_CHECK_COUNT) {
       recordLoss(fault);
     }
     boolean hasTimeout = false;

@@ -171,7 +171,10 @@ public final class DiskSet implements Disk {
         .getUsableBytes()
         .handle(
             (bytes, failure) -> {
-              device.usableBytes = failure == null && !device.health.hasFault() ? bytes : 0;
+              // A faulty disk is not a full one, so it keeps its last measurement.
+              if (failure == null) {
+                device.usableBytes = bytes;
+              }
               if (!device.health.hasFault()) {
                 device.deletions.retryDeletions();
               }

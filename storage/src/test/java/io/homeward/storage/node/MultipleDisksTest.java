@@ -247,6 +247,38 @@ class MultipleDisksTest {
   }
 
   @Test
+  void aNodeWithWriteErrorsIsFailedOrHasItsSpaceButIsNeverFull() {
+    disks.forEach(disk -> disk.setFailingWrites(true));
+    runTicks(12);
+    assertThat(store.getDiskUsage().isStorageFailed()).isTrue();
+    assertThat(store.getDiskUsage().freeBytes()).isZero();
+    assertThat(append(0, 0, LARGE_BYTES)).isEqualTo(AppendStatus.APPEND_STATUS_IO_ERROR);
+
+    disks.forEach(disk -> disk.setFailingWrites(false));
+    runTicks(1);
+
+    assertThat(store.getDiskUsage().isStorageFailed()).isFalse();
+    assertThat(store.getDiskUsage().freeBytes()).isGreaterThan(8L << 30);
+  }
+
+  @Test
+  void aDiskWhoseWritesKeepFailingIntermittentlyStaysFaulty() {
+    for (int second = 0; second < 60; second++) {
+      boolean isFailing = second % 2 == 0;
+      disks.forEach(disk -> disk.setFailingWrites(isFailing));
+      append(second, 0, 200_000);
+      runPeriodicTasks();
+      if (second >= 30) {
+        assertThat(store.getDiskUsage().isStorageFailed()).as("second=%d", second).isTrue();
+      }
+    }
+
+    runTicks(16);
+
+    appendSuccessfully(60, 0, LARGE_BYTES);
+  }
+
+  @Test
   void readsButNeverRefillsARetiredDisk() {
     IntStream.range(0, 2).forEach(id -> appendSuccessfully(id, 0, LARGE_BYTES));
     losePower();
