@@ -16,5 +16,6 @@ beyond the replica's length stay too.
 **Tests.** `MultipleDisksTest.keepsAJournalWithAnUnreadableBlockForTheNextStart` and
 `keepsAnUnreadableLastBlockForTheNextStart`.
 
-**Cost.** A journal file with a permanently bad block, and any deleted bytes in it, stay until the disk
-is replaced. Each start logs its name.
+**Cost.** A journal file with a permanently bad block, and any deleted bytes in it, stay until an operator
+deletes it or replaces the disk. Nothing tells whose entries the block holds, so no node can prove that erasing
+it is safe. `status` and `fsck` name the file as a disk fault (`MultipleDisksTest.reportsAKeptJournalFileAsADiskFault`).

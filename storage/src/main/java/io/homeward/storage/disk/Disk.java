@@ -66,6 +66,9 @@ public interface Disk {
     return List.of();
   }
 
+  /** Has {@link #listFaults} report {@code fault} for the device of the file {@code name}. */
+  default void recordFileFault(String name, String fault) {}
+
   /** Returns whether a device without a fault takes new replicas. */
   default boolean isWritable() {
     return true;

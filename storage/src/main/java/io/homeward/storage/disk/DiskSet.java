@@ -59,6 +59,7 @@ public final class DiskSet implements Disk {
     final DiskHealth health;
     final Disk disk;
     final PendingDeletions deletions = new PendingDeletions();
+    final List<String> fileFaults = new ArrayList<>();
     long usableBytes;
     long penaltyEndNanos = scheduler.getNanoTime();
 
@@ -79,7 +80,10 @@ public final class DiskSet implements Disk {
     }
 
     Optional<String> findFault() {
-      return health.findFault().or(deletions::findFault);
+      return health
+          .findFault()
+          .or(deletions::findFault)
+          .or(() -> fileFaults.stream().reduce((first, second) -> first + " " + second));
     }
   }
 
@@ -143,6 +147,11 @@ public final class DiskSet implements Disk {
         .flatMap(
             device -> device.findFault().map(fault -> device.member.name() + ": " + fault).stream())
         .toList();
+  }
+
+  @Override
+  public void recordFileFault(String name, String fault) {
+    findDevice(name).fileFaults.add(fault);
   }
 
   @Override

@@ -35,7 +35,7 @@ final class RecoveredJournal {
     this.disk = disk;
   }
 
-  /** Never fails: a file that cannot be read in full is left for the next start. */
+  /** Never fails: a file that cannot be read in full is reported, and left for the next start. */
   CompletableFuture<Void> loadFile(String name, long nonce) {
     return disk.getFileSize(name)
         .thenApply(size -> Math.ceilDiv((int) Math.min(size, MAX_FILE_BYTES), BLOCK_SIZE))
@@ -50,13 +50,26 @@ final class RecoveredJournal {
               }
               if (result.unreadableIndexes().isEmpty()) {
                 loadedFileNames.add(name);
+              } else {
+                reportKeptFile(name);
               }
             })
         .exceptionally(
             failure -> {
               LOG.error("Starting without file={}: {}", name, Futures.unwrap(failure).toString());
+              reportKeptFile(name);
               return null;
             });
+  }
+
+  private void reportKeptFile(String name) {
+    disk.recordFileFault(
+        name,
+        """
+        Cannot read all of file=%s, which may hold bytes of deleted objects. Restart the node to \
+        read it again. If that fails and no object is lost, delete it and restart the node.\
+        """
+            .formatted(name));
   }
 
   Set<ReplicaId> getReplicaIds() {

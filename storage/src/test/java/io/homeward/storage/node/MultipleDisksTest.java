@@ -485,6 +485,24 @@ class MultipleDisksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void reportsAKeptJournalFileAsADiskFault(boolean canOpenFile) {
+    appendSuccessfully(0, 0, SMALL_BYTES);
+    losePower();
+    String name = disks.get(JOURNAL).getFileNames().getFirst();
+    disks.get(JOURNAL).setUnreadablePosition(name, 0);
+    disks.get(JOURNAL).setFailingOpens(!canOpenFile);
+    startNode();
+    disks.get(JOURNAL).setFailingOpens(false);
+    runTicks(15);
+
+    assertThat(store.getDiskUsage().faults()).singleElement().asString().contains("disk-0", name);
+    appendSuccessfully(1, 0, SMALL_BYTES);
+    restartNode();
+    assertThat(store.getDiskUsage().faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void keepsAnUnreadableLastBlockForTheNextStart(boolean hasJournalEntry) {
     appendSuccessfully(0, 0, LARGE_BYTES);
     int length = LARGE_BYTES + (hasJournalEntry ? SMALL_BYTES : 0);
