@@ -41,7 +41,8 @@ class FullRegionWarningTest {
     Map<Integer, NodeStateResponse> states = new TreeMap<>();
     var health = new InMemoryClusterHealth();
     for (int nodeId = 1; nodeId <= 6; nodeId++) {
-      DiskUsage disk = new DiskUsage(1000, 1000, 0).withFaults(nodeId > 2, List.of());
+      DiskUsage disk =
+          new DiskUsage(1000, nodeId > 2 ? 0 : 1000, 0).withFaults(nodeId > 2, List.of());
       health.setHealth(nodeId, new NodeHealth(NodeHealth.Liveness.ALIVE, 1, Duration.ZERO, disk));
       states.put(
           nodeId,
