@@ -9,7 +9,6 @@ import io.homeward.common.Deadlines;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.protocol.index.IndexStatus;
-import io.homeward.testkit.KnownBug;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Collections;
@@ -42,7 +41,6 @@ class PartitionedUploadTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "answered within Deadlines.REFUSAL")
   void refusesCommitOfUnconfirmedBytesWithinDeadline() {
     fixture.index.nextStatuses.addAll(Collections.nCopies(3, IndexStatus.INDEX_STATUS_NOT_DURABLE));
     fixture.index.nextLatencies.addAll(Collections.nCopies(3, Duration.ofSeconds(3)));

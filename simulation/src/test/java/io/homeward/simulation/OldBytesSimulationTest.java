@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
@@ -140,7 +141,40 @@ class OldBytesSimulationTest {
         .isLessThan(Duration.ofMillis(250));
   }
 
-  /** The part's extent is still open, so its repair ends only after the first attempt. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void refusesCompletionOfCutOffPartsWithinDeadline(long seed) {
+    startCluster(seed);
+    PartInfo part = putNearbyPart();
+    cluster.dropRules.add(this::isBetweenRegions);
+    runFor(Duration.ofSeconds(4));
+
+    CompletableFuture<Void> completion = complete(connect(SimulatedCluster.HOME_REGION), part);
+    runFor(Deadlines.REFUSAL);
+
+    assertThat(completion).isDone();
+    assertThat(getFailureReason(completion)).isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  /** The read starts with the partition, before the health reports show it. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void failsReadOfCutOffBytesAfterFourSeconds(long seed) {
+    startCluster(seed);
+    await(
+        connect(SimulatedCluster.NEARBY_REGION)
+            .putObject(KEY, PART_SIZE, WriteCondition.getDefaultInstance(), Duration.ZERO));
+    CheckedClient client = connect(SimulatedCluster.HOME_REGION);
+    cluster.dropRules.add(this::isBetweenRegions);
+
+    var read = client.readObject(KEY, new ByteSelection.All());
+    runFor(Duration.ofMillis(4100));
+
+    assertThat(read).isDone();
+    assertThat(getFailureReason(read)).isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  /** The part's extent is still open, so its seal and its repair must fit in the deadline. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void completesAfterRepairWhenOneHolderFallsSilent(long seed) {

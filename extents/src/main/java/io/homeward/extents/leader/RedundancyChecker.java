@@ -5,14 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.homeward.common.Futures;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ExtentTails;
+import io.homeward.extents.SessionIds;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CheckRedundancy;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
@@ -23,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +39,11 @@ import java.util.concurrent.CompletableFuture;
 final class RedundancyChecker {
   /** Added to the round trip. It covers the handshakes of a new connection. */
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * Added to the round trip. From then on, a check stops waiting for replicas that are replaced.
+   */
+  private static final Duration REPAIR_CHECK_DELAY = Duration.ofMillis(100);
 
   private final LeaderEnvironment environment;
   private final CatalogLog log;
@@ -97,9 +106,35 @@ final class RedundancyChecker {
                     .findRoundTripTime(ExtentRows.getRegion(row))
                     .orElse(Duration.ZERO));
       }
-      return inspection
-          .run(environment.rpc(), INSPECTION_TIMEOUT.plus(roundTrip))
-          .thenApply(_ -> evaluateRows(rows));
+      CompletableFuture<Boolean> isInspected =
+          inspection
+              .run(environment.rpc(), INSPECTION_TIMEOUT.plus(roundTrip))
+              .thenApply(_ -> true);
+      Futures.pollUntilDone(
+          environment.getScheduler(),
+          isInspected,
+          roundTrip.plus(REPAIR_CHECK_DELAY),
+          () -> {
+            if (rows.stream().allMatch(row -> isSufficient(row) || isReplaced(row))) {
+              isInspected.complete(false);
+            }
+          });
+      return isInspected.thenApply(
+          isComplete ->
+              isComplete
+                  ? evaluateRows(rows)
+                  : CatalogLeader.createResponse(rows.stream().allMatch(this::isSufficient)));
+    }
+
+    private boolean isSufficient(ExtentRow row) {
+      return countSpareReplicas(row) >= ExtentRows.TOLERATED_FAILURE_COUNT;
+    }
+
+    private boolean isReplaced(ExtentRow row) {
+      return log.getLocalState()
+          .findExtent(ExtentRows.getId(row))
+          .filter(current -> !ExtentRows.getPlacement(current).equals(ExtentRows.getPlacement(row)))
+          .isPresent();
     }
 
     private boolean holdsFragments(ExtentRow row) {
@@ -108,10 +143,7 @@ final class RedundancyChecker {
     }
 
     private CatalogResponse evaluateRows(List<ExtentRow> rows) {
-      List<ExtentRow> deficientRows =
-          rows.stream()
-              .filter(row -> countSpareReplicas(row) < ExtentRows.TOLERATED_FAILURE_COUNT)
-              .toList();
+      List<ExtentRow> deficientRows = rows.stream().filter(row -> !isSufficient(row)).toList();
       deficientRows.forEach(this::startRepair);
       return CatalogLeader.createResponse(deficientRows.isEmpty());
     }
@@ -138,27 +170,54 @@ final class RedundancyChecker {
     }
 
     private int countSpareReplicas(ExtentRow row) {
-      List<Replica> candidates = listCandidates(row);
+      List<Replica> confirmed =
+          listCandidates(row).stream().filter(replica -> isConfirmed(row, replica)).toList();
       return ExtentRows.countSpareReplicas(
           ExtentRows.getPlacement(row),
-          replica -> candidates.contains(replica) && isConfirmed(row, replica));
+          replica ->
+              confirmed.contains(replica)
+                  && (!replica.hasPrefixLength() || standsInForWriter(row, replica, confirmed)));
     }
 
-    /** A copy of an open extent's prefix does not count, because the seal may retire it. */
+    /**
+     * A seal beyond the end of {@code prefixCopy} retires it, so it stands in only for the replica
+     * on the writer's node, and only while another replica is no longer than it. Such a seal then
+     * follows a later append, which shows that the writer's replica has survived.
+     */
+    private boolean standsInForWriter(ExtentRow row, Replica prefixCopy, List<Replica> confirmed) {
+      int writerNodeId = SessionIds.getNodeId(row.getSessionId());
+      Placement placement = ExtentRows.getPlacement(row);
+      long copyLength =
+          Placements.getReplicaLength(placement.getLayout(), prefixCopy.getPrefixLength());
+      return placement.getReplicasList().stream()
+              .anyMatch(each -> each.getNodeId() == writerNodeId && !confirmed.contains(each))
+          && confirmed.stream()
+              .filter(each -> !each.hasPrefixLength())
+              .flatMap(each -> findReplica(row, each).stream())
+              .anyMatch(found -> found.getLength() <= copyLength);
+    }
+
+    private Optional<ReplicaInfo> findReplica(ExtentRow row, Replica replica) {
+      long extentId = ExtentRows.getId(row);
+      ReplicaKey key = Placements.createKey(extentId, replica.getReplicaId());
+      return inspection
+          .findReplica(extentId, replica)
+          .or(() -> Optional.ofNullable(suppliedReplicasByKey.get(key)));
+    }
+
     private List<Replica> listCandidates(ExtentRow row) {
+      long endOffset = endOffsetsByExtentId.getOrDefault(ExtentRows.getId(row), 0L);
       return ExtentRows.getPlacement(row).getReplicasList().stream()
-          .filter(replica -> !replica.hasPrefixLength() && nodes.isIntact(row, replica))
+          .filter(replica -> !replica.hasPrefixLength() || replica.getPrefixLength() >= endOffset)
+          .filter(replica -> nodes.isIntact(row, replica))
           .toList();
     }
 
     private boolean isConfirmed(ExtentRow row, Replica replica) {
-      long extentId = ExtentRows.getId(row);
-      long endOffset = endOffsetsByExtentId.getOrDefault(extentId, 0L);
-      ReplicaInfo supplied =
-          suppliedReplicasByKey.get(Placements.createKey(extentId, replica.getReplicaId()));
-      return (supplied != null
-              && ReplicaInspection.isComplete(supplied, row.getLocation(), endOffset))
-          || inspection.isComplete(row.getLocation(), replica, endOffset);
+      long endOffset = endOffsetsByExtentId.getOrDefault(ExtentRows.getId(row), 0L);
+      return findReplica(row, replica)
+          .filter(found -> ReplicaInspection.isComplete(found, row.getLocation(), endOffset))
+          .isPresent();
     }
   }
 }

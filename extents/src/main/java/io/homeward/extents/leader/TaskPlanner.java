@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ReplicaSpread;
+import io.homeward.extents.SessionIds;
 import io.homeward.extents.TaskPriority;
 import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.extents.leader.Task.Action;
@@ -112,8 +113,22 @@ final class TaskPlanner {
     return leasePlanner.canReplace(row, failed, mayUseHeadroom);
   }
 
-  /** Plans for an open extent. A live writer seals it when one of its replicas fails. */
-  Optional<Task> planOpen(ExtentRow row, CatalogReader catalog) {
+  /**
+   * Plans for an open extent. A live writer seals it when one of its replicas fails.
+   *
+   * @param isAwaited a request waits for the extent's repair
+   * @param silentReplicaIds replicas that did not answer that request
+   */
+  Optional<Task> planOpen(
+      ExtentRow row, CatalogReader catalog, boolean isAwaited, Set<Long> silentReplicaIds) {
+    if (isAwaited) {
+      // A silent writer's session outlasts the request, so the request cannot wait for the seal.
+      List<Replica> failed = listFailedReplicas(row, Duration.ZERO, silentReplicaIds);
+      int writerNodeId = SessionIds.getNodeId(row.getSessionId());
+      if (failed.stream().anyMatch(replica -> replica.getNodeId() == writerNodeId)) {
+        return planPrefixCopy(row, failed, TaskPriority.AWAITED);
+      }
+    }
     return catalog.isSessionActive(row.getSessionId())
         ? planStream(row, catalog)
         : planOrphaned(row);
@@ -151,7 +166,16 @@ final class TaskPlanner {
   /** Plans for an open extent whose session has expired, but cannot be recovered yet. */
   private Optional<Task> planOrphaned(ExtentRow row) {
     List<Replica> failed = listFailedReplicas(row, getShortRepairDelay(), Set.of());
-    if (failed.isEmpty() || nodes.countSpareReplicas(row) >= ExtentRows.TOLERATED_FAILURE_COUNT) {
+    return failed.isEmpty() ? Optional.empty() : planPrefixCopy(row, failed, TaskPriority.REPAIR);
+  }
+
+  private Optional<Task> planPrefixCopy(
+      ExtentRow row, List<Replica> failed, TaskPriority priority) {
+    int spareCount =
+        ExtentRows.countSpareReplicas(
+            ExtentRows.getPlacement(row),
+            replica -> nodes.isIntact(row, replica) && !failed.contains(replica));
+    if (spareCount >= ExtentRows.TOLERATED_FAILURE_COUNT) {
       return Optional.empty();
     }
     if (row.getLease().getKind() == TaskKind.TASK_KIND_STREAM) {
@@ -159,7 +183,7 @@ final class TaskPlanner {
     }
     return row.hasLease()
         ? Optional.empty()
-        : createTask(row, Action.COPY_PREFIX, TaskPriority.REPAIR, failed);
+        : createTask(row, Action.COPY_PREFIX, priority, failed);
   }
 
   /** Repairs within the extent's region if it has room, and otherwise rewrites it at home. */

@@ -186,9 +186,12 @@ final class TaskScheduler {
 
   private RelocationTask describeTask(ExtentRow row, Task task) {
     TaskLease lease = row.getLease();
+    // A prefix copy first asks every source for its length, and waits 2 s for a silent one.
+    Set<Long> omittedReplicaIds =
+        task.action() == Action.COPY_PREFIX ? getSilentReplicaIds(task.extentId()) : Set.of();
     RelocationTask.Builder description =
         RelocationTask.newBuilder()
-            .setSource(omitRemovedNodes(row.getLocation()))
+            .setSource(omitRemovedNodes(row.getLocation(), omittedReplicaIds))
             .setLease(lease)
             .setSealedLength(row.getLength())
             .setRank(task.rank());
@@ -203,7 +206,7 @@ final class TaskScheduler {
   /**
    * A worker would wait for a removed node forever, instead of reporting that bytes are missing.
    */
-  private ExtentLocation omitRemovedNodes(ExtentLocation location) {
+  private ExtentLocation omitRemovedNodes(ExtentLocation location, Set<Long> omittedReplicaIds) {
     ExtentLocation.Builder source = location.toBuilder();
     source
         .getPlacementBuilder()
@@ -211,6 +214,7 @@ final class TaskScheduler {
         .addAllReplicas(
             location.getPlacement().getReplicasList().stream()
                 .filter(replica -> !nodes.isRemoved(replica.getNodeId()))
+                .filter(replica -> !omittedReplicaIds.contains(replica.getReplicaId()))
                 .toList());
     return source.build();
   }
@@ -287,12 +291,15 @@ final class TaskScheduler {
     if (proposedExtentIds.contains(extentId)) {
       return Optional.empty();
     }
-    if (row.getSealed()) {
-      AwaitedRepair awaited = awaitedRepairsByExtentId.get(extentId);
-      return planner.planSealed(
-          row, awaited != null, awaited == null ? Set.of() : awaited.silentReplicaIds());
-    }
-    return planner.planOpen(row, log.getLocalState());
+    boolean isAwaited = awaitedRepairsByExtentId.containsKey(extentId);
+    return row.getSealed()
+        ? planner.planSealed(row, isAwaited, getSilentReplicaIds(extentId))
+        : planner.planOpen(row, log.getLocalState(), isAwaited, getSilentReplicaIds(extentId));
+  }
+
+  private Set<Long> getSilentReplicaIds(long extentId) {
+    AwaitedRepair awaited = awaitedRepairsByExtentId.get(extentId);
+    return awaited == null ? Set.of() : awaited.silentReplicaIds();
   }
 
   /** Whatever the outcome, the extent is examined again in the next tick. */

@@ -24,7 +24,7 @@ import java.util.function.Function;
 public final class IndexAccess {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
-  /** A shard waits 3 s for repair. An open extent needs longer, since its seal comes first. */
+  /** A shard waits 3 s for repair. A repetition gets the rest of the request's deadline. */
   private static final int MAX_REPAIR_ATTEMPT_COUNT = 3;
 
   /** The wait for a deletion attempt, which reopens a bucket that is not empty, to end. */
@@ -67,7 +67,6 @@ public final class IndexAccess {
             failure -> {
               if (Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_NOT_DURABLE)
                   && attemptNumber < MAX_REPAIR_ATTEMPT_COUNT) {
-                access.deadline().restart();
                 return attemptCall(access, request, attemptNumber + 1);
               }
               boolean needsNewMap =

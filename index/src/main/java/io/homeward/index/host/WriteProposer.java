@@ -35,7 +35,7 @@ final class WriteProposer {
   private static final Duration REPAIR_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** How long before its deadline a write stops waiting for repair, so that the refusal arrives. */
-  private static final long REFUSAL_MARGIN_MILLIS = Deadlines.INDEX_REQUEST.toMillis() / 5;
+  private static final long REFUSAL_MARGIN_MILLIS = Deadlines.INDEX_REQUEST.toMillis() / 10;
 
   private record WriteId(long sessionId, long sequence) {
     /** The default hash collides, since sessions and sequences are both dense. */
@@ -159,24 +159,35 @@ final class WriteProposer {
       List<Fragment> fragments,
       List<ReplicaInfo> inspectedReplicas,
       Function<ExtentTails, List<Integer>> listPartNumbers) {
-    return loop.createCatalogClient()
-        .checkRedundancy(fragments, inspectedReplicas)
-        .exceptionally(_ -> Redundancy.UNKNOWN)
-        .thenCompose(
-            redundancy -> {
-              if (redundancy.isSufficient()) {
-                return logWrite(write);
-              }
-              if (redundancy.lostBytes().isEmpty() && hasTimeForRepair(write.getDeadline())) {
-                return Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
-                    .thenCompose(_ -> logWhenDurable(write));
-              }
-              // The refusal is logged, because another copy of this write may have passed.
-              return logWrite(write.toBuilder().setIsNotDurable(true).build())
-                  .thenApply(
-                      result ->
-                          nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())));
-            });
+    CompletableFuture<Redundancy> check =
+        loop.createCatalogClient()
+            .checkRedundancy(fragments, inspectedReplicas)
+            .exceptionally(_ -> Redundancy.UNKNOWN);
+    // A check waits over 1 s for a silent node. The gateway repeats a refused write, but not one
+    // that has passed its deadline.
+    Futures.pollUntilDone(
+        scheduler,
+        check,
+        REPAIR_POLL_INTERVAL,
+        () -> {
+          if (!hasTimeForRepair(write.getDeadline())) {
+            check.complete(Redundancy.UNKNOWN);
+          }
+        });
+    return check.thenCompose(
+        redundancy -> {
+          if (redundancy.isSufficient()) {
+            return logWrite(write);
+          }
+          if (redundancy.lostBytes().isEmpty() && hasTimeForRepair(write.getDeadline())) {
+            return Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
+                .thenCompose(_ -> logWhenDurable(write));
+          }
+          // The refusal is logged, because another copy of this write may have passed.
+          return logWrite(write.toBuilder().setIsNotDurable(true).build())
+              .thenApply(
+                  result -> nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())));
+        });
   }
 
   /** Repeating a completion cannot bring lost parts back, so the client must send them again. */
