@@ -99,11 +99,11 @@ public final class Gateway implements ObjectStore {
     indexAccess = new IndexAccess(context);
     regions = new RegionSelector(context);
     uploads = new UploadService(settings, context, index, indexAccess, catalog, regions);
-    reads =
-        new ReadService(settings, context, index, indexAccess, new SourceReader(reader, catalog));
+    var sources = new SourceReader(reader, catalog);
+    reads = new ReadService(settings, context, index, indexAccess, sources);
     multipart = new MultipartService(context, index, uploads);
     deletes = new DeleteService(context, index, uploads);
-    copies = new CopyService(context, regions, uploads);
+    copies = new CopyService(context, regions, uploads, sources);
     admission =
         new RequestAdmission(
             context.getScheduler(),

@@ -51,6 +51,7 @@ final class FakeIndex implements IndexClient {
 
   int inlineReplyCount;
   int maxFragmentsPerLookup = 1000;
+  int maxLocationsPerLookup = 1;
   CompletableFuture<Resolution> lastResolution;
   Duration lastElapsed;
   Duration writeDelay = Duration.ZERO;
@@ -115,9 +116,11 @@ final class FakeIndex implements IndexClient {
     cursor.takeBytes(request.hasRange() ? request.getRange().getLength() : Long.MAX_VALUE).stream()
         .limit(maxFragmentsPerLookup)
         .forEach(result::addFragments);
-    if (result.getFragmentsCount() > 0) {
-      result.addLocations(catalog.rows.get(result.getFragments(0).getExtentId()).location);
-    }
+    result.getFragmentsList().stream()
+        .map(Fragment::getExtentId)
+        .distinct()
+        .limit(maxLocationsPerLookup)
+        .forEach(extentId -> result.addLocations(catalog.rows.get(extentId).location));
     if (request.getMaxInlineBytes() == 0
         || request.getCachedVersion() == object.getInfo().getVersion()) {
       return Envelope.of(result.build());

@@ -2,6 +2,7 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewaySettings;
@@ -230,6 +231,67 @@ class ReadAndCopyTest {
     fixture.assertNoByteIsLeaked();
   }
 
+  @Test
+  void copiesEachPartOfMixedSourceInItsOwnRegion() {
+    byte[] expected = putMixedObject(3_000_000);
+    List<Integer> readerNodeIds = recordReadsAcrossLink();
+
+    ObjectInfo copy =
+        copyObject(new ByteSelection.All(), ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE);
+
+    assertThat(readerNodeIds).isEmpty();
+    assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(expected));
+    assertThat(fixture.getObject("copy")).isEqualTo(expected);
+    fixture.assertNoByteIsLeaked();
+  }
+
+  @Test
+  void computesDigestsOfMixedSourceWhereMostOfItIs() {
+    byte[] expected = putMixedObject(3_000_000);
+    List<Integer> readerNodeIds = recordReadsAcrossLink();
+
+    ObjectInfo copy = copyObject(new ByteSelection.All());
+
+    assertThat(readerNodeIds).isNotEmpty().noneMatch(GatewayFixture::isHome);
+    assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(expected));
+    assertThat(fixture.getObject("copy")).isEqualTo(expected);
+  }
+
+  /** Returns the list that receives the sender of each read between the regions. */
+  private List<Integer> recordReadsAcrossLink() {
+    List<Integer> readerNodeIds = new ArrayList<>();
+    fixture.network.setDropFilter(
+        message -> {
+          if (message.body() instanceof ReadRequest
+              && GatewayFixture.isHome(message.sourceNodeId())
+                  != GatewayFixture.isHome(message.targetNodeId())) {
+            readerNodeIds.add(message.sourceNodeId());
+          }
+          return false;
+        });
+    return readerNodeIds;
+  }
+
+  /** Stores an object whose first and last {@code homeLength} bytes are at home. */
+  private byte[] putMixedObject(int homeLength) {
+    byte[] homeContent = fixture.createContent(homeLength);
+    fixture.view.update(map -> map.getBucketsBuilder(0).setShipHomeFirst(true));
+    fixture.putObject("home", homeContent);
+    fixture.view.update(map -> map.getBucketsBuilder(0).setShipHomeFirst(false));
+    fixture.putObject("nearby", content);
+    byte[] joined = Bytes.concat(homeContent, content, homeContent);
+    var object = fixture.index.objects.get("home").toBuilder();
+    object
+        .addAllFragments(fixture.index.objects.get("nearby").getFragmentsList())
+        .addAllFragments(fixture.index.objects.get("home").getFragmentsList())
+        .getInfoBuilder()
+        .setSize(joined.length)
+        .setMd5(GatewayFixture.computeMd5(joined));
+    fixture.index.objects.put("key", object.build());
+    fixture.index.maxLocationsPerLookup = 64;
+    return joined;
+  }
+
   private void putInterleavedObjects() {
     fixture.scheduler.await(
         Futures.collectAll(
@@ -244,6 +306,10 @@ class ReadAndCopyTest {
   }
 
   private ObjectInfo copyObject(ByteSelection selection) {
+    return copyObject(selection, ChecksumAlgorithm.CHECKSUM_ALGORITHM_CRC32);
+  }
+
+  private ObjectInfo copyObject(ByteSelection selection, ChecksumAlgorithm algorithm) {
     try (ObjectReader source = fixture.openObject("key", selection)) {
       return fixture.scheduler.await(
           fixture.gateway.copyObject(
@@ -251,7 +317,7 @@ class ReadAndCopyTest {
               fixture.getAccess(),
               "copy",
               ObjectMetadata.getDefaultInstance(),
-              ChecksumAlgorithm.CHECKSUM_ALGORITHM_CRC32,
+              algorithm,
               WriteCondition.getDefaultInstance()));
     }
   }

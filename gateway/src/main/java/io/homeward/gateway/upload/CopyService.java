@@ -9,6 +9,7 @@ import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.read.FragmentCursor;
+import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.read.VersionReader;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.gateway.upload.Upload.Committer;
@@ -25,16 +26,16 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.storage.ExtentStream;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Copies bytes into a new object or part, since a range has only one owner. A large source in
- * another region is copied within that region, by relays.
+ * Copies bytes into a new object or part, since a range has only one owner. What a large source has
+ * in another region is copied within that region, by relays.
  */
 public final class CopyService {
   /** Smaller sources are fetched, which takes about as many round trips. */
@@ -43,14 +44,20 @@ public final class CopyService {
   private static final Duration BASE_DIGEST_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_DIGEST_BYTES_PER_SECOND = 20 << 20;
 
+  /** For bytes in other regions: about the share of reads on the slowest link that is paced. */
+  private static final long MIN_REMOTE_DIGEST_BYTES_PER_SECOND = 128 << 10;
+
   private final GatewayContext context;
   private final RegionSelector regions;
   private final UploadService uploads;
+  private final SourceReader sources;
 
-  public CopyService(GatewayContext context, RegionSelector regions, UploadService uploads) {
+  public CopyService(
+      GatewayContext context, RegionSelector regions, UploadService uploads, SourceReader sources) {
     this.context = context;
     this.regions = regions;
     this.uploads = uploads;
+    this.sources = sources;
   }
 
   public <T> CompletableFuture<T> copyBytes(
@@ -60,49 +67,40 @@ public final class CopyService {
       ChecksumAlgorithm algorithm,
       Committer<T> committer) {
     long size = source.getSpan().orElseThrow().length();
-    RegionStatus sourceRegion = findRelayRegion(source.getLookup(), size, access);
+    LookupResult lookup = source.getLookup();
+    RegionStatus localRegion = regions.getRegion(context.region());
+    CopyPlan plan = CopyPlan.create(lookup, access.bucket(), regions, localRegion);
+    boolean usesRelays =
+        size >= MIN_RELAYED_BYTES
+            && FragmentCursor.sumLengths(lookup.getFragmentsList()) == size
+            && !plan.listRelayRegions().isEmpty();
     Supplier<RegionStatus> destination =
-        sourceRegion == null
-            ? () -> regions.selectRegion(access.bucket())
-            : () -> regions.getRegion(sourceRegion.getName());
-    Function<UploadBody, CompletableFuture<DigestResponse>> transferBytes =
-        sourceRegion == null
-            ? body -> copyThroughGateway(source, size, algorithm, body)
-            : body -> copyThroughRelays(source.getLookup(), size, algorithm, sourceRegion, body);
+        usesRelays && plan.countBytesOutside(localRegion) == size
+            ? trackRegion(plan.findMainRegion())
+            : () -> regions.selectRegion(access.bucket());
     return uploads
         .beginUpload(access, destination, size, isLaterPart, committer)
-        .thenApply(
-            upload -> {
-              upload.getBody().markAsCopy();
-              return upload;
-            })
         .thenCompose(
-            upload ->
-                Failures.translate(transferBytes.apply(upload.getBody()))
-                    .whenComplete(
-                        (_, failure) -> {
-                          if (failure != null) {
-                            upload.abort();
-                          }
-                        })
-                    .thenCompose(
-                        digests -> upload.commit(digests.getMd5(), digests.getChecksum())));
+            upload -> {
+              UploadBody body = upload.getBody();
+              body.markAsCopy();
+              return Failures.translate(
+                      usesRelays
+                          ? copySegments(plan, lookup, algorithm, body)
+                          : copyThroughGateway(source, size, algorithm, body))
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null) {
+                          upload.abort();
+                        }
+                      })
+                  .thenCompose(digests -> upload.commit(digests.getMd5(), digests.getChecksum()));
+            });
   }
 
-  /** Returns the source's region, if it is another one and the copy can be made there. */
-  private @Nullable RegionStatus findRelayRegion(
-      LookupResult lookup, long size, BucketAccess access) {
-    if (size < MIN_RELAYED_BYTES
-        || lookup.getLocationsCount() == 0
-        || FragmentCursor.sumLengths(lookup.getFragmentsList()) != size) {
-      return null;
-    }
-    RegionStatus region = regions.getRegion(lookup.getLocations(0).getRegion());
-    boolean isAllowed =
-        !access.bucket().getShipHomeFirst()
-            || region.getName().equals(access.bucket().getHomeRegion());
-    boolean isUsable = region.canHoldExtents() && !region.getGatewayNodes().isEmpty();
-    return isAllowed && isUsable && !region.isLocal() ? region : null;
+  /** Returns a supplier of the current status of {@code region}. */
+  private Supplier<RegionStatus> trackRegion(RegionStatus region) {
+    return () -> regions.getRegion(region.getName());
   }
 
   private static CompletableFuture<DigestResponse> copyThroughGateway(
@@ -122,40 +120,83 @@ public final class CopyService {
         .thenApply(_ -> Relay.finishDigests(digester));
   }
 
-  private CompletableFuture<DigestResponse> copyThroughRelays(
-      LookupResult lookup,
-      long size,
-      ChecksumAlgorithm algorithm,
-      RegionStatus region,
-      UploadBody body) {
-    CompletableFuture<DigestResponse> digests = getDigests(lookup, size, algorithm, region).copy();
+  private CompletableFuture<DigestResponse> copySegments(
+      CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm, UploadBody body) {
+    CompletableFuture<DigestResponse> digests = getDigests(plan, lookup, algorithm).copy();
+    // A failure of either ends the other.
+    digests.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            body.onFailed(Failures.translate(failure));
+          }
+        });
+    body.getStored()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                digests.completeExceptionally(failure);
+              }
+            });
+    failWhenCutOff(body, plan.listRelayRegions());
+    Iterator<CopyPlan.Segment> segments = plan.segments().iterator();
+    return AsyncLoops.repeatWhile(
+            segments::hasNext,
+            () -> {
+              CopyPlan.Segment segment = segments.next();
+              return segment.region().isLocal()
+                  ? copyLocalSegment(segment, lookup, body)
+                  : copyRelayedSegment(segment, lookup, body);
+            })
+        .thenCompose(_ -> digests);
+  }
+
+  private void failWhenCutOff(UploadBody body, List<RegionStatus> relayRegions) {
     Futures.pollUntilDone(
         context.getScheduler(),
         body.getStored(),
         Deadlines.SOURCE_REGION_WAIT.minus(body.getDeadline().getTimeSinceLastByte()),
         () -> {
-          if (context.health().isRegionSilent(region.getName())) {
+          if (relayRegions.stream()
+              .anyMatch(region -> context.health().isRegionSilent(region.getName()))) {
             body.onFailed(Failures.createSourceUnreachable());
           }
         });
-    body.getStored()
-        .exceptionally(
-            failure -> {
-              digests.completeExceptionally(failure);
-              return null;
-            });
-    var cursor = new FragmentCursor(lookup.getFragmentsList());
-    return AsyncLoops.repeatWhile(
-            () -> body.getSize() < size && !digests.isCompletedExceptionally(),
-            () ->
-                body.writeSource(describeSource(cursor.takeBytes(UploadBody.CHUNK_BYTES), lookup))
-                    .thenRun(body.getDeadline()::checkClientConnected))
-        .thenCompose(_ -> digests);
   }
 
-  /** Reuses the digests of a whole single-part object, and otherwise has a relay compute them. */
+  private CompletableFuture<Void> copyLocalSegment(
+      CopyPlan.Segment segment, LookupResult lookup, UploadBody body) {
+    ExtentStream stream =
+        sources.openStream(segment.fragments(), lookup.getLocationsList(), body.getFlowId());
+    return AsyncLoops.repeatWhile(
+            stream::hasNext,
+            () ->
+                stream
+                    .readNext()
+                    .thenCompose(body::writeBytes)
+                    .thenRun(body.getDeadline()::checkClientConnected))
+        .whenComplete((_, _) -> stream.close());
+  }
+
+  private CompletableFuture<Void> copyRelayedSegment(
+      CopyPlan.Segment segment, LookupResult lookup, UploadBody body) {
+    long endOffset = body.getSize() + FragmentCursor.sumLengths(segment.fragments());
+    var cursor = new FragmentCursor(segment.fragments());
+    return AsyncLoops.repeatWhile(
+        () -> body.getSize() < endOffset,
+        () ->
+            body.writeSource(
+                    describeSource(cursor.takeBytes(UploadBody.CHUNK_BYTES), lookup),
+                    trackRegion(segment.region()))
+                .thenRun(body.getDeadline()::checkClientConnected));
+  }
+
+  /**
+   * Reuses the digests of a whole single-part object. Otherwise one relay must read every byte, so
+   * it is one in the region with most of them.
+   */
   private CompletableFuture<DigestResponse> getDigests(
-      LookupResult lookup, long size, ChecksumAlgorithm algorithm, RegionStatus region) {
+      CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm) {
+    long size = FragmentCursor.sumLengths(lookup.getFragmentsList());
     ObjectInfo info = lookup.getInfo();
     boolean needsChecksum = algorithm != ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE;
     if (size == info.getSize()
@@ -167,6 +208,7 @@ public final class CopyService {
               .setChecksum(needsChecksum ? info.getChecksum() : Checksum.getDefaultInstance())
               .build());
     }
+    RegionStatus region = plan.findMainRegion();
     List<NodeStatus> relays = region.getGatewayNodes();
     if (relays.isEmpty()) {
       return CompletableFuture.failedFuture(Failures.createSourceUnreachable());
@@ -176,7 +218,10 @@ public final class CopyService {
             .setSource(describeSource(lookup.getFragmentsList(), lookup))
             .setChecksumAlgorithm(algorithm)
             .build();
-    Duration timeout = BASE_DIGEST_TIMEOUT.plusSeconds(size / MIN_DIGEST_BYTES_PER_SECOND);
+    Duration timeout =
+        BASE_DIGEST_TIMEOUT.plusSeconds(
+            size / MIN_DIGEST_BYTES_PER_SECOND
+                + plan.countBytesOutside(region) / MIN_REMOTE_DIGEST_BYTES_PER_SECOND);
     return context
         .rpc()
         .call(

@@ -60,6 +60,7 @@ final class UploadBody implements Chunk.Listener {
   private final BufferBudget buffers;
   private final Supplier<RegionStatus> destination;
   private final long maxSize;
+  private final int bufferedWindowBytes;
   private final RequestDeadline deadline;
   private final FlowId flowId;
 
@@ -99,7 +100,7 @@ final class UploadBody implements Chunk.Listener {
     this.buffers = buffers;
     this.destination = destination;
     this.maxSize = maxSize;
-    windowBytes = destination.get().isLocal() ? LOCAL_WINDOW_BYTES : REMOTE_WINDOW_BYTES;
+    bufferedWindowBytes = destination.get().isLocal() ? LOCAL_WINDOW_BYTES : REMOTE_WINDOW_BYTES;
     buffers.addUploads(1);
   }
 
@@ -110,6 +111,7 @@ final class UploadBody implements Chunk.Listener {
 
   /** Takes ownership of {@code bytes}. The future completes when more bytes are welcome. */
   CompletableFuture<Void> writeBytes(ByteBuf bytes) {
+    windowBytes = bufferedWindowBytes;
     while (bytes.isReadable() && !stored.isDone()) {
       int chunkLength = getChunkLength();
       if (partialChunk == null && bytes.readableBytes() >= chunkLength) {
@@ -133,12 +135,13 @@ final class UploadBody implements Chunk.Listener {
     return (int) Math.min(stripeCount * STRIPE_BYTES, MAX_CHUNK_BYTES);
   }
 
-  /** Adds stored bytes of the destination's region, at most {@link #CHUNK_BYTES} of them. */
-  CompletableFuture<Void> writeSource(SourceBytes source) {
+  /** Adds stored bytes of {@code region}, at most {@link #CHUNK_BYTES} of them, in that region. */
+  CompletableFuture<Void> writeSource(SourceBytes source, Supplier<RegionStatus> region) {
     windowBytes = COPY_WINDOW_BYTES;
+    sendPartialChunk();
     if (!stored.isDone()) {
       int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
-      sendChunk(length, Unpooled.EMPTY_BUFFER, source, ChunkKind.COPY);
+      sendChunk(length, Unpooled.EMPTY_BUFFER, source, ChunkKind.COPY, region);
     }
     return awaitWindow();
   }
@@ -329,11 +332,16 @@ final class UploadBody implements Chunk.Listener {
         maxSize <= CHUNK_BYTES
             ? ChunkKind.SMALL
             : length >= MIN_CODED_CHUNK_BYTES ? ChunkKind.CODED : ChunkKind.LARGE;
-    sendChunk(length, bytes, null, kind);
+    sendChunk(length, bytes, null, kind, destination);
   }
 
-  private void sendChunk(int length, ByteBuf bytes, @Nullable SourceBytes source, ChunkKind kind) {
-    var chunk = new Chunk(chunkCount++, length, bytes, source, kind, destination, this);
+  private void sendChunk(
+      int length,
+      ByteBuf bytes,
+      @Nullable SourceBytes source,
+      ChunkKind kind,
+      Supplier<RegionStatus> region) {
+    var chunk = new Chunk(chunkCount++, length, bytes, source, kind, region, this);
     chunksInFlight.add(chunk);
     sentBytes += length;
     bytesInFlight += length;
