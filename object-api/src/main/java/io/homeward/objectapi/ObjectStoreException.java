@@ -27,8 +27,6 @@ public final class ObjectStoreException extends RuntimeException {
     CLIENT_DISCONNECTED,
     /** Disks or buffers are full. Retryable. */
     SLOW_DOWN,
-    /** Like {@code SLOW_DOWN}, but refusals take the CPU, so the answer should be delayed. */
-    SLOW_DOWN_DELAYED,
     /** A node or region did not answer. Retryable. A write may have taken effect. */
     UNAVAILABLE
   }

@@ -65,7 +65,7 @@ final class InMemoryObjectStore implements ObjectStore {
   final AtomicInteger openReaderCount = new AtomicInteger();
   volatile CompletableFuture<Void> largeReadReadiness = completedFuture(null);
   final AtomicInteger permitCount = new AtomicInteger();
-  volatile boolean isDelayingRefusals;
+  volatile CompletableFuture<Void> requestAdmission = completedFuture(null);
   volatile boolean isAccessWithdrawnInShards;
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
   final AtomicInteger listPartsCallCount = new AtomicInteger();
@@ -174,14 +174,11 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<RequestPermit> admitRequest(
       String accessKeyId, String bucketName, RequestKind kind) {
-    if (isDelayingRefusals) {
-      return fail(Reason.SLOW_DOWN_DELAYED);
-    }
     if (refusedKinds.contains(kind)) {
       return fail(Reason.SLOW_DOWN);
     }
     permitCount.incrementAndGet();
-    return completedFuture(permitCount::decrementAndGet);
+    return requestAdmission.thenApply(_ -> permitCount::decrementAndGet);
   }
 
   @Override

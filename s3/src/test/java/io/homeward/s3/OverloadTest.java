@@ -91,21 +91,36 @@ class OverloadTest {
   }
 
   @Test
-  void delaysRefusalAndKeepsItsConnection() throws IOException {
+  void keepsConnectionOfRefusedUpload() throws IOException {
     RawConnection connection = server.connect();
     connections.add(connection);
     var upload = server.createRequest("PUT", "/clips/k").setBody("x".repeat(500_000)).encode();
-    server.store.isDelayingRefusals = true;
-    long startNanos = System.nanoTime();
+    server.store.refusedKinds.add(RequestKind.WRITE);
 
     connection.write(upload);
     connection.readResponse().assertError(503, "SlowDown");
 
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofSeconds(1));
-    server.store.isDelayingRefusals = false;
+    server.store.refusedKinds.clear();
     connection.write(upload);
     connection.readResponse().assertStatus(200);
+  }
+
+  @Test
+  void dropsQueuedRequestWhoseClientHasClosed() throws IOException {
+    server.store.putObject("k", new byte[1000]);
+    var admission = new CompletableFuture<Void>();
+    server.store.requestAdmission = admission;
+    try (RawConnection connection = server.connect()) {
+      connection.write(server.createRequest("GET", "/clips/k").encode());
+      TestServer.waitUntil(() -> assertThat(server.store.permitCount).hasValue(1));
+    }
+    TestServer.waitUntil(
+        () -> assertThat(server.meters.get("homeward.s3.connections").gauge().value()).isZero());
+
+    server.loops.getScheduler(0).execute(() -> admission.complete(null));
+
+    TestServer.waitUntil(() -> assertThat(server.store.permitCount).hasValue(0));
+    assertThat(server.store.readByteCount).hasValue(0);
   }
 
   @Test

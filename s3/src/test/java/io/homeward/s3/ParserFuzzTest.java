@@ -254,11 +254,6 @@ class ParserFuzzTest {
   private RequestBody createBody(String input) {
     return new RequestBody() {
       @Override
-      public CompletableFuture<Void> delayRefusal() {
-        throw new UnsupportedOperationException();
-      }
-
-      @Override
       public CompletableFuture<Void> read(RequestBody.Consumer consumer) {
         split(input).forEach(consumer::accept);
         return RequestBody.Consumer.READY;

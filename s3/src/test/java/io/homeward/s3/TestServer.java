@@ -38,6 +38,7 @@ final class TestServer implements AfterEachCallback, AutoCloseable {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   final InMemoryObjectStore store = new InMemoryObjectStore();
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final EventLoops loops = new EventLoops("s3-test", 1);
   final S3Server server;
   final int port;
@@ -51,7 +52,7 @@ final class TestServer implements AfterEachCallback, AutoCloseable {
     store.accessKeys.put(
         ACCESS_KEY_ID,
         AccessKey.newBuilder().setId(ACCESS_KEY_ID).setSecret(SECRET).setIsAdmin(true).build());
-    server = new S3Server(settings, loops, List.of(store), new SimpleMeterRegistry());
+    server = new S3Server(settings, loops, List.of(store), meters);
     port = server.bind(ANY_PORT).getPort();
   }
 

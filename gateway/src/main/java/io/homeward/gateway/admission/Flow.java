@@ -55,8 +55,14 @@ final class Flow {
   /** The requests of cost 1 that a flow may start in one pass, which take about 4 ms. */
   private static final int PASS_QUOTA = 32;
 
-  /** Refusals cost CPU time too. With at most this many per start, they cannot take all of it. */
+  /** The refusals in one pass, per start. They cost CPU time too, and must keep the pass short. */
   private static final int REFUSALS_PER_START = 8;
+
+  /** The same while refusals fall behind. Clients then need their answers more than the goodput. */
+  private static final int SATURATED_REFUSALS_PER_START = 32;
+
+  /** While shedding, a request that has waited this long is refused beyond the pass's quota. */
+  private static final long MAX_REFUSAL_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   // A queue beyond either bound shows an overload. A shorter one may follow a stall, an election or
   // a step in the load, and drains by itself.
@@ -84,7 +90,7 @@ final class Flow {
   @FunctionalInterface
   interface RefusalCounter {
     /** Counts a refusal, and returns its failure. */
-    Throwable countRefusal(boolean isDelayed);
+    Throwable countRefusal();
   }
 
   private record WaitingRequest(CompletableFuture<RequestPermit> permit, long arrivalNanos) {}
@@ -299,8 +305,13 @@ final class Flow {
   }
 
   private boolean canRefuse(long nowNanos) {
-    return isShedding(nowNanos)
-        && isWithinQuota(passRefusalCount, REFUSALS_PER_START * getPassQuota());
+    int factor =
+        stormDetector.isLoopSaturated() ? SATURATED_REFUSALS_PER_START : REFUSALS_PER_START;
+    return isShedding(nowNanos) && isWithinQuota(passRefusalCount, factor * getPassQuota());
+  }
+
+  private boolean isRefusalOverdue(long nowNanos) {
+    return isShedding(nowNanos) && getLongestWaitNanos(nowNanos) > MAX_REFUSAL_WAIT_NANOS;
   }
 
   /** Counts are reset only when one is exhausted, so a light load costs few timers. */
@@ -330,7 +341,7 @@ final class Flow {
     if (passStartCount >= getPassQuota() && limit.allowsRequest()) {
       stormDetector.recordLoopRefusal(nowNanos);
     }
-    return refusalCounter.countRefusal(stormDetector.isStorm());
+    return refusalCounter.countRefusal();
   }
 
   private RequestPermit issuePermit(long nowNanos) {
@@ -358,7 +369,7 @@ final class Flow {
     }
     while (hasWaitingRequests()
         && getLongestWaitNanos(nowNanos) > SHEDDING_WAIT_NANOS
-        && canRefuse(nowNanos)) {
+        && (canRefuse(nowNanos) || isRefusalOverdue(nowNanos))) {
       waitingRequests.remove().permit().completeExceptionally(recordRefusal(nowNanos));
     }
     isServingQueue = false;

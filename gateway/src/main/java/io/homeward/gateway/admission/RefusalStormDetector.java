@@ -4,14 +4,14 @@ import io.homeward.common.load.DecayingSum;
 import java.time.Duration;
 
 /**
- * Detects that a flow's refusals take most of the event loop. They are then delayed, which slows
- * their clients. See journal/overload.md.
+ * Detects that a flow's refusals take most of the event loop. They then get a larger share of each
+ * pass.
  */
 final class RefusalStormDetector {
   /** Shedding empties a queue within this time, unless requests arrive faster than refusals. */
   private static final double MAX_BACKLOG_SECONDS = 1;
 
-  /** Outlasts the first delays, during which the clients are silent. */
+  /** Outlasts the pauses between the retries of clients. */
   private static final double MIN_STORM_SECONDS = 4;
 
   /** A storm ends once the loop causes fewer refusals per admission than this. */
@@ -21,10 +21,6 @@ final class RefusalStormDetector {
   private double backlogSeconds;
   private double stormSeconds;
   private boolean isStorm;
-
-  boolean isStorm() {
-    return isStorm;
-  }
 
   /** Returns whether refusals add to the delay of the requests that run. */
   boolean isLoopSaturated() {

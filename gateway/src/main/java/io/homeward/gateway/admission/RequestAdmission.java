@@ -39,8 +39,12 @@ public final class RequestAdmission {
   private static final int MIN_BURST_COST = 200;
   private static final int MIN_SUSTAINED_COST = 600;
 
-  private final CompletionException refusal = createRefusal(Reason.SLOW_DOWN);
-  private final CompletionException delayedRefusal = createRefusal(Reason.SLOW_DOWN_DELAYED);
+  /** Already wrapped, because a future would record a stack trace for each new wrapper. */
+  private final CompletionException refusal =
+      new CompletionException(
+          new ObjectStoreException(
+              Reason.SLOW_DOWN,
+              "The store is overloaded, and this access key is above its share."));
 
   /** The queueing delay beyond this event loop. */
   @FunctionalInterface
@@ -98,7 +102,7 @@ public final class RequestAdmission {
     Flow flow =
         flows.computeIfAbsent(
             new FlowKey(accessKeyId, homeRegion, kind),
-            _ -> new Flow(scheduler, random, kind, isDelayed -> countRefusal(kind, isDelayed)));
+            _ -> new Flow(scheduler, random, kind, () -> countRefusal(kind)));
     burstCost.add(flow.getCost(), nowNanos);
     sustainedCost.add(flow.getCost(), nowNanos);
     CompletableFuture<RequestPermit> permit = flow.admitRequest(nowNanos);
@@ -110,16 +114,9 @@ public final class RequestAdmission {
     return permit;
   }
 
-  /** Already wrapped, because a future would record a stack trace for each new wrapper. */
-  private static CompletionException createRefusal(Reason reason) {
-    return new CompletionException(
-        new ObjectStoreException(
-            reason, "The store is overloaded, and this access key is above its share."));
-  }
-
-  private Throwable countRefusal(RequestKind kind, boolean isDelayed) {
+  private Throwable countRefusal(RequestKind kind) {
     Objects.requireNonNull(refusalCounters.get(kind)).increment();
-    return isDelayed ? delayedRefusal : refusal;
+    return refusal;
   }
 
   /** Runs only while requests wait, since nothing else may wake them. */

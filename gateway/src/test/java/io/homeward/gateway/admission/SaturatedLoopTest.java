@@ -8,7 +8,6 @@ import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
-import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -27,6 +26,7 @@ class SaturatedLoopTest {
   private final Multiset<Reason> refusals = EnumMultiset.create(Reason.class);
   private int admittedCount;
   private long maxWaitNanos;
+  private long maxRefusalWaitNanos;
 
   @Test
   void refusesAtOnceWhileItCanAndStartsTheRestSoon() {
@@ -39,10 +39,11 @@ class SaturatedLoopTest {
   }
 
   @Test
-  void delaysRefusalsOfStormAndRecovers() {
+  void refusesStormWithoutBacklogAndRecovers() {
     offerLoad(30_000, 3);
     offerLoad(30_000, 5);
-    assertThat(refusals.elementSet()).containsExactly(Reason.SLOW_DOWN_DELAYED);
+    assertThat(refusals.elementSet()).containsExactly(Reason.SLOW_DOWN);
+    assertThat(Duration.ofNanos(maxRefusalWaitNanos)).isLessThan(Duration.ofMillis(200));
     assertThat(admittedCount).isGreaterThan(5 * 3100);
 
     offerLoad(2000, 1);
@@ -51,7 +52,6 @@ class SaturatedLoopTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "requests without an answer")
   void answersEveryRequestWithinFiveSecondsOfSpike() {
     offerLoad(45_000, 15);
     int answeredCount = admittedCount + refusals.size();
@@ -62,11 +62,19 @@ class SaturatedLoopTest {
     assertThat(45_000 * 15 - answeredCount).as("requests without an answer").isZero();
   }
 
+  @Test
+  void boundsWaitOfRefusalsBeyondThePassQuota() {
+    offerLoad(200_000, 6);
+
+    assertThat(Duration.ofNanos(maxRefusalWaitNanos)).isLessThan(Duration.ofMillis(2100));
+  }
+
   /** Forgets the results so far. */
   private void offerLoad(int rate, int seconds) {
     refusals.clear();
     admittedCount = 0;
     maxWaitNanos = 0;
+    maxRefusalWaitNanos = 0;
     for (int passIndex = 0; passIndex < 100 * seconds; passIndex++) {
       for (int i = 0; i < rate / 100; i++) {
         sendUpload();
@@ -90,6 +98,8 @@ class SaturatedLoopTest {
                 maxWaitNanos = Math.max(maxWaitNanos, scheduler.getNanoTime() - sentNanos);
                 scheduler.schedule(Duration.ofMillis(180), permit::release);
               } else {
+                maxRefusalWaitNanos =
+                    Math.max(maxRefusalWaitNanos, scheduler.getNanoTime() - sentNanos);
                 refusals.add(((ObjectStoreException) Futures.unwrap(failure)).getReason());
               }
             });

@@ -187,10 +187,6 @@ public final class ConnectionGroup {
     return handler;
   }
 
-  boolean hasSpareConnections() {
-    return totalConnectionCount.get() < 0.75 * limits.maxConnectionCount();
-  }
-
   boolean isDraining() {
     return isDraining;
   }

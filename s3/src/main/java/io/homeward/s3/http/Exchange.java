@@ -1,6 +1,5 @@
 package io.homeward.s3.http;
 
-import io.homeward.common.Futures;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
@@ -17,10 +16,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +38,6 @@ final class Exchange implements RequestBody {
   private static final double EVICTION_RATIO = 0.625;
 
   private static final int MIN_EVICTION_SECONDS = 1;
-
-  // Random, so that the clients do not return together.
-  private static final long MIN_REFUSAL_DELAY_MILLIS = 1500;
-  private static final long MAX_REFUSAL_DELAY_MILLIS = 2500;
 
   private final Channel channel;
   private final HttpConnection connection;
@@ -103,18 +96,6 @@ final class Exchange implements RequestBody {
     }
     resumeBody();
     return bodyOutcome;
-  }
-
-  @Override
-  public CompletableFuture<Void> delayRefusal() {
-    if (!isBodyShort() || !group.hasSpareConnections()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    bodyOutcome.complete(null);
-    connection.processQueue();
-    long delayMillis =
-        ThreadLocalRandom.current().nextLong(MIN_REFUSAL_DELAY_MILLIS, MAX_REFUSAL_DELAY_MILLIS);
-    return Futures.sleep(group.getScheduler(), Duration.ofMillis(delayMillis));
   }
 
   @Override

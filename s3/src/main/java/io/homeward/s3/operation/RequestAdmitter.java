@@ -1,9 +1,8 @@
 package io.homeward.s3.operation;
 
 import com.google.common.primitives.Longs;
-import io.homeward.common.Futures;
-import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.RequestKind;
+import io.homeward.objectapi.RequestPermit;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
@@ -24,28 +23,26 @@ final class RequestAdmitter {
 
   static CompletableFuture<S3Response> runAdmitted(
       Operation operation, RequestContext context, Supplier<CompletableFuture<S3Response>> run) {
-    return context
-        .store()
-        .admitRequest(
-            context.caller().getAccessKeyId(),
-            context.request().bucketName(),
-            classifyRequest(operation, context.request()))
-        .whenComplete((_, _) -> context.deadline().endAdmission())
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrap(failure) instanceof ObjectStoreException e
-                        && e.getReason() == ObjectStoreException.Reason.SLOW_DOWN_DELAYED
-                    ? context
-                        .deadline()
-                        .limitRead(context.body().delayRefusal())
-                        .exceptionally(_ -> null)
-                        .thenCompose(_ -> CompletableFuture.failedFuture(failure))
-                    : CompletableFuture.failedFuture(failure))
-        .thenCompose(
-            permit ->
-                CompletableFuture.completedFuture(permit)
-                    .thenCompose(_ -> run.get())
-                    .whenComplete((_, _) -> permit.release()));
+    CompletableFuture<RequestPermit> admission =
+        context
+            .store()
+            .admitRequest(
+                context.caller().getAccessKeyId(),
+                context.request().bucketName(),
+                classifyRequest(operation, context.request()));
+    boolean isQueued = !admission.isDone();
+    return admission.thenCompose(
+        permit ->
+            CompletableFuture.completedFuture(permit)
+                .thenCompose(
+                    _ -> {
+                      context.deadline().endAdmission();
+                      if (isQueued) {
+                        context.deadline().checkClientConnected();
+                      }
+                      return run.get();
+                    })
+                .whenComplete((_, _) -> permit.release()));
   }
 
   private static RequestKind classifyRequest(Operation operation, S3Request request) {

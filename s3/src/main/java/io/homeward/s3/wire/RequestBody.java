@@ -23,12 +23,6 @@ public interface RequestBody {
    */
   CompletableFuture<Void> read(Consumer consumer);
 
-  /**
-   * Discards the body, and completes when the refusal should be sent. Until then, the connection
-   * brings no other request.
-   */
-  CompletableFuture<Void> delayRefusal();
-
   /** Returns whether the client's connection is still open. */
   boolean isConnected();
 

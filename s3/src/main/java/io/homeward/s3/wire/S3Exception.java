@@ -70,7 +70,7 @@ public final class S3Exception extends RuntimeException {
       case INVALID_REQUEST -> S3Error.INVALID_REQUEST;
       case ACCESS_WITHDRAWN -> S3Error.ACCESS_DENIED;
       case CLIENT_DISCONNECTED -> S3Error.REQUEST_TIMEOUT;
-      case SLOW_DOWN, SLOW_DOWN_DELAYED -> S3Error.SLOW_DOWN;
+      case SLOW_DOWN -> S3Error.SLOW_DOWN;
       case UNAVAILABLE -> S3Error.SERVICE_UNAVAILABLE;
     };
   }
