@@ -16,6 +16,7 @@ import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.objectapi.BucketAccess;
@@ -46,6 +47,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,12 +77,19 @@ final class GatewayFixture {
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final Gateway gateway;
 
+  /** Shares the node's budgets. It has no session, so it only reads and refuses. */
+  final Gateway secondLoopGateway;
+
   GatewayFixture(GatewaySettings settings, long seed) {
+    this(settings, MemoryBudgets.create(settings), seed);
+  }
+
+  GatewayFixture(GatewaySettings settings, MemoryBudgets memory, long seed) {
     random = new Random(seed);
     network = new SimulatedNetwork(scheduler, random);
     network.setDelay((from, to) -> Duration.ofMillis(isHome(from) == isHome(to) ? 1 : 90));
     var catalogClient = new ExtentCatalogClient(catalog, view, random);
-    Gateway created = null;
+    List<Gateway> gateways = new ArrayList<>();
     for (Node node : view.getSnapshot().getNodes()) {
       SimulatedScheduler process = scheduler.createProcess(Duration.ZERO);
       var endpoint = network.addNode(node.getId(), process);
@@ -98,30 +107,36 @@ final class GatewayFixture {
                   meters));
       Relay.register(endpoint, endpoint, storage.getReader(), catalogClient);
       if (node.getId() == GATEWAY_NODE_ID) {
-        var context =
-            new GatewayContext(
-                node.getId(),
-                "usw",
-                0,
-                1,
-                endpoint,
-                view,
-                health,
-                random,
-                meters,
-                new SharedLinkState());
-        created =
-            new Gateway(
-                new SharedWriteLoad(),
-                settings,
-                context,
-                null,
-                index,
-                catalogClient,
-                storage.getReader());
+        var linkState = new SharedLinkState();
+        var sharedWriteLoad = new SharedWriteLoad();
+        for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+          var context =
+              new GatewayContext(
+                  node.getId(),
+                  "usw",
+                  loopIndex,
+                  1,
+                  endpoint,
+                  view,
+                  health,
+                  random,
+                  meters,
+                  linkState,
+                  memory);
+          gateways.add(
+              new Gateway(
+                  sharedWriteLoad,
+                  settings,
+                  context,
+                  null,
+                  index,
+                  catalogClient,
+                  storage.getReader()));
+        }
       }
     }
-    gateway = created;
+    gateway = gateways.getFirst();
+    secondLoopGateway = gateways.getLast();
     gateway.start();
     scheduler.runUntil(() -> gateway.isReadyForUploads(Readiness.ANY_HOME), Duration.ofSeconds(5));
     // Coded extents are registered one round trip after the first replicated ones.

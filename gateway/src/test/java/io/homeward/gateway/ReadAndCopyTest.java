@@ -6,8 +6,6 @@ import com.google.common.primitives.Bytes;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewaySettings;
-import io.homeward.gateway.read.FragmentCursor;
-import io.homeward.gateway.read.VersionReader;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
@@ -31,33 +29,6 @@ import org.junit.jupiter.api.Test;
 class ReadAndCopyTest {
   private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
   private final byte[] content = fixture.createContent(18_000_000);
-
-  @Test
-  void boundsFragmentListsOfConcurrentDownloads() {
-    int fragmentCount = 8192;
-    byte[] expected = fixture.createContent(fragmentCount);
-    fixture.putObject("key", expected);
-    var object = fixture.index.objects.get("key").toBuilder();
-    var cursor = new FragmentCursor(object.getFragmentsList());
-    object.clearFragments();
-    for (int i = 0; i < fragmentCount; i++) {
-      object.addAllFragments(cursor.takeBytes(1));
-    }
-    fixture.index.objects.put("key", object.build());
-    fixture.index.maxFragmentsPerLookup = fragmentCount;
-
-    List<VersionReader> readers = new ArrayList<>();
-    for (int i = 0; i < 200; i++) {
-      readers.add((VersionReader) fixture.openObject("key", new ByteSelection.All()));
-    }
-
-    assertThat(readers.getLast().getLookup().getFragmentsCount()).isEqualTo(64);
-    assertThat(fixture.getObject("key")).isEqualTo(expected);
-    readers.forEach(VersionReader::close);
-    try (var reader = (VersionReader) fixture.openObject("key", new ByteSelection.All())) {
-      assertThat(reader.getLookup().getFragmentsCount()).isEqualTo(fragmentCount);
-    }
-  }
 
   @Test
   void readsRangeAcrossPagesOfFragments() {

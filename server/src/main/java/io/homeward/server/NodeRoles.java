@@ -8,6 +8,7 @@ import io.homeward.extents.leader.LeaderEnvironment;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
@@ -37,6 +38,7 @@ import java.util.function.Supplier;
 final class NodeRoles {
   private final SharedWriteLoad sharedWriteLoad = new SharedWriteLoad();
   private final SharedLinkState linkState = new SharedLinkState();
+  private final MemoryBudgets memory;
   private final NodeConfig config;
   private final NodeServices services;
   private final ShutdownSequence shutdown;
@@ -45,6 +47,7 @@ final class NodeRoles {
 
   NodeRoles(NodeConfig config, NodeServices services, ShutdownSequence shutdown) {
     this.config = config;
+    memory = MemoryBudgets.create(config.gateway());
     this.services = services;
     this.shutdown = shutdown;
     view = services.cluster().getView();
@@ -171,7 +174,8 @@ final class NodeRoles {
             health,
             loop.random(),
             services.meters(),
-            linkState),
+            linkState,
+            memory),
         buckets,
         new ShardedIndexClient(loop.router(), services.meters()),
         loop.catalog(),

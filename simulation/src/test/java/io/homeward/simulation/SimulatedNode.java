@@ -16,6 +16,7 @@ import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
@@ -209,7 +210,8 @@ final class SimulatedNode {
                 member.getHealth(),
                 cluster.random,
                 METERS,
-                new SharedLinkState()),
+                new SharedLinkState(),
+                MemoryBudgets.create(GatewaySettings.DEFAULTS)),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,

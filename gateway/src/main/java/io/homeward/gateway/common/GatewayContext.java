@@ -23,7 +23,8 @@ public record GatewayContext(
     ClusterHealth health,
     RandomGenerator random,
     MeterRegistry meters,
-    SharedLinkState linkState) {
+    SharedLinkState linkState,
+    MemoryBudgets memory) {
   public Scheduler getScheduler() {
     return rpc.getScheduler();
   }

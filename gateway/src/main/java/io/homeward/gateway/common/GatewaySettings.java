@@ -14,13 +14,14 @@ import java.time.Duration;
  *     with the chunk, to twice as long at 1 MiB
  * @param appendInterval the least time between two batches of small appends from one event loop.
  *     See journal/nearby-latency.md.
- * @param maxBufferedBytes the memory for upload bodies, per event loop
+ * @param maxBufferedBytes the memory for upload bodies, per node; at most a quarter of the JVM's
+ *     direct memory limit
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
  * @param nearbyCoding whether uploads above 1 MiB are written with a 4+2 Reed-Solomon code instead
  *     of three copies, in regions that have at least eight live storage nodes
  * @param firstBytesCacheBytes the memory for the first bytes of objects that were read from another
- *     region, per event loop
+ *     region, per node; at most a sixteenth of the heap
  */
 public record GatewaySettings(
     long maxExtentBytes,
@@ -43,11 +44,11 @@ public record GatewaySettings(
           Duration.ofSeconds(2),
           Duration.ofMillis(10),
           Duration.ofMillis(1),
-          128L << 20,
+          1L << 30,
           0.7,
           Duration.ofSeconds(3),
           /* nearbyCoding= */ true,
-          16L << 20);
+          128L << 20);
 
   public GatewaySettings {
     checkArgument(

@@ -3,6 +3,7 @@ package io.homeward.gateway.read;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
@@ -13,6 +14,8 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
@@ -44,10 +47,6 @@ public final class ReadService {
   private static final int MAX_INLINE_SOURCE_BYTES = 1 << 20;
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
 
-  /** Per event loop, so the default maximum of 16 loops uses at most an eighth of the heap. */
-  private static final long MAX_FRAGMENT_LIST_BYTES =
-      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
-
   private record CacheKey(long bucketId, String key, ByteSelection selection) {}
 
   /** The bytes at the start of a fragment never change (I5), so the fragment validates them. */
@@ -65,10 +64,6 @@ public final class ReadService {
   private final SourceReader sources;
   private final DownloadAdmission admission;
   private final Cache<CacheKey, FirstBytes> cache;
-  private final FragmentListBudget downloadBudget = new FragmentListBudget(MAX_FRAGMENT_LIST_BYTES);
-
-  /** A copy runs in its source's region only if it has the whole fragment list. */
-  private final FragmentListBudget copyBudget = new FragmentListBudget(Long.MAX_VALUE);
 
   /** The keys whose first bytes are on their way. */
   private final Set<CacheKey> fetchedKeys = new HashSet<>();
@@ -87,7 +82,9 @@ public final class ReadService {
     cache =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(settings.firstBytesCacheBytes())
+            .maximumWeight(
+                Math.min(settings.firstBytesCacheBytes(), Runtime.getRuntime().maxMemory() / 16)
+                    / context.loopCount())
             .<CacheKey, FirstBytes>weigher(
                 (_, entry) -> entry.bytes().length + CACHE_ENTRY_OVERHEAD_BYTES)
             .build();
@@ -133,7 +130,6 @@ public final class ReadService {
               .thenApply(
                   response ->
                       createReader(
-                          intent == ReadIntent.LOCATE ? copyBudget : downloadBudget,
                           access,
                           bucket,
                           cacheKey,
@@ -159,7 +155,6 @@ public final class ReadService {
   }
 
   private ObjectReader createReader(
-      FragmentListBudget budget,
       BucketAccess access,
       BucketRef bucket,
       CacheKey cacheKey,
@@ -168,6 +163,13 @@ public final class ReadService {
     LookupResult lookup = response.message();
     long version = lookup.getInfo().getVersion();
     ByteBuf firstBytes = response.payload();
+    FragmentListBudget budget = context.memory().fragmentLists();
+    // Keeping less of the list would need later lookups, which fail once the key is overwritten.
+    if (!budget.tryReserve(lookup)) {
+      firstBytes.release();
+      throw new ObjectStoreException(
+          Reason.SLOW_DOWN, "The gateway's memory for reads of large objects is full.");
+    }
     // The callback lives as long as the reader, so it must not retain the whole lookup.
     List<Fragment> firstFragments = lookup.getFragmentsList().stream().limit(1).toList();
     Consumer<ByteBuf> keepBytes =

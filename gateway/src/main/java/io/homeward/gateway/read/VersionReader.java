@@ -2,6 +2,7 @@ package io.homeward.gateway.read;
 
 import com.google.common.math.LongMath;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.read.DownloadAdmission.Download;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
@@ -43,7 +44,6 @@ public final class VersionReader implements ObjectReader {
   private LookupResult page;
 
   private long pagePosition;
-  private long reservedBytes;
   private long position;
 
   /** Bounds the read-ahead of a reader that was suspended, and is likely to be suspended again. */
@@ -52,7 +52,7 @@ public final class VersionReader implements ObjectReader {
   private boolean hasStarted;
   private boolean isClosed;
 
-  /** Takes ownership of {@code firstBytes}. */
+  /** Takes ownership of {@code firstBytes}, and of the reservation of {@code lookup}. */
   VersionReader(
       SourceReader sources,
       Download download,
@@ -71,7 +71,7 @@ public final class VersionReader implements ObjectReader {
     this.firstBytes = firstBytes;
     this.onFirstBytes = onFirstBytes;
     this.lookUpSpan = lookUpSpan;
-    replacePage(lookup);
+    page = lookup;
   }
 
   /** Returns the latest lookup, which begins at the span's start until the first read. */
@@ -118,9 +118,11 @@ public final class VersionReader implements ObjectReader {
 
   @Override
   public void close() {
+    if (!isClosed) {
+      budget.releasePage(page);
+    }
     isClosed = true;
     download.close();
-    releaseReservation();
     firstBytes.release();
     firstBytes = Unpooled.EMPTY_BUFFER;
     closeStream();
@@ -163,7 +165,8 @@ public final class VersionReader implements ObjectReader {
         .thenCompose(
             nextPage -> {
               if (!isClosed) {
-                replacePage(nextPage);
+                budget.replacePage(page, nextPage);
+                page = nextPage;
               }
               pagePosition = position;
               return readPage();
@@ -186,18 +189,6 @@ public final class VersionReader implements ObjectReader {
 
   private static ObjectStoreException createCancellation() {
     return Failures.createUnavailable("The read was cancelled.");
-  }
-
-  private void replacePage(LookupResult nextPage) {
-    releaseReservation();
-    FragmentListBudget.Reservation reservation = budget.reservePage(nextPage);
-    page = reservation.page();
-    reservedBytes = reservation.reservedBytes();
-  }
-
-  private void releaseReservation() {
-    budget.releaseBytes(reservedBytes);
-    reservedBytes = 0;
   }
 
   private void closeStream() {

@@ -2,6 +2,7 @@ package io.homeward.gateway.upload;
 
 import io.homeward.common.PayloadAllocator;
 import io.homeward.common.load.FlowId;
+import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.LinkRequests;
 import io.homeward.gateway.placement.RegionStatus;

@@ -6,6 +6,7 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.IndexSpace;
 import io.homeward.common.load.FlowId;
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -54,7 +55,7 @@ public final class UploadService {
     this.regions = regions;
     var gatewayMetrics = GatewayMetrics.register(context.meters());
     metrics = gatewayMetrics;
-    buffers = new BufferBudget(settings.maxBufferedBytes());
+    buffers = context.memory().uploadBuffers();
     admission = new Admission(settings, context, metrics, buffers);
     sessions =
         new HomeSessions(

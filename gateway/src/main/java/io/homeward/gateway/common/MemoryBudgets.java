@@ -1,0 +1,14 @@
+package io.homeward.gateway.common;
+
+import io.homeward.storage.MemoryLimits;
+
+/** The memory limits that all event loops of one gateway node share. Thread-safe. */
+public record MemoryBudgets(BufferBudget uploadBuffers, FragmentListBudget fragmentLists) {
+  /** Limits the budgets to shares of this process's heap and direct memory. */
+  public static MemoryBudgets create(GatewaySettings settings) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new MemoryBudgets(
+        new BufferBudget(MemoryLimits.getDirectMemoryShare(4, settings.maxBufferedBytes())),
+        new FragmentListBudget(heapBytes / 8));
+  }
+}

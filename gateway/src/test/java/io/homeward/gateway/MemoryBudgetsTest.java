@@ -1,0 +1,122 @@
+package io.homeward.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.gateway.common.BufferBudget;
+import io.homeward.gateway.common.FragmentListBudget;
+import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.MemoryBudgets;
+import io.homeward.gateway.read.FragmentCursor;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.WriteCondition;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.internal.PlatformDependent;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The event loops of a gateway node share its memory limits. */
+class MemoryBudgetsTest {
+  private static final int FRAGMENT_COUNT = 1000;
+
+  /** Holds one list of {@link #FRAGMENT_COUNT} fragments. */
+  private static final int FRAGMENT_LIST_BYTES = 80_000;
+
+  private final GatewayFixture fixture =
+      new GatewayFixture(
+          GatewaySettings.DEFAULTS,
+          new MemoryBudgets(new BufferBudget(8 << 20), new FragmentListBudget(FRAGMENT_LIST_BYTES)),
+          1);
+
+  @Test
+  void refusesUploadWhileAnotherLoopFillsTheBuffers() {
+    var sinks =
+        Stream.generate(() -> fixture.scheduler.await(fixture.beginUpload("key", 1 << 20)))
+            .limit(8)
+            .toList();
+    sinks.forEach(sink -> sink.write(Unpooled.wrappedBuffer(new byte[1 << 20])));
+
+    var upload =
+        fixture.secondLoopGateway.beginObject(
+            fixture.getAccess(),
+            "key",
+            1000,
+            ObjectMetadata.getDefaultInstance(),
+            WriteCondition.getDefaultInstance());
+
+    assertThat(upload).isDone();
+    assertThat(fixture.awaitFailure(upload)).isEqualTo(Reason.SLOW_DOWN);
+  }
+
+  @Test
+  void lowersBufferLimitToShareOfDirectMemory() {
+    BufferBudget buffers = MemoryBudgets.create(GatewaySettings.DEFAULTS).uploadBuffers();
+
+    buffers.addBytes(PlatformDependent.maxDirectMemory() / 4);
+
+    assertThat(buffers.getUsedRatio()).isGreaterThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PREFETCH", "LOCATE"})
+  void refusesLongFragmentListWhileAnotherLoopHoldsTheBudget(ReadIntent intent) {
+    putFragmentedObject();
+    fixture.putObject("small", new byte[1000]);
+
+    ObjectReader reader = fixture.scheduler.await(openOnSecondLoop(intent));
+    var refused =
+        fixture.gateway.openObject(fixture.getAccess(), "key", new ByteSelection.All(), intent);
+
+    assertThat(fixture.awaitFailure(refused)).isEqualTo(Reason.SLOW_DOWN);
+    assertThat(fixture.getObject("small")).hasSize(1000);
+    reader.close();
+    reader.close();
+    ObjectReader next = fixture.scheduler.await(openOnSecondLoop(intent));
+    assertThat(fixture.awaitFailure(openOnSecondLoop(intent))).isEqualTo(Reason.SLOW_DOWN);
+    next.close();
+  }
+
+  @Test
+  void finishesAdmittedDownloadOfOverwrittenObject() {
+    byte[] expected = putFragmentedObject();
+    var received = new ByteArrayOutputStream();
+
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      fixture.putObject("key", new byte[1]);
+      while (received.size() < expected.length) {
+        ByteBuf bytes = fixture.scheduler.await(reader.read());
+        received.writeBytes(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+      }
+    }
+
+    assertThat(received.toByteArray()).isEqualTo(expected);
+  }
+
+  private CompletableFuture<ObjectReader> openOnSecondLoop(ReadIntent intent) {
+    return fixture.secondLoopGateway.openObject(
+        fixture.getAccess(), "key", new ByteSelection.All(), intent);
+  }
+
+  private byte[] putFragmentedObject() {
+    byte[] content = fixture.createContent(FRAGMENT_COUNT);
+    fixture.putObject("key", content);
+    var object = fixture.index.objects.get("key").toBuilder();
+    var cursor = new FragmentCursor(object.getFragmentsList());
+    object.clearFragments();
+    for (int i = 0; i < FRAGMENT_COUNT; i++) {
+      object.addAllFragments(cursor.takeBytes(1));
+    }
+    fixture.index.objects.put("key", object.build());
+    return content;
+  }
+}
