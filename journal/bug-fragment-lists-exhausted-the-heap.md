@@ -6,8 +6,10 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Cause.** Each download kept its whole lookup result, up to 8,192 fragments and 64 extent locations, outside any budget.
 
-**Fix.** `FragmentListBudget` gives each event loop 1/128 of the heap, at most 32 MiB. A download whose list does not fit keeps 64 fragments and four locations, and looks up the rest as it advances.
+**Fix.** All event loops share one `FragmentListBudget` of an eighth of the heap, for downloads and the sources of copies. A request whose list does not fit gets `SlowDown` before its first byte. Lists of up to 8 KiB are not counted, so viewers of large videos cannot block reads of small objects.
 
-**Test.** `ReadAndCopyTest.boundsFragmentListsOfConcurrentDownloads`.
+**Tried and failed.** Past the budget, a download first kept only 64 fragments and looked up the rest as it advanced. That lookup fails as soon as the key is overwritten, although a running read must survive an overwrite for a minute. Another independent tester showed it on real processes.
 
-**Cost.** Past the budget, a download makes one lookup per 64 fragments, and the index still answers each with up to 8,192. Such a download fails at its next lookup if the object was replaced or home is unreachable. The sources of copies are not limited.
+**Test.** `MemoryBudgetsTest`.
+
+**Cost.** The budget limits the concurrent viewers of objects with many fragments. A read of more than 8,192 fragments still needs a lookup for each further page, and fails there after an overwrite.

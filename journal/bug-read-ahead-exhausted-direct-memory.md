@@ -6,10 +6,10 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Cause.** Each event loop had its own `ReadAheadBudget` of an eighth of the direct memory.
 
-**Fix.** A node's event loops share one budget: an eighth of the direct memory, at most 1 GiB.
+**Fix.** A node's event loops share one budget: an eighth of the direct memory, at most 1 GiB. Upload bodies and the cache of first bytes had the same mistake, with 128 MiB and 16 MiB per loop. Their limits now apply per node, and are at most a quarter of the direct memory and a sixteenth of the heap.
 
-**Test.** `ReadAheadBudgetTest` checks the limit under concurrent use. No test checks that the loops share one instance.
+**Test.** `ReadAheadBudgetTest` checks the limit under concurrent use. `MemoryBudgetsTest` checks that two loops share the limit for uploads. No test checks that a real node passes one instance to all loops.
 
 **Cost.** Two atomic updates per chunk. A node with several loops reads on demand at fewer concurrent downloads.
 
-**Still open.** `gateway.max_buffered_bytes` applies per event loop, and is not checked against the direct memory.
+A gateway's own limits add up to seven eighths of the direct memory. The storage role has further ones, so a node with both roles can still exceed it if all are reached at once.

@@ -1,9 +1,13 @@
-# A CPU-bound gateway let clients time out (open)
+# A CPU-bound gateway let clients time out (partly fixed)
 
 Found by an independent tester, a model that wrote none of the code. In a spike of 15,000 uploads/s with two retries against one core, 189,514 attempts failed without `SlowDown`, and recovery took 36 s.
 
-**Cause.** One core cannot refuse attempts as fast as they arrive, so they queue. `Flow` also limits and delays refusals to keep its goodput.
+**Cause.** During a storm the gateway delayed each refusal by about 2 s to keep its goodput. A pool of 7,500 connections then carries at most 3,750 attempts/s, and the rest time out in the client's queue. `Flow` also refused at most eight requests per start, so its own queue had no bound. Queued requests ran after their clients had closed.
 
-**Status.** Reproduced; nothing was tried beyond the attempts in [overload-queues.md](overload-queues.md).
+**Fix.** No refusal is delayed. A loop that falls behind refuses 32 requests per start, and any that has queued for 2 s. A queued request is dropped if its client has closed.
 
-**Test.** `SaturatedLoopTest.answersEveryRequestWithinFiveSecondsOfSpike` is expected to fail. It models the backlog in admission, and not the queue in the client.
+**Test.** `SaturatedLoopTest` and `OverloadTest.dropsQueuedRequestWhoseClientHasClosed`. The tests that required the delay now require prompt refusals.
+
+**Cost.** Goodput falls during a storm. [overload-queues.md](overload-queues.md) measured a third of the goodput without the delay, and less with more refusals per start.
+
+**Still open.** That spike makes up to 675,000 attempts. Answering all within 10 s of its end takes 27,000 per second, or 37 µs each, and a refusal costs about 45 µs on an idle core. On a core shared with other loads, the change raised the refusals from about 3,000 to 10,000 per second, and attempts still timed out. No test shows this limit, because it depends on the CPU's speed.
