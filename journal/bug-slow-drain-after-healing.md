@@ -1,4 +1,4 @@
-# A healed link was used late
+# A healed link was used late (partly open)
 
 Found by an independent tester, a model that wrote none of the code.
 
@@ -34,7 +34,12 @@ of eight seeds.
 So commits wait up to 7 ms longer at p99 while a link is degraded. At the full rate they wait up to
 1.7 ms longer in the scenarios with jitter, and no longer in the others.
 
-**Not changed.** Behind a token bucket or averaged shares, a link above 40 Mbps that becomes faster than
+**On a local cluster** the tester's case still misses its 85%. On a machine with several runnable threads
+per core, three runs drained at 36, 47 and 69%, against 50% in one run before the fix. The last run was
+traced: the rate rose from 20 to 900 Mbps within 8 s, and then stayed near 836. Whether the link simulator
+lacked CPU or stalls backed the probes off is not known. It has not been run on an idle machine.
+
+**Open.** Behind a token bucket or averaged shares, a link above 40 Mbps that becomes faster than
 its coordinator has ever seen it still takes 10 to over 30 s.
 
 **Seeds.** `PacerModelTest` depended on its seed for two reasons. The first cause struck at random: with
@@ -43,4 +48,4 @@ And the bounds of the `CHANGING_*` scenarios lie within the spread of their rand
 point of utilization, so other seeds can still miss them. One seed always gives the same run.
 
 **Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`
-and `continuesAProbeThroughJitter`.
+and `continuesAProbeThroughJitter`. `findsANewHighestRateBehindATokenBucket` is expected to fail.

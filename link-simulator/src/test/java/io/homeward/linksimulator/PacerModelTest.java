@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -199,6 +200,20 @@ class PacerModelTest {
     cluster.runFor(6);
 
     assertThat(cluster.runFor(4).utilization()).isGreaterThan(0.85);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "utilization above the highest known rate")
+  void findsANewHighestRateBehindATokenBucket() {
+    ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(SEED);
+    cluster.link.bytesPerSecond = 12.5e6;
+    cluster.runFor(30);
+    cluster.link.bytesPerSecond = 125e6;
+    cluster.runFor(6);
+
+    assertThat(cluster.runFor(4).utilization())
+        .as("utilization above the highest known rate")
+        .isGreaterThan(0.85);
   }
 
   /** With this seed, jitter meets an early probe at 82% of the capacity. */
