@@ -12,4 +12,4 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Test.** `MemoryBudgetsTest`.
 
-**Cost.** The budget limits the concurrent viewers of objects with many fragments. A read of more than 8,192 fragments still needs a lookup for each further page, and fails there after an overwrite.
+**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, serves 91 of the 2,500 viewers and refuses the rest. Viewers of one version do not share their list. A read of more than 8,192 fragments still needs a lookup for each further page, and fails there after an overwrite.

@@ -10,4 +10,4 @@ Found by an independent tester, a model that wrote none of the code. In a spike 
 
 **Cost.** Goodput falls during a storm. [overload-queues.md](overload-queues.md) measured a third of the goodput without the delay, and less with more refusals per start.
 
-**Still open.** That spike makes up to 675,000 attempts. Answering all within 10 s of its end takes 27,000 per second, or 37 µs each, and a refusal costs about 45 µs on an idle core. On a core shared with other loads, the change raised the refusals from about 3,000 to 10,000 per second, and attempts still timed out. No test shows this limit, because it depends on the CPU's speed.
+**Still open.** That spike makes up to 675,000 attempts. Answering all within 10 s of its end takes 27,000 per second, or 37 µs each, and a refusal costs about 45 µs on an idle core. On a core shared with other loads, the change raised the refusals from about 3,000 to 10,000 per second, but 236,943 attempts still timed out and recovery took 35 s, against 449,343 and 42 s before (single runs). No test shows this limit, because it depends on the CPU's speed.
