@@ -73,15 +73,18 @@ class FoundingIT {
         .contains("is an index node");
     CLUSTER.run("init").assertSuccess();
     // The second history issues the ids of the first again, so it takes the replicas for retired.
-    // Each start of a gateway registers extents. The nodes restart in turn, because a resume
-    // would wait for a witness in usw.
+    // Each start of a gateway registers extents. A resume needs consent, since usw cannot witness
+    // it.
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       waitUntil("an upload", () -> CLUSTER.putObject("sin", "second", new byte[1000]));
-      for (String name : CLUSTER.listNodeNames("sin")) {
-        CLUSTER.kill(name);
-        CLUSTER.start(name);
-        CLUSTER.waitForHealthyGroups();
-      }
+      CLUSTER.kill("sin");
+      CLUSTER.start("sin");
+      waitUntil(
+          "the second history to resume",
+          () -> {
+            CLUSTER.run("shard", "force-resume", "--accept-data-loss", "--timeout=20s");
+            CLUSTER.putObject("sin", "resumed", new byte[1000]);
+          });
     }
     CLUSTER.setBandwidth("sin", "usw", "1Gbps");
     CLUSTER.heal();
