@@ -1,5 +1,6 @@
 package io.homeward.rpc;
 
+import io.homeward.common.Futures;
 import io.homeward.protocol.rpc.Refusal;
 
 /** A call that returned no response. Expected outcomes of an operation belong in its response. */
@@ -27,6 +28,11 @@ public final class RpcException extends RuntimeException {
     super(reason + ": " + message, null, false, false);
     this.reason = reason;
     this.refusal = refusal;
+  }
+
+  /** Returns whether {@code failure} ended a call that got neither a response nor an error. */
+  public static boolean isUnanswered(Throwable failure) {
+    return Futures.unwrap(failure) instanceof RpcException e && e.reason != Reason.REMOTE_ERROR;
   }
 
   /** Returns why the receiver did not authorize the call, or {@code REFUSAL_NONE}. */

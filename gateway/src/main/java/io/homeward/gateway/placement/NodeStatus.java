@@ -17,6 +17,7 @@ public final class NodeStatus {
 
   private final int id;
   private final NodeLatency latency;
+  private final NodeReachability reachability;
   private String failureDomain = "";
   private boolean isLive;
   private boolean isRestartImminent;
@@ -31,6 +32,7 @@ public final class NodeStatus {
     responseValidUntilNanos = nowNanos;
     backoffUntilNanos = nowNanos;
     latency = new NodeLatency(nowNanos);
+    reachability = new NodeReachability(id, nowNanos);
   }
 
   public int getId() {
@@ -60,6 +62,10 @@ public final class NodeStatus {
 
   public NodeLatency getLatency() {
     return latency;
+  }
+
+  NodeReachability getReachability() {
+    return reachability;
   }
 
   /** Returns how long a small append that is sent now should wait for all of {@code nodes}. */
@@ -92,9 +98,13 @@ public final class NodeStatus {
 
   public void addLateAppends(int count) {
     lateAppendCount += count;
+    if (count > 0) {
+      reachability.markSuspect();
+    }
   }
 
   public void recordResponse(AppendResponse response, long nowNanos) {
+    reachability.clearSuspicion();
     if (response.getStatus() == AppendStatus.APPEND_STATUS_OK) {
       fillRatio = response.getFillRatio();
     } else if (response.getStatus() == AppendStatus.APPEND_STATUS_NO_SPACE) {
@@ -111,5 +121,6 @@ public final class NodeStatus {
 
   public void recordFailure(long nowNanos) {
     backoffUntilNanos = nowNanos + FAILURE_BACKOFF_NANOS;
+    reachability.markSuspect();
   }
 }

@@ -59,7 +59,7 @@ public final class RegionStatus {
     return nodesById.computeIfAbsent(nodeId, id -> new NodeStatus(id, context.getNanoTime()));
   }
 
-  /** Returns the live storage nodes. */
+  /** Returns the live storage nodes, without those that this gateway cannot call. */
   public List<NodeStatus> getStorageNodes() {
     return storageNodes;
   }
@@ -101,6 +101,10 @@ public final class RegionStatus {
       boolean isLive = trustsUnknownNodes ? health.liveness() != Liveness.DOWN : health.isAlive();
       if (isActive && isLive && node.getState() == NodeState.NODE_STATE_ACTIVE) {
         NodeStatus status = getNode(node.getId());
+        if (status.getReachability().isUnreachable()) {
+          status.getReachability().probeIfDue(context, nowNanos);
+          continue;
+        }
         status.markLive(node, health.disk(), nowNanos);
         if (node.getRolesList().contains(Role.ROLE_STORAGE) && !health.disk().isStorageFailed()) {
           storageNodes.add(status);
@@ -108,9 +112,22 @@ public final class RegionStatus {
         if (node.getRolesList().contains(Role.ROLE_GATEWAY)) {
           gatewayNodes.add(status);
         }
+      } else if (nodesById.containsKey(node.getId())) {
+        getNode(node.getId()).getReachability().clearSuspicion();
       }
     }
+    if (isLocal()) {
+      probeSuspectsIfNeeded(nowNanos);
+    }
     computeFillRatio();
+  }
+
+  /** While enough other nodes remain for an extent, hedging avoids the suspects. */
+  private void probeSuspectsIfNeeded(long nowNanos) {
+    if (storageNodes.stream().filter(node -> !node.getReachability().isSuspect()).count()
+        < COPY_COUNT) {
+      storageNodes.forEach(node -> node.getReachability().probeIfDue(context, nowNanos));
+    }
   }
 
   private void computeFillRatio() {
