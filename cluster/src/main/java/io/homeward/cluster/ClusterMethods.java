@@ -1,5 +1,6 @@
 package io.homeward.cluster;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import io.homeward.protocol.cluster.AnnouncementResponse;
@@ -87,6 +88,18 @@ public final class ClusterMethods {
   public static final RpcMethod<Empty, Int64Value> READ_SYSTEM_CLOCK =
       new RpcMethod<>(
           230, "cluster.readSystemClock", Callers.INDEX_NODES, Empty.parser(), Int64Value.parser());
+
+  /**
+   * Since feature version 3. If the request is true, the receiver calls the caller back with false.
+   * The response is false if that callback got no response.
+   */
+  public static final RpcMethod<BoolValue, BoolValue> PROBE_REACHABILITY =
+      new RpcMethod<>(
+          240,
+          "cluster.probeReachability",
+          Callers.INDEX_NODES,
+          BoolValue.parser(),
+          BoolValue.parser());
 
   /** The methods with which a node finds its history, which are served across histories. */
   public static final Set<Integer> OPEN_METHOD_IDS =

@@ -60,6 +60,7 @@ public final class ClusterNode implements AutoCloseable {
   private final NodeAnnouncer announcer;
   private final FeatureUpgrade upgrade;
   private final LocalGroups groups;
+  private final InboundReachability reachability;
   private final Founding founding;
   private final MapSearch mapSearch;
   private final MapVersionSurvey versionSurvey;
@@ -105,6 +106,7 @@ public final class ClusterNode implements AutoCloseable {
             scheduler, snapshot -> raiseFormatVersion.accept(snapshot.featureVersion())));
     raiseFormatVersion.accept(copy.getSnapshot().featureVersion());
     groups = new LocalGroups(copy, view, topology);
+    reachability = new InboundReachability(self.getId(), view, client, server);
     founding = new Founding(copy, view, client, server, random);
     mapSearch = new MapSearch(copy, gossip, client, random);
     subscriptions.add(mapSearch.start());
@@ -169,7 +171,8 @@ public final class ClusterNode implements AutoCloseable {
     var deleter = new BucketDeleter(view, updater, shardControl);
     var accessKeys = new AccessKeys(view, updater, enforcer, scheduler);
     var maintenance = new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer);
-    var balancer = new LeaderBalancer(self.getId(), view, health, groups, scheduler, random);
+    var balancer =
+        new LeaderBalancer(self.getId(), view, health, groups, reachability, scheduler, random);
     subscriptions.add(
         scheduler.scheduleRepeatedly(
             MAINTENANCE_PERIOD,

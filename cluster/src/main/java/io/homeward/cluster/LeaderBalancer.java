@@ -18,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands over this node's leaderships: all of them before it leaves or restarts, and otherwise one
- * at a time to a voter that leads at least two shards fewer. Runs on one scheduler.
+ * Hands over this node's leaderships: all of them before it leaves or restarts, those whose voters
+ * cannot call it, and otherwise one at a time to a voter that leads at least two shards fewer. Runs
+ * on one scheduler.
  */
 final class LeaderBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
@@ -31,6 +32,7 @@ final class LeaderBalancer {
   private final ClusterView view;
   private final HealthBoard health;
   private final LocalGroups groups;
+  private final InboundReachability reachability;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<Integer, Long> lastChangeNanosByNodeId = new HashMap<>();
@@ -40,12 +42,14 @@ final class LeaderBalancer {
       ClusterView view,
       HealthBoard health,
       LocalGroups groups,
+      InboundReachability reachability,
       Scheduler scheduler,
       RandomGenerator random) {
     this.nodeId = nodeId;
     this.view = view;
     this.health = health;
     this.groups = groups;
+    this.reachability = reachability;
     this.scheduler = scheduler;
     this.random = random;
     health.addListener(scheduler, this::recordChange);
@@ -53,8 +57,16 @@ final class LeaderBalancer {
 
   void balanceLeaders() {
     List<Integer> ledGroupIds = groups.getLedGroupIds();
+    reachability.probeVoters(ledGroupIds);
     if (!canLead(nodeId)) {
       ledGroupIds.forEach(groupId -> offerLeadership(groupId, Long.MAX_VALUE));
+      return;
+    }
+    List<Integer> unreachableGroupIds =
+        ledGroupIds.stream().filter(reachability::isUnreachableInGroup).toList();
+    if (!unreachableGroupIds.isEmpty()) {
+      LOG.warn("Most voters of groupIds={} cannot call this node's RPC port", unreachableGroupIds);
+      unreachableGroupIds.forEach(groupId -> offerLeadership(groupId, Long.MAX_VALUE));
       return;
     }
     List<Integer> ledShardIds = ledGroupIds.stream().filter(id -> id != MAP_GROUP_ID).toList();

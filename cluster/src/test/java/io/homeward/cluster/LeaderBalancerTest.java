@@ -1,5 +1,6 @@
 package io.homeward.cluster;
 
+import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
@@ -42,6 +43,49 @@ class LeaderBalancerTest {
     cluster.waitUntil(() -> cluster.getNode(1).getGroups().getLedGroupIds().isEmpty(), 5);
     cluster.scheduler.runFor(Duration.ofMinutes(1));
     assertThat(listLeaders(cluster)).doesNotContain(1);
+  }
+
+  @ParameterizedTest(name = "blockedCallerCount={0}")
+  @ValueSource(ints = {3, 4})
+  void handsOverEveryGroupThatMostVotersCannotCall(int blockedCallerCount) {
+    SimulatedCluster cluster = createCluster(8);
+    assertThat(cluster.getNode(1).getGroups().getLedGroupIds()).contains(MAP_GROUP_ID);
+
+    dropRequestsToFirstNode(cluster, blockedCallerCount);
+
+    cluster.waitUntil(() -> cluster.getNode(1).getGroups().getLedGroupIds().isEmpty(), 8);
+  }
+
+  @ParameterizedTest(name = "blockedCallerCount={0}")
+  @ValueSource(ints = {1, 2})
+  void keepsAGroupThatHalfOfTheOtherVotersCanCall(int blockedCallerCount) {
+    SimulatedCluster cluster = createCluster(1);
+
+    dropRequestsToFirstNode(cluster, blockedCallerCount);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.getNode(1).getGroups().getLedGroupIds()).containsExactly(MAP_GROUP_ID, 1);
+  }
+
+  @Test
+  void keepsItsGroupsAfterOneFailedCallback() {
+    SimulatedCluster cluster = createCluster(1);
+
+    dropRequestsToFirstNode(cluster, 4);
+    cluster.scheduler.runFor(Duration.ofMillis(1500));
+    dropRequestsToFirstNode(cluster, 0);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.getNode(1).getGroups().getLedGroupIds()).containsExactly(MAP_GROUP_ID, 1);
+  }
+
+  /** Node 1 still receives the responses to its own calls. */
+  private static void dropRequestsToFirstNode(SimulatedCluster cluster, int callerCount) {
+    cluster.network.setDropFilter(
+        message ->
+            message.isRequest()
+                && message.targetNodeId() == 1
+                && message.sourceNodeId() > 5 - callerCount);
   }
 
   /** Node 1 opens every shard first, so it leads them all. */
