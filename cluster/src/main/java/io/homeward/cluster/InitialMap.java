@@ -43,8 +43,9 @@ public final class InitialMap {
             .addAllAccessKeys(accessKeys);
     for (String region : sortedNodes.stream().map(Node::getRegion).distinct().toList()) {
       map.addRegions(Region.newBuilder().setName(region));
-      if (!getIndexNodes(map, region).isEmpty()) {
-        addShards(map, region, shardCount);
+      List<Node> indexNodes = getIndexNodes(map, region);
+      if (!indexNodes.isEmpty()) {
+        addShards(map, region, shardCount, indexNodes);
       }
     }
     List<Node> mapCandidates = getIndexNodes(map, defaultHomeRegion);
@@ -73,8 +74,9 @@ public final class InitialMap {
         .build();
   }
 
-  /** Makes {@code region} a home region. */
-  static void addShards(ClusterMap.Builder map, String region, int shardCount) {
+  /** Makes {@code region} a home region, whose voters are among {@code candidates}. */
+  static void addShards(
+      ClusterMap.Builder map, String region, int shardCount, List<Node> candidates) {
     int lastShardId = map.getShardsList().stream().mapToInt(Shard::getId).max().orElse(0);
     for (int index = 0; index < shardCount; index++) {
       map.addShards(
@@ -83,7 +85,7 @@ public final class InitialMap {
               .setHomeRegion(region)
               .setFirstHash((int) (((long) index << Integer.SIZE) / shardCount))
               .setLastHash((int) (((index + 1L) << Integer.SIZE) / shardCount - 1))
-              .setPlacement(GroupPlacements.choosePlacement(map, getIndexNodes(map, region))));
+              .setPlacement(GroupPlacements.choosePlacement(map, candidates)));
     }
   }
 

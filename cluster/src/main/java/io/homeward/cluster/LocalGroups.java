@@ -106,7 +106,8 @@ public final class LocalGroups implements GroupRegistry {
                 replica
                     .group()
                     .setEraseDeadline(Duration.ofMillis(shared.getEraseDeadlineMillis())));
-    view.getSnapshot()
+    ClusterSnapshot snapshot = view.getSnapshot();
+    snapshot
         .findPlacement(groupId)
         .ifPresent(
             placement -> {
@@ -114,11 +115,11 @@ public final class LocalGroups implements GroupRegistry {
                   groupId == ClusterSnapshot.MAP_GROUP_ID
                       ? copy.findFoundingMap().isPresent()
                       : isMapCurrent && !placement.getIsEstablished();
-              replica
-                  .group()
-                  .updateOptions(
-                      new GroupOptions(
-                          groupId, ClusterSnapshot.getHostNodeIds(placement), mayCreate));
+              List<Integer> nodeIds =
+                  mayCreate && groupId != ClusterSnapshot.MAP_GROUP_ID
+                      ? InitialVoters.listNodeIds(snapshot, placement)
+                      : ClusterSnapshot.getHostNodeIds(placement);
+              replica.group().updateOptions(new GroupOptions(groupId, nodeIds, mayCreate));
               if (!isMapCurrent && !placement.getIsEstablished()) {
                 confirmNewShards();
               }

@@ -160,9 +160,17 @@ public final class Topology {
         Reason.INVALID_ARGUMENT,
         "group=%d would have no quorum without %s. Start the nodes that are down, with empty disks if necessary, or add index nodes and wait until they vote"
             .formatted(groupId, absentNames));
+    require(
+        placement.getIsEstablished() || InitialVoters.mayOmitNode(snapshot, placement, nodeId),
+        Reason.INVALID_ARGUMENT,
+        "group=%d has not started, and cannot without node=%s. Start that node, with an empty disk if necessary"
+            .formatted(groupId, snapshot.getNode(nodeId).getName()));
   }
 
-  /** Creates {@code shardCount} shards in {@code region}, unless it already has shards. */
+  /**
+   * Creates {@code shardCount} shards on the live index nodes of {@code region}, unless it already
+   * has shards. Fails with {@code UNAVAILABLE} while too few of them are live.
+   */
   public CompletableFuture<ClusterSnapshot> addHomeRegion(String region, int shardCount) {
     return update(
         map -> {
@@ -179,7 +187,16 @@ public final class Topology {
           if (snapshot.getShards(region).isEmpty()) {
             requireNodes(snapshot, region, Role.ROLE_INDEX, GroupPlacements.VOTER_COUNT);
             requireNodes(snapshot, region, Role.ROLE_STORAGE, MIN_STORAGE_NODE_COUNT);
-            InitialMap.addShards(map, region, shardCount);
+            List<Node> liveNodes =
+                snapshot.getActiveNodes(region, Role.ROLE_INDEX).stream()
+                    .filter(node -> health.getHealth(node.getId()).isAlive())
+                    .toList();
+            require(
+                liveNodes.size() >= GroupPlacements.VOTER_COUNT,
+                Reason.UNAVAILABLE,
+                "region=%s needs %d live index nodes, but has %d"
+                    .formatted(region, GroupPlacements.VOTER_COUNT, liveNodes.size()));
+            InitialMap.addShards(map, region, shardCount, liveNodes);
           }
         });
   }

@@ -2,6 +2,7 @@ package io.homeward.cluster;
 
 import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
 
+import com.google.common.collect.Comparators;
 import io.homeward.cluster.health.HealthBoard;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -17,6 +18,9 @@ final class VoterPlanner {
   /** At most this many live voters leave at once, so that most intended voters have the data. */
   private static final int MAX_LEAVING_COUNT = 2;
 
+  /** A shard that has not started has nothing to copy, and blocks withdrawals of access. */
+  private static final Duration MAX_NEW_SHARD_DOWN_DURATION = Duration.ofSeconds(30);
+
   record VoterMove(int groupId, int sourceNodeId, int targetNodeId) {}
 
   private final ClusterSnapshot snapshot;
@@ -30,21 +34,30 @@ final class VoterPlanner {
   /** Finds a spare for a voter that is leaving the cluster, or down for {@code downDuration}. */
   Optional<VoterMove> findReplacement(int groupId, Duration downDuration) {
     GroupPlacement placement = getPlacement(groupId);
-    if (!hasLeader(groupId, placement)) {
+    boolean hasLeader = hasLeader(groupId, placement);
+    if (!hasLeader && placement.getIsEstablished()) {
       return Optional.empty();
     }
+    Duration minDownDuration =
+        hasLeader ? downDuration : Comparators.min(downDuration, MAX_NEW_SHARD_DOWN_DURATION);
     return placement.getVoterNodeIdsList().stream()
         .filter(
             nodeId ->
                 snapshot.getNode(nodeId).getState() != NodeState.NODE_STATE_ACTIVE
-                    || health.getHealth(nodeId).isDownFor(downDuration))
+                    || health.getHealth(nodeId).isDownFor(minDownDuration))
         .filter(nodeId -> mayLeave(placement, nodeId))
         .min(Comparator.comparing(nodeId -> health.getHealth(nodeId).isAlive()))
         .flatMap(nodeId -> findMove(groupId, placement, nodeId));
   }
 
-  /** A dead voter may always leave: the earlier moves may be waiting for it to catch up. */
+  /**
+   * A dead voter of an established group may always leave: the earlier moves may be waiting for it
+   * to catch up.
+   */
   boolean mayLeave(GroupPlacement placement, int nodeId) {
+    if (!placement.getIsEstablished()) {
+      return InitialVoters.mayOmitNode(snapshot, placement, nodeId);
+    }
     return placement.getLeavingNodeIdsCount() < MAX_LEAVING_COUNT
         || snapshot.getNode(nodeId).getState() == NodeState.NODE_STATE_REMOVED
         || !health.getHealth(nodeId).isAlive();

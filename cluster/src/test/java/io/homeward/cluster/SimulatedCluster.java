@@ -24,6 +24,7 @@ import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -50,6 +51,9 @@ final class SimulatedCluster {
 
   /** The groups that any replica has been allowed to start from an empty log. */
   final Set<Integer> creatableGroupIds = new TreeSet<>();
+
+  /** The voters with which a replica was last allowed to start each group from an empty log. */
+  final Map<Integer, List<Integer>> initialVoterIdsByGroupId = new TreeMap<>();
 
   /** The format version of each node's data directory. */
   final Map<Integer, Integer> formatVersions = new TreeMap<>();
@@ -216,6 +220,7 @@ final class SimulatedCluster {
   private void recordOptions(GroupOptions options) {
     if (options.mayCreate()) {
       creatableGroupIds.add(options.groupId());
+      initialVoterIdsByGroupId.put(options.groupId(), options.voterNodeIds());
     }
   }
 

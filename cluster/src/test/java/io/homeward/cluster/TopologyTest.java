@@ -41,7 +41,8 @@ class TopologyTest {
 
   @Test
   void keepsTheVotersOfAShardWithoutALeader() {
-    Shard expectedShard = cluster.getSnapshot(OBSERVER).getShards().getFirst();
+    Shard expectedShard =
+        cluster.scheduler.await(topology.markEstablished(1)).getShards().getFirst();
     cluster.killNode(expectedShard.getPlacement().getVoterNodeIds(0));
 
     cluster.scheduler.runFor(Duration.ofMinutes(2));

@@ -86,6 +86,9 @@ class RegionOperationsIT {
         .run("dev", "add", "syd", "--count", "5", "--roles", "gateway,storage,index")
         .assertSuccess();
     operator.runOperation("region", "add", "syd", "--shards", "2");
+    var mismatch = CLUSTER.run("region", "add", "syd", "--shards", "3");
+    assertThat(mismatch.exitCode()).isEqualTo(1);
+    assertThat(mismatch.errors()).contains("region=syd already has 2 shards");
     byte[] expected = createContent(100_000);
     String bucket = BUCKET + "-syd";
 

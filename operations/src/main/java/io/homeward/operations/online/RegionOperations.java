@@ -47,6 +47,13 @@ public final class RegionOperations {
     String name = request.name();
     NodeSurvey survey = NodeSurvey.collect(context);
     ClusterSnapshot snapshot = survey.snapshot();
+    int shardCount = snapshot.getShards(name).size();
+    checkArgument(
+        request.shardCount() == 0 || shardCount == 0 || request.shardCount() == shardCount,
+        "region=%s already has %s shards, which cannot be changed to --shards=%s",
+        name,
+        shardCount,
+        request.shardCount());
     List<Node> gateways = snapshot.getActiveNodes(name, Role.ROLE_GATEWAY);
     long readyCount =
         survey.getStates(name).stream().filter(NodeStateResponse::getIsReadyForUploads).count();
@@ -62,7 +69,7 @@ public final class RegionOperations {
                   readyCount,
                   gateways.size()));
     }
-    if (request.shardCount() != 0 && snapshot.getShards(name).isEmpty()) {
+    if (request.shardCount() != 0 && shardCount == 0) {
       topology.addHomeRegion(name, request.shardCount()).join();
       return Progress.createRunning("Created %d shards.".formatted(request.shardCount()));
     }
