@@ -20,8 +20,14 @@ erases the deleted log entries. Three places needed more than a compaction:
 
 The log's compaction used to exclude all writes. Now only two flushes do.
 
-**Tests.** `EraseDeadlineTest`, `ErasureTest` and
+**Former voters.** Another independent tester found deleted keys in the shared log of a node that had lost all its
+votes, because only voters run the cycle. Destroying a replica now compacts that log, and so does a start without
+any replica. The emptied directory `group-N.erased` stays until the group's entries are deleted, so the start after
+a crash deletes them. If the compaction fails on a node without replicas, only its next start repeats it.
+
+**Tests.** `EraseDeadlineTest`, `ErasureTest`, `FormerVoterErasureTest` and
 `MultipartTest.recordOfACompletionEndsWithItsObjectBeforeTheEraseDeadline`.
 
 **Cost.** From feature version 3, each replica rewrites all its tables every 32 to 42 hours by default. The effect
 on the latency of a large index is not measured. A voter that is down for two cycles needs a snapshot.
+Each moved replica costs its former node one compaction of the shared log.

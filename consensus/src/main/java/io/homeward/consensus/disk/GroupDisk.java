@@ -37,6 +37,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupDisk {
   private static final Logger LOG = LoggerFactory.getLogger(GroupDisk.class);
+
+  /** Ends the name of a group's directory until the group's log entries are deleted too. */
+  static final String ERASED_SUFFIX = ".erased";
+
   private static final String ROWS_PREFIX = "rows-";
 
   private final NodeDisk nodeDisk;
@@ -434,19 +438,26 @@ public final class GroupDisk {
     }
   }
 
+  /** Like {@link #erase}, and compacts the shared log, as no erasure cycle may follow. */
+  public void destroy() throws IOException {
+    erase();
+    nodeDisk.eraseDeletedEntries();
+  }
+
   private void eraseHistory() throws IOException {
+    Path erased = Path.of(directory + ERASED_SUFFIX);
     if (FileExistence.isPresent(directory)) {
-      Path parent = Directories.getParent(directory);
-      Path erased = parent.resolve(directory.getFileName() + ".erased");
       Directories.deleteIfExists(erased);
       // The rename is atomic, so a crash leaves no partial snapshot behind.
       Files.move(directory, erased);
-      DurableFiles.syncPath(parent);
-      Directories.deleteIfExists(erased);
+      Directories.syncParent(directory);
+      // Frees space for the write to the log. The empty directory marks that write as pending.
+      for (Path child : Directories.listChildren(erased)) {
+        Directories.deleteIfExists(child);
+      }
     }
-    if (log.findFirstEntry() != null) {
-      log.deleteEntries(0, Long.MAX_VALUE);
-    }
+    log.deleteAllEntries();
+    Directories.deleteIfExists(erased);
   }
 
   private RocksKeyValueStore openStore(Path rowsDirectory) throws DiskException {

@@ -153,6 +153,12 @@ public final class GroupLog {
         });
   }
 
+  void deleteAllEntries() {
+    if (findFirstEntry() != null) {
+      deleteEntries(0, Long.MAX_VALUE);
+    }
+  }
+
   /** Frees the space of the deleted entries now, instead of at some later compaction. */
   public void compactDeletedEntries() {
     LogEntry first = findFirstEntry();

@@ -18,6 +18,12 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
   private static final String POINTER_NAME = "log-location";
   private static final String LOG_NAME = "log";
 
+  /** Returns whether a log has been created, on either device. */
+  boolean hasLog() throws IOException {
+    return FileExistence.isPresent(consensusDirectory.resolve(POINTER_NAME))
+        || FileExistence.isPresent(consensusDirectory.resolve(LOG_NAME));
+  }
+
   /** Returns the log's directory, after moving the log if the setting has changed. */
   Path prepareDirectory() throws IOException {
     Path pointer = consensusDirectory.resolve(POINTER_NAME);

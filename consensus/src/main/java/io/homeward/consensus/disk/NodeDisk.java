@@ -6,6 +6,7 @@ import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.DiskSpace;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDisk.class);
   private static final String GROUP_PREFIX = "group-";
+  private static final Pattern ERASED_GROUP_NAME =
+      Pattern.compile(GROUP_PREFIX + "([0-9]{1,9})" + Pattern.quote(GroupDisk.ERASED_SUFFIX));
 
   private static final long MAX_BASE_RESERVE_BYTES = 1 << 30;
   private static final int DEVICE_BYTES_PER_BASE_RESERVE_BYTE = 16;
@@ -129,6 +134,32 @@ public final class NodeDisk implements AutoCloseable {
       if (sharedLog != null) {
         sharedLog.eraseDeletedEntries();
       }
+    }
+  }
+
+  /**
+   * Completes each {@link GroupDisk#destroy} that a crash has interrupted. Call it before {@link
+   * #openGroup}. A failure is logged, and the next start repeats the work.
+   */
+  public void finishErasures() {
+    try {
+      Set<Integer> storedGroupIds = listGroupIds();
+      for (Path child : Directories.listChildren(directory)) {
+        Matcher name = ERASED_GROUP_NAME.matcher(child.getFileName().toString());
+        if (name.matches()) {
+          int groupId = Integer.parseInt(name.group(1));
+          if (!storedGroupIds.contains(groupId)) {
+            new GroupLog(openLog(), groupId).deleteAllEntries();
+          }
+          Directories.deleteIfExists(child);
+        }
+      }
+      // A stored replica compacts the log in its erasure cycle, or when it is destroyed.
+      if (storedGroupIds.isEmpty() && logLocation.hasLog()) {
+        openLog().eraseDeletedEntries();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot erase the log entries of destroyed replicas in directory={}", directory, e);
     }
   }
 

@@ -59,7 +59,12 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             meters,
             onFatalError);
     context
-        .runBlocking(() -> disk.complete(new NodeDisk(directory, settings)))
+        .runBlocking(
+            () -> {
+              var nodeDisk = new NodeDisk(directory, settings);
+              nodeDisk.finishErasures();
+              disk.complete(nodeDisk);
+            })
         .exceptionally(
             failure -> {
               disk.completeExceptionally(failure);

@@ -198,7 +198,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
             .thenCompose(
                 _ ->
                     shouldErase
-                        ? groupDisk.thenCompose(disk -> host.runBlocking(disk::erase))
+                        ? groupDisk.thenCompose(disk -> host.runBlocking(disk::destroy))
                         : completedFuture(null));
     lastOperation = closed;
     return Futures.completeOn(scheduler, closed);
