@@ -9,6 +9,7 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
+import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,6 +165,40 @@ class ResumeConsentTest {
   }
 
   @Test
+  @KnownBug(failureMessage = "values after a resume without consent")
+  void disksFromBothSidesOfARollbackLoseNoWritesWithoutConsent(@TempDir Path directory)
+      throws IOException {
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (int nodeId : FIVE_NODES) {
+      cluster.backUpDisk(nodeId);
+    }
+    // Each resume raises the term, so the history that is rolled back has the best log.
+    for (int resumeCount = 0; resumeCount < 3; resumeCount++) {
+      FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+      cluster.awaitVoters(FIVE_NODES);
+      FIVE_NODES.forEach(cluster::stopNode);
+    }
+    Path lostDisk = Files.move(cluster.getDirectory(5), directory.resolve("lost"));
+    Files.createDirectory(cluster.getDirectory(5));
+    for (int nodeId : FIVE_NODES) {
+      cluster.restoreDisk(nodeId);
+      cluster.startNode(nodeId, false);
+    }
+    cluster.callLeader(group -> group.propose(StringValue.of("after the rollback")));
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.deleteDisk(5);
+    Files.move(lostDisk, cluster.getDirectory(5));
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    awaitWithTimeout().until(() -> isAwaitingConsent() || !cluster.listLeaders().isEmpty());
+    if (!isAwaitingConsent()) {
+      List<String> values = cluster.callLeader(group -> group.read(ListStateMachine::listValues));
+      assertThat(values).as("values after a resume without consent").contains("after the rollback");
+    }
+  }
+
+  @Test
   void losslessResumeNeedsNoConsentButChangesTheResumeNumber() {
     EntryContext before = proposeValue();
     cluster.witnessCommit(before);
@@ -208,6 +243,10 @@ class ResumeConsentTest {
     awaitWithTimeout().until(() -> confirmDeparture(1));
     assertThat(cluster.getStatus(cluster.awaitLeader()).voterNodeIds()).contains(6);
     assertThat(confirmDeparture(2)).isFalse();
+  }
+
+  private boolean isAwaitingConsent() {
+    return cluster.getStatus(1).state() == GroupStatus.State.AWAITING_CONSENT;
   }
 
   private boolean confirmDeparture(int nodeId) {
