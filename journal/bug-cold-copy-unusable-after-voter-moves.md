@@ -21,7 +21,12 @@ majority of the restored log's voters, which no longer answered.
 Judging the departure by the leader's last configuration entry was rejected, because that entry may be
 uncommitted.
 
-**Limits.** A copy whose five voters have all been removed cannot resume. The last rule trusts the map:
+**Still open.** A copy whose five voters have all been removed cannot resume. A removed node runs no replica and
+deletes an open one, and the new voters have no log. The expected failure is
+`RestoredReplicaTest.keepsAReplicaIfAllItsVotersAreRemovedAndTheNewVotersHaveNoData`, which covers the deletion
+but not the resume. No fix was tried; one must still [erase a removed node's secrets](bug-removed-index-node-kept-secrets.md).
+
+**Limits.** The last rule trusts the map:
 between a resume and the listing of the former voters, normally a second, a partition and a second
 forced resume could give the group two leaders.
 

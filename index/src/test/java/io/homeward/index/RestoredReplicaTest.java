@@ -2,11 +2,13 @@ package io.homeward.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.index.GetLeadersRequest;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,27 @@ class RestoredReplicaTest {
   }
 
   @Test
+  @KnownBug(failureMessage = "shards of the removed voters")
+  void keepsAReplicaIfAllItsVotersAreRemovedAndTheNewVotersHaveNoData() {
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(fetchShardIdsOfHome()).contains(1);
+
+    cluster.view.update(
+        map -> {
+          map.getShardsBuilder(0)
+              .getPlacementBuilder()
+              .clearVoterNodeIds()
+              .addAllVoterNodeIds(List.of(6, 7, 8, 9, 10));
+          map.getNodesBuilderList().stream()
+              .filter(node -> SimulatedIndex.HOME_NODE_IDS.contains(node.getId()))
+              .forEach(node -> node.setState(NodeState.NODE_STATE_REMOVED));
+        });
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(fetchShardIdsOfHome()).as("shards of the removed voters").contains(1);
+  }
+
+  @Test
   void deletesAReplicaOnceTheGroupRunsWithoutIt() {
     List<Integer> movedNodeIds = List.of(2, 3, 4, 5, 7);
     cluster.startIndexNode(7);
@@ -49,6 +72,12 @@ class RestoredReplicaTest {
     cluster.scheduler.runFor(Duration.ofSeconds(3));
 
     assertThat(fetchShardIds(1)).containsExactly(2, 3, 4);
+  }
+
+  private List<Integer> fetchShardIdsOfHome() {
+    return SimulatedIndex.HOME_NODE_IDS.stream()
+        .flatMap(nodeId -> fetchShardIds(nodeId).stream())
+        .toList();
   }
 
   private List<Integer> fetchShardIds(int nodeId) {
