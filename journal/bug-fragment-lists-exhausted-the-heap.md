@@ -12,4 +12,6 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Test.** `MemoryBudgetsTest`.
 
-**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, serves 91 of the 2,500 viewers and refuses the rest. Viewers of one version do not share their list. A read of more than 8,192 fragments still needs a lookup for each further page, and fails there after an overwrite.
+**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, serves 91 of the 2,500 viewers and refuses the rest. Viewers of one version do not share their list.
+
+**Still open.** A read of more than 8,192 fragments needs a lookup for each further page, and fails there after an overwrite, even within the grace period. The expected failure is `ReadAndCopyTest.finishesReadOfSeveralPagesAfterOverwrite`, with a fake index and pages of one fragment. No fix was tried.

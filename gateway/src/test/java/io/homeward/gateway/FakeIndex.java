@@ -110,6 +110,10 @@ final class FakeIndex implements IndexClient {
     if (object == null) {
       throw new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "");
     }
+    if (request.getRequiredVersion() != 0
+        && request.getRequiredVersion() != object.getInfo().getVersion()) {
+      throw new IndexException(IndexStatus.INDEX_STATUS_VERSION_CHANGED, "");
+    }
     var result = LookupResult.newBuilder().setInfo(object.getInfo());
     var cursor = new FragmentCursor(object.getFragmentsList());
     cursor.takeBytes(request.getRange().getOffset());

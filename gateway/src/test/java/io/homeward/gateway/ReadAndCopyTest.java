@@ -1,6 +1,7 @@
 package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.primitives.Bytes;
 import io.homeward.common.Futures;
@@ -16,6 +17,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.testkit.KnownBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
@@ -74,6 +76,30 @@ class ReadAndCopyTest {
 
       assertThat(fixture.awaitFailure(reading)).isEqualTo(Reason.UNAVAILABLE);
     }
+  }
+
+  @Test
+  @KnownBug(failureMessage = "The object changed during the read")
+  void finishesReadOfSeveralPagesAfterOverwrite() {
+    putInterleavedObjects();
+    // Stands in for the index's limit of 8,192 fragments per page.
+    fixture.index.maxFragmentsPerLookup = 1;
+    var received = new ByteArrayOutputStream();
+
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      fixture.putObject("key", new byte[1]);
+      while (received.size() < content.length) {
+        assertThatCode(
+                () -> {
+                  ByteBuf bytes = fixture.scheduler.await(reader.read());
+                  received.writeBytes(ByteBufUtil.getBytes(bytes));
+                  bytes.release();
+                })
+            .doesNotThrowAnyException();
+      }
+    }
+
+    assertThat(received.toByteArray()).isEqualTo(content);
   }
 
   @Test
