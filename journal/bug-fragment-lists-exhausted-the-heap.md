@@ -10,8 +10,10 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Tried and failed.** Past the budget, a download first kept only 64 fragments and looked up the rest as it advanced. That lookup fails as soon as the key is overwritten, although a running read must survive an overwrite for a minute. Another independent tester showed it on real processes.
 
+A third tester filled the budget with 526 viewers of one video, so that another access key got `SlowDown`. A key now leaves a quarter of what it holds free for others.
+
 **Test.** `MemoryBudgetsTest`.
 
-**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, serves 91 of the 2,500 viewers and refuses the rest. Viewers of one version do not share their list.
+**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, and refuses most viewers: it served 91 of 2,500 while one key could take the whole budget. Viewers of one version do not share their list.
 
 **Still open.** A read of more than 8,192 fragments needs a lookup for each further page, and fails there after an overwrite, even within the grace period. The expected failure is `ReadAndCopyTest.finishesReadOfSeveralPagesAfterOverwrite`, with a fake index and pages of one fragment. No fix was tried.

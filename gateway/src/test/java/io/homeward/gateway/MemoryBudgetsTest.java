@@ -31,11 +31,14 @@ class MemoryBudgetsTest {
   /** Holds one list of {@link #FRAGMENT_COUNT} fragments. */
   private static final int FRAGMENT_LIST_BYTES = 80_000;
 
-  private final GatewayFixture fixture =
-      new GatewayFixture(
-          GatewaySettings.DEFAULTS,
-          new MemoryBudgets(new BufferBudget(8 << 20), new FragmentListBudget(FRAGMENT_LIST_BYTES)),
-          1);
+  private GatewayFixture fixture = createFixture(FRAGMENT_LIST_BYTES);
+
+  private static GatewayFixture createFixture(int fragmentListBytes) {
+    return new GatewayFixture(
+        GatewaySettings.DEFAULTS,
+        new MemoryBudgets(new BufferBudget(8 << 20), new FragmentListBudget(fragmentListBytes)),
+        1);
+  }
 
   @Test
   void refusesUploadWhileAnotherLoopFillsTheBuffers() {
@@ -83,6 +86,27 @@ class MemoryBudgetsTest {
     ObjectReader next = fixture.scheduler.await(openOnSecondLoop(intent));
     assertThat(fixture.awaitFailure(openOnSecondLoop(intent))).isEqualTo(Reason.SLOW_DOWN);
     next.close();
+  }
+
+  @Test
+  void viewersOfOneAccessKeyLeaveRoomForAnotherKey() {
+    fixture = createFixture(10 * FRAGMENT_LIST_BYTES);
+    putFragmentedObject();
+    var viewers = Stream.generate(() -> openOnSecondLoop(ReadIntent.LOCATE)).limit(30).toList();
+    assertThat(fixture.awaitFailure(openOnSecondLoop(ReadIntent.LOCATE)))
+        .isEqualTo(Reason.SLOW_DOWN);
+
+    var other =
+        fixture.gateway.openObject(
+            fixture.createOtherAccess(() -> true),
+            "key",
+            new ByteSelection.All(),
+            ReadIntent.LOCATE);
+
+    try (ObjectReader reader = fixture.scheduler.await(other)) {
+      assertThat(reader.getInfo().getSize()).isEqualTo(FRAGMENT_COUNT);
+    }
+    viewers.forEach(viewer -> viewer.thenAccept(ObjectReader::close));
   }
 
   @Test

@@ -1,7 +1,8 @@
 package io.homeward.gateway.common;
 
 import io.homeward.protocol.index.LookupResult;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Bounds the heap for the fragment lists and extent locations of one node's downloads and copies.
@@ -14,27 +15,49 @@ public final class FragmentListBudget {
   /** The limit on connections bounds lists up to this size, so long lists cannot block them. */
   private static final long MAX_UNCOUNTED_BYTES = 8 << 10;
 
-  private final AtomicLong availableBytes;
+  /** An access key leaves this fraction of what it holds free for other keys. */
+  private static final int HEADROOM_DIVISOR = 4;
+
+  private final Map<String, Long> reservedBytesByKeyId = new HashMap<>();
+  private long availableBytes;
 
   public FragmentListBudget(long maxBytes) {
-    availableBytes = new AtomicLong(maxBytes);
+    availableBytes = maxBytes;
   }
 
   /** Reserves the memory of a read's first {@code page}, and returns whether it fits. */
-  public boolean tryReserve(LookupResult page) {
+  public boolean tryReserve(String accessKeyId, LookupResult page) {
     long heapBytes = countBytes(page);
-    return heapBytes == 0
-        || availableBytes.getAndUpdate(left -> left >= heapBytes ? left - heapBytes : left)
-            >= heapBytes;
+    if (heapBytes == 0) {
+      return true;
+    }
+    synchronized (this) {
+      long headroomBytes = reservedBytesByKeyId.getOrDefault(accessKeyId, 0L) / HEADROOM_DIVISOR;
+      if (heapBytes + headroomBytes > availableBytes) {
+        return false;
+      }
+      addBytes(accessKeyId, heapBytes);
+      return true;
+    }
   }
 
   /** Never fails a running read. A page with a successor is full, so the sum hardly grows. */
-  public void replacePage(LookupResult page, LookupResult nextPage) {
-    availableBytes.addAndGet(countBytes(page) - countBytes(nextPage));
+  public void replacePage(String accessKeyId, LookupResult page, LookupResult nextPage) {
+    addBytes(accessKeyId, countBytes(nextPage) - countBytes(page));
   }
 
-  public void releasePage(LookupResult page) {
-    availableBytes.addAndGet(countBytes(page));
+  public void releasePage(String accessKeyId, LookupResult page) {
+    addBytes(accessKeyId, -countBytes(page));
+  }
+
+  private void addBytes(String accessKeyId, long heapBytes) {
+    if (heapBytes != 0) {
+      synchronized (this) {
+        availableBytes -= heapBytes;
+        reservedBytesByKeyId.merge(
+            accessKeyId, heapBytes, (held, added) -> held + added == 0 ? null : held + added);
+      }
+    }
   }
 
   private static long countBytes(LookupResult page) {

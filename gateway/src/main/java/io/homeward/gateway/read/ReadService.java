@@ -165,7 +165,7 @@ public final class ReadService {
     ByteBuf firstBytes = response.payload();
     FragmentListBudget budget = context.memory().fragmentLists();
     // Keeping less of the list would need later lookups, which fail once the key is overwritten.
-    if (!budget.tryReserve(lookup)) {
+    if (!budget.tryReserve(access.getAccessKeyId(), lookup)) {
       firstBytes.release();
       throw new ObjectStoreException(
           Reason.SLOW_DOWN, "The gateway's memory for reads of large objects is full.");
@@ -190,6 +190,7 @@ public final class ReadService {
         sources,
         admission.createDownload(access, selectedSpan.map(Span::length).orElse(0L)),
         budget,
+        access.getAccessKeyId(),
         lookup,
         selectedSpan,
         firstBytes,

@@ -27,6 +27,7 @@ public final class VersionReader implements ObjectReader {
   private final SourceReader sources;
   private final Download download;
   private final FragmentListBudget budget;
+  private final String accessKeyId;
   private final ObjectInfo info;
   private final Optional<PartInfo> part;
   private final Optional<Span> span;
@@ -57,6 +58,7 @@ public final class VersionReader implements ObjectReader {
       SourceReader sources,
       Download download,
       FragmentListBudget budget,
+      String accessKeyId,
       LookupResult lookup,
       Optional<Span> span,
       ByteBuf firstBytes,
@@ -65,6 +67,7 @@ public final class VersionReader implements ObjectReader {
     this.sources = sources;
     this.download = download;
     this.budget = budget;
+    this.accessKeyId = accessKeyId;
     info = lookup.getInfo();
     part = lookup.getPartsList().stream().findFirst();
     this.span = span;
@@ -119,7 +122,7 @@ public final class VersionReader implements ObjectReader {
   @Override
   public void close() {
     if (!isClosed) {
-      budget.releasePage(page);
+      budget.releasePage(accessKeyId, page);
     }
     isClosed = true;
     download.close();
@@ -165,7 +168,7 @@ public final class VersionReader implements ObjectReader {
         .thenCompose(
             nextPage -> {
               if (!isClosed) {
-                budget.replacePage(page, nextPage);
+                budget.replacePage(accessKeyId, page, nextPage);
                 page = nextPage;
               }
               pagePosition = position;
