@@ -1,25 +1,19 @@
-# A half-close dropped a complete write
+# A half-close drops a complete write (open)
 
 Suspected in a review of the fix for writes after a disconnect, and then measured.
 
-**Symptom.** A client sent a whole PUT, shut down its output and waited. Of 40 such puts of up to
-3 MB, release 0.2.0 stored all and answered none. With that fix, none was stored.
+**Symptom.** A client sends a whole PUT, shuts down its output and waits. Of 40 such puts of up to
+3 MB, release 0.2.0 stored all and answered none. With that fix, none is stored or answered.
 
-**Cause.** A close and a half-close both arrive as a FIN, which counted as a disconnect.
+**Cause.** A close and a half-close both arrive as a FIN, which counts as a disconnect.
 
-**Fix.** `ClientPresence` takes a FIN for a half-close if it arrives within 250 ms of the request's last
-byte, and verifies that with a `100 Continue`: a closed socket answers with a reset. The connection stays
-open for the answer. All 40 puts are now stored and get 200.
+**Tried, and undone.** Commit ad95471 took a FIN for a half-close if it arrived within 250 ms of the
+request's last byte, and verified that with a `100 Continue`, which a closed socket answers with a
+reset. All 40 puts got 200.
 
-The probe alone was rejected, because a TCP proxy acknowledges it for a client that has timed out. The
-time alone would accept a request that its client cancelled at once, even after a pause of the gateway.
+An independent tester, a model that wrote none of the code, then lost acknowledged writes behind
+HAProxy in TCP mode, in 3 of 3 runs. A client timed out during a gateway's pause. The rest of its
+body and its FIN arrived together afterwards, and the proxy acknowledged the probe, so the old put
+replaced a newer one. That is worse than a request that gets no answer and has no effect.
 
-**Limits.** A later half-close, or one with a TLS `close_notify`, counts as a disconnect. HTTP/1.0 has no
-interim response, so its write must start to commit within 250 ms of the FIN, or it gets
-`RequestTimeout`. A client that closes within 250 ms of its request counts as connected until its reset
-arrives, or behind a TCP proxy for as long as that keeps the connection.
-
-**Test.** `HalfCloseTest`.
-
-**Cost.** Nothing for other clients. A half-closing client must accept an interim response, as HTTP/1.1
-requires.
+**Test.** `HalfCloseTest.answersPutThatIsSlowerThanTheHalfClose`, an expected failure.

@@ -100,7 +100,7 @@ final class Exchange implements RequestBody {
 
   @Override
   public boolean isConnected() {
-    return connection.getClientPresence().isWaiting();
+    return TcpState.isEstablished(channel);
   }
 
   @Override
@@ -168,15 +168,6 @@ final class Exchange implements RequestBody {
       bodyOutcome.completeExceptionally(failure);
       connection.processQueue();
     }
-  }
-
-  boolean hasRequestEnded() {
-    return isRequestEnded;
-  }
-
-  /** HTTP/1.0 has no interim responses. */
-  boolean canSendInterimResponse() {
-    return sender == null && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
   }
 
   void handleDisconnect() {

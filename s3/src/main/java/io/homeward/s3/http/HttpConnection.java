@@ -9,8 +9,6 @@ import io.homeward.s3.wire.S3Response;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
@@ -58,7 +56,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final LoopBalancer balancer;
   private final MeteredRequestDecoder decoder;
   private final BodyWatermarkHandler watermark;
-  private final ClientPresence clientPresence;
   private final int slot;
   private final boolean isOverLimit;
   private final Queue<HttpObject> queue = new ArrayDeque<>(4);
@@ -90,8 +87,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.balancer = balancer;
     this.decoder = decoder;
     this.watermark = watermark;
-    clientPresence = new ClientPresence(channel);
-    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     headReservation = group.getHeadBudget().createReservation(this::evictConnection);
     acceptingGroup = group;
     slot = balancer.allocateSlot();
@@ -127,14 +122,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
-      clientPresence.handleInputShutdown();
-      processQueue();
-    }
-  }
-
-  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof IOException || cause instanceof DecoderException) {
       LOG.debug("Closing the S3 connection from {}", channel.remoteAddress(), cause);
@@ -148,10 +135,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  ClientPresence getClientPresence() {
-    return clientPresence;
-  }
-
   /** Called once, when the channel has closed. */
   void leaveGroup() {
     clearRequestGroup();
@@ -163,11 +146,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void countSecond() {
     watermark.requestRead();
     updateHeadReservation();
-    // Netty no longer reads a half-closed socket, so it does not report a reset.
-    if (clientPresence.isHalfClosed() && clientPresence.isReset()) {
-      close();
-      return;
-    }
     if (exchange != null) {
       exchange.countSecond();
       return;
@@ -209,19 +187,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         queue.isEmpty() || (queue.size() == 1 && queue.element() instanceof LastHttpContent);
     if (channel.config().isAutoRead() != isReading && channel.isActive()) {
       channel.config().setAutoRead(isReading);
-    }
-    if (clientPresence.isHalfClosed() && channel.isActive()) {
-      serveHalfClosed();
-    }
-  }
-
-  /** Keeps the connection open only while it has a complete request to answer. */
-  private void serveHalfClosed() {
-    if (!(exchange != null && exchange.hasRequestEnded())
-        && queue.stream().noneMatch(LastHttpContent.class::isInstance)) {
-      close();
-    } else if (exchange != null && exchange.canSendInterimResponse()) {
-      clientPresence.sendProbe();
     }
   }
 
