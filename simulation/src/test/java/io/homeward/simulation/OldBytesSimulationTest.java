@@ -176,7 +176,7 @@ class OldBytesSimulationTest {
 
   /** The part's extent is still open, so its seal and its repair must fit in the deadline. */
   @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 21, 25, 31, 32})
   void completesAfterRepairWhenOneHolderFallsSilent(long seed) {
     startCluster(seed);
     cluster.dropRules.clear();

@@ -181,13 +181,21 @@ final class WriteProposer {
           }
           if (redundancy.lostBytes().isEmpty() && hasTimeForRepair(write.getDeadline())) {
             return Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
-                .thenCompose(_ -> logWhenDurable(write));
+                .thenCompose(
+                    _ ->
+                        hasTimeForRepair(write.getDeadline())
+                            ? logWhenDurable(write)
+                            : logRefusal(write));
           }
-          // The refusal is logged, because another copy of this write may have passed.
-          return logWrite(write.toBuilder().setIsNotDurable(true).build())
+          return logRefusal(write)
               .thenApply(
                   result -> nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())));
         });
+  }
+
+  /** The refusal is logged, because another copy of this write may have passed. */
+  private CompletableFuture<CommandResult> logRefusal(Write write) {
+    return logWrite(write.toBuilder().setIsNotDurable(true).build());
   }
 
   /** Repeating a completion cannot bring lost parts back, so the client must send them again. */
