@@ -17,7 +17,7 @@ It compares bytes. Expiring keys do not count within a margin of 256 KiB.
 
 ## Test
 
-`LargeMapTest.limitCountsBytesInsteadOfCharacters` and `fullMapPermitsARotationButNoNewKey`.
+`LargeMapTest.limitCountsBytesInsteadOfCharacters` and `fullMapPermitsARotationButNoNewKeyExceptForAdmins`.
 
 ## Cost
 

@@ -59,6 +59,16 @@ class LargeMapTest {
   }
 
   @Test
+  void refusesAdminKeysBeyondTheRotationMargin() {
+    fillMap();
+    AccessKey template =
+        TestMaps.ADMIN_KEY.toBuilder().setDescription("x".repeat(200 << 10)).build();
+
+    assertThat(cluster.awaitFailure(keys.createKey(template))).isNull();
+    assertThat(cluster.awaitFailure(keys.createKey(template))).isEqualTo(Reason.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void limitCountsBytesInsteadOfCharacters() {
     int characterCount = fillMap();
 
