@@ -42,7 +42,8 @@ def write_profiles() -> None:
 
 def assert_command(command: str, exit_code: int, reported_keys: list[str]) -> None:
     environment = os.environ | {"AWS_CONFIG_FILE": str(DIRECTORY / "config")}
-    del environment["AWS_ENDPOINT_URL"]
+    # The profiles must outrank this, or the check could compare one store with itself.
+    environment["AWS_ENDPOINT_URL"] = f"{ENDPOINT}/other-store"
     result = subprocess.run(
         command, shell=True, cwd=DIRECTORY, env=environment, stdout=subprocess.PIPE, text=True
     )

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import boto3
+import botocore.session
 from boto3.s3.transfer import TransferConfig
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
@@ -38,7 +39,12 @@ METADATA_FIELDS = (
 class Bucket:
     def __init__(self, profile_name: str, name: str) -> None:
         config = Config(max_pool_connections=THREAD_COUNT, retries={"mode": "standard"})
-        self.client = boto3.Session(profile_name=profile_name).client("s3", config=config)
+        session = botocore.session.Session(profile=profile_name)
+        # boto3 prefers AWS_ENDPOINT_URL to the profile's endpoint_url, and ignores it before 1.28.
+        endpoint_url = session.get_scoped_config().get("endpoint_url")
+        self.client = boto3.Session(botocore_session=session).client(
+            "s3", endpoint_url=endpoint_url, config=config
+        )
         self.name = name
 
     def list_keys(self) -> Iterator[str]:
