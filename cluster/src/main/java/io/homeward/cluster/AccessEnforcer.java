@@ -82,8 +82,8 @@ final class AccessEnforcer {
                 .toList());
   }
 
-  /** Returns the shards that did not answer. */
-  private CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, ClusterMap map) {
+  /** Logs the required version of {@code map}, and returns the shards that did not answer. */
+  CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, ClusterMap map) {
     return Futures.collectAll(
             shards.stream()
                 .map(

@@ -16,7 +16,11 @@ public interface BucketClient {
    */
   BucketClient withPrecondition(Runnable precondition);
 
-  /** Creates a bucket. An empty {@code homeRegion} selects the map's default. */
+  /**
+   * Creates a bucket. An empty {@code homeRegion} selects the map's default. It raises the minimum
+   * map version of all shards, so that a request whose host names the new bucket is not served with
+   * an older map. A shard that does not answer delays the creation, but does not fail it.
+   */
   CompletableFuture<Bucket> createBucket(String name, String homeRegion);
 
   /** Deletes an empty bucket, or fails with {@code BUCKET_NOT_EMPTY}. */
@@ -24,7 +28,13 @@ public interface BucketClient {
 
   CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled);
 
-  /** Replaces the CORS document. An empty string removes it. */
+  /**
+   * Returns the bucket from this node's map, once the shards of its home refuse every map in which
+   * it has an older CORS document or policy. Before feature version 3 it refreshes the map instead.
+   */
+  CompletableFuture<Bucket> confirmDocuments(String name);
+
+  /** Like {@link #setPolicy}, for the CORS document. Before feature version 3 it needs no shard. */
   CompletableFuture<Void> setCors(String name, String corsXml);
 
   /**

@@ -1,6 +1,7 @@
 package io.homeward.cluster;
 
 import static io.homeward.cluster.MapEntries.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.access.Withdrawals;
@@ -9,6 +10,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.cluster.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -61,6 +63,20 @@ final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+    return addBucket(name, homeRegion)
+        .thenCompose(
+            bucket -> {
+              ClusterSnapshot snapshot = view.getSnapshot();
+              // Unconfirmed shards are ignored, or a lost home would fail every creation.
+              return snapshot.featureVersion() < FeatureVersion.V3
+                  ? completedFuture(bucket)
+                  : enforcer
+                      .confirmWithdrawal(snapshot.getShards(), List.of())
+                      .thenApply(_ -> bucket);
+            });
+  }
+
+  private CompletableFuture<Bucket> addBucket(String name, String homeRegion) {
     return updateMap(
         map -> {
           var snapshot = new ClusterSnapshot(map.build());
@@ -89,6 +105,9 @@ final class BucketService implements BucketClient {
                   .setCreatedAtMillis(scheduler.getEpochMillis())
                   .build();
           map.addBuckets(bucket);
+          if (map.getFeatureVersion() >= FeatureVersion.V3) {
+            Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+          }
           return bucket;
         });
   }
@@ -105,9 +124,24 @@ final class BucketService implements BucketClient {
   }
 
   @Override
+  public CompletableFuture<Bucket> confirmDocuments(String name) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return (snapshot.featureVersion() < FeatureVersion.V3
+            ? view.refresh()
+            : completedFuture(snapshot))
+        .thenCompose(current -> fenceOlderDocuments(current, name));
+  }
+
+  @Override
   public CompletableFuture<Void> setCors(String name, String corsXml) {
-    return updateMap(map -> changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml)))
-        .thenAccept(_ -> {});
+    return updateMap(
+            map -> {
+              changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml));
+              return map.getFeatureVersion() < FeatureVersion.V3
+                  ? List.<Shard>of()
+                  : withdrawDocuments(map, name);
+            })
+        .thenCompose(shards -> confirmChange(shards, "CORS document", name));
   }
 
   @Override
@@ -116,19 +150,54 @@ final class BucketService implements BucketClient {
             map -> {
               changeBucket(
                   map, name, bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion());
-              Bucket changed = map.getBuckets(getBucketIndex(map, name));
-              Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(changed));
-              return changed.getHomeRegion();
+              return withdrawDocuments(map, name);
             })
-        .thenCompose(
-            home -> enforcer.confirmWithdrawal(view.getSnapshot().getShards(home), List.of()))
+        .thenCompose(shards -> confirmChange(shards, "policy", name));
+  }
+
+  /** Returns the shards that must confirm the change. */
+  private static List<Shard> withdrawDocuments(ClusterMap.Builder map, String name) {
+    Bucket bucket = map.getBuckets(getBucketIndex(map, name));
+    Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+    return new ClusterSnapshot(map.build()).getShards(bucket.getHomeRegion());
+  }
+
+  private CompletableFuture<Void> confirmChange(
+      List<Shard> shards, String documentName, String name) {
+    return enforcer
+        .confirmWithdrawal(shards, List.of())
         .thenAccept(
             unconfirmed ->
                 require(
                     unconfirmed.isEmpty(),
                     Reason.UNAVAILABLE,
-                    "The previous policy of bucket=%s may still apply, because %s did not answer; repeat the request"
-                        .formatted(name, unconfirmed)));
+                    "The previous %s of bucket=%s may still apply, because %s did not answer; repeat the request"
+                        .formatted(documentName, name, unconfirmed)));
+  }
+
+  /** Without this, a read of an unconfirmed change could be followed by one of its predecessor. */
+  private CompletableFuture<Bucket> fenceOlderDocuments(ClusterSnapshot snapshot, String name) {
+    Bucket bucket =
+        snapshot
+            .findBucket(name)
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        Reason.NOT_FOUND, "bucket=%s does not exist".formatted(name)));
+    if (snapshot.featureVersion() < FeatureVersion.V3 || snapshot.isAccessEnforced()) {
+      return completedFuture(bucket);
+    }
+    return enforcer
+        .raiseShards(snapshot.getShards(bucket.getHomeRegion()), snapshot.getMap())
+        .thenApply(
+            failedShards -> {
+              require(
+                  failedShards.isEmpty(),
+                  Reason.UNAVAILABLE,
+                  "shardIds=%s of bucket=%s did not answer"
+                      .formatted(failedShards.stream().map(Shard::getId).toList(), name));
+              return bucket;
+            });
   }
 
   private <T> CompletableFuture<T> updateMap(Function<ClusterMap.Builder, T> change) {

@@ -8,6 +8,7 @@ import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -33,6 +34,40 @@ class WithdrawalTest {
         .isNull();
     assertThat(cluster.shards.minimumVersions)
         .containsEntry(2, cluster.getSnapshot(1).getMap().getRequiredVersion());
+  }
+
+  @Test
+  void neitherAcknowledgesNorReturnsCorsDocumentBeforeOlderMapsAreFenced() {
+    BucketClient buckets = cluster.getBuckets(1);
+    long oldVersion = cluster.getSnapshot(1).getVersion();
+    cluster.shards.unreachableShardIds.add(2);
+
+    assertThat(cluster.awaitFailure(buckets.setCors(TestMaps.BUCKET_NAME, "new")))
+        .isEqualTo(Reason.UNAVAILABLE);
+    assertThat(cluster.awaitFailure(buckets.confirmDocuments(TestMaps.BUCKET_NAME)))
+        .isEqualTo(Reason.UNAVAILABLE);
+
+    cluster.consensus.setAvailable(0, false);
+    cluster.shards.unreachableShardIds.clear();
+    assertThat(cluster.scheduler.await(buckets.confirmDocuments(TestMaps.BUCKET_NAME)).getCorsXml())
+        .isEqualTo("new");
+    assertThat(cluster.shards.minimumVersions.get(2)).isGreaterThan(oldVersion);
+  }
+
+  @Test
+  void fencesMapsWithoutNewBucketInShardThatElectsALeader() {
+    cluster.shards.unreachableShardIds.add(2);
+    cluster.scheduler.schedule(Duration.ofSeconds(5), cluster.shards.unreachableShardIds::clear);
+
+    assertCreationFencesOlderMaps();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "the minimum map version after the creation")
+  void fencesMapsWithoutNewBucketInUnreachableShard() {
+    cluster.shards.unreachableShardIds.add(2);
+
+    assertCreationFencesOlderMaps();
   }
 
   @Test
@@ -156,6 +191,14 @@ class WithdrawalTest {
     assertThat(map.getRecentWithdrawals().getEntriesList()).hasSize(256);
     assertThat(Withdrawals.isUnaffected(map.getRecentWithdrawals(), 100, 99)).isFalse();
     assertThat(Withdrawals.isUnaffected(map.getRecentWithdrawals(), 1, 900)).isTrue();
+  }
+
+  private void assertCreationFencesOlderMaps() {
+    long oldVersion = cluster.getSnapshot(1).getVersion();
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("media", ""));
+    assertThat(cluster.shards.minimumVersions.getOrDefault(2, 0L))
+        .as("the minimum map version after the creation")
+        .isGreaterThan(oldVersion);
   }
 
   private AccessKey createKey(AccessKey template) {

@@ -191,6 +191,11 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Bucket> confirmBucketDocuments(String name) {
+    return adoptMapChange(buckets.confirmDocuments(name));
+  }
+
+  @Override
   public CompletableFuture<List<Bucket>> listBuckets() {
     return indexAccess.refreshMap().thenApply(ClusterSnapshot::getBuckets);
   }

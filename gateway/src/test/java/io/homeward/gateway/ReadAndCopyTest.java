@@ -122,7 +122,8 @@ class ReadAndCopyTest {
             signed.bucket(),
             null,
             signed.deadline(),
-            bucket -> bucket.getPolicyJson().contains("key"));
+            bucket -> bucket.getPolicyJson().contains("key"),
+            /* mapCheck= */ null);
 
     fixture.view.update(map -> map.getBucketsBuilder(0).setPolicyJson("key, other"));
     assertThat(

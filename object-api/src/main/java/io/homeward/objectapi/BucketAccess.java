@@ -12,15 +12,20 @@ import org.jspecify.annotations.Nullable;
  * <p>If the index refuses the store's cluster map as outdated, the store may repeat the request
  * with a newer map only if that map holds an equal key (or, without a key, a bucket for which
  * {@code allowsPublicRead} holds). Otherwise it fails the request with {@code ACCESS_WITHDRAWN}.
+ *
+ * @param mapCheck present if the request depends on more of the map than its own authorization. The
+ *     index then refuses a map that lacks any withdrawal, new bucket or CORS change. It runs before
+ *     each index call, and its exception fails the request.
  */
 public record BucketAccess(
     Bucket bucket,
     @Nullable AccessKey accessKey,
     RequestDeadline deadline,
-    Predicate<Bucket> allowsPublicRead) {
+    Predicate<Bucket> allowsPublicRead,
+    @Nullable Runnable mapCheck) {
   /** Creates the access that {@code accessKey} grants. */
   public BucketAccess(Bucket bucket, @Nullable AccessKey accessKey, RequestDeadline deadline) {
-    this(bucket, accessKey, deadline, _ -> false);
+    this(bucket, accessKey, deadline, _ -> false, /* mapCheck= */ null);
   }
 
   /** Omits the secret. */

@@ -45,6 +45,12 @@ public interface ObjectStore {
   /** Returns the bucket from this node's copy of the cluster map, which may be outdated. */
   Optional<Bucket> findCachedBucket(String name);
 
+  /**
+   * Returns the bucket from this node's copy of the cluster map, once the shards of its home refuse
+   * every map in which it has an older CORS document or policy.
+   */
+  CompletableFuture<Bucket> confirmBucketDocuments(String name);
+
   /** Returns all buckets, from a linearizable read of the cluster map. */
   CompletableFuture<List<Bucket>> listBuckets();
 

@@ -9,6 +9,7 @@ import io.homeward.protocol.cluster.Grant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DomainSettingTest {
@@ -59,6 +60,26 @@ class DomainSettingTest {
       putObject(server, host).send().assertStatus(200);
 
       assertThat(server.store.objects).containsOnlyKeys("k");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, /clips/k", "GET, /clips/k", "PUT, /absent/k", "PUT, /absent", "DELETE, /clips"})
+  void refusesHostOfBucketThatAnotherGatewayHasJustCreated(String method, String path) {
+    try (var server = new TestServer()) {
+      server.store.createBucket("media", "");
+      server.store.uncachedBucketNames.add("media");
+
+      RawResponse response =
+          server
+              .createRequest(method, path)
+              .setHeader("host", "media.unlisted.test")
+              .setBody("")
+              .send();
+
+      assertThat(response.assertStatus(400).getText()).contains("is ambiguous");
+      assertThat(server.store.objects).isEmpty();
+      assertThat(server.store.buckets).containsOnlyKeys("clips", "media");
     }
   }
 

@@ -59,6 +59,10 @@ final class InMemoryObjectStore implements ObjectStore {
 
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
   final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
+
+  /** Buckets that this node's map lacks until it is refreshed. */
+  final Set<String> uncachedBucketNames = ConcurrentHashMap.newKeySet();
+
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   final Map<String, Reason> deleteFailuresByKey = new ConcurrentHashMap<>();
   final AtomicInteger openSinkCount = new AtomicInteger();
@@ -94,6 +98,9 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Bucket> findBucket(String name) {
+    if (findCachedBucket(name).isEmpty()) {
+      uncachedBucketNames.clear();
+    }
     return buckets.containsKey(name)
         ? completedFuture(buckets.get(name))
         : fail(Reason.NO_SUCH_BUCKET);
@@ -101,11 +108,25 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public Optional<Bucket> findCachedBucket(String name) {
-    return Optional.ofNullable(buckets.get(name));
+    return Optional.ofNullable(buckets.get(name)).filter(_ -> !uncachedBucketNames.contains(name));
+  }
+
+  @Override
+  public CompletableFuture<Bucket> confirmBucketDocuments(String name) {
+    return findBucket(name);
+  }
+
+  /** Stands in for a shard that refuses the outdated map of a request with a map check. */
+  private void runMapCheck(BucketAccess access) {
+    if (access.mapCheck() != null) {
+      uncachedBucketNames.clear();
+      access.mapCheck().run();
+    }
   }
 
   @Override
   public CompletableFuture<List<Bucket>> listBuckets() {
+    uncachedBucketNames.clear();
     return completedFuture(List.copyOf(buckets.values()));
   }
 
@@ -162,6 +183,7 @@ final class InMemoryObjectStore implements ObjectStore {
       ObjectMetadata metadata,
       WriteCondition condition) {
     lastCondition = condition;
+    runMapCheck(access);
     return admission.thenApply(_ -> new Sink<>(content -> storeObject(key, content, metadata, 0)));
   }
 
@@ -184,6 +206,7 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ObjectReader> openObject(
       BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+    runMapCheck(access);
     if (isAccessWithdrawnInShards) {
       return fail(Reason.ACCESS_WITHDRAWN);
     }

@@ -49,15 +49,18 @@ public final class IndexAccess {
 
   public <T> CompletableFuture<T> call(
       BucketAccess access, Function<BucketRef, CompletableFuture<T>> request) {
-    return attemptCall(access, request, 1);
+    return attemptCall(access, request, 1, /* isMapRefreshed= */ false);
   }
 
   private <T> CompletableFuture<T> attemptCall(
-      BucketAccess access, Function<BucketRef, CompletableFuture<T>> request, int attemptNumber) {
+      BucketAccess access,
+      Function<BucketRef, CompletableFuture<T>> request,
+      int attemptNumber,
+      boolean isMapRefreshed) {
     BucketRef bucket;
     try {
-      bucket = authorizeAccess(access, context.clusterView().getSnapshot());
-    } catch (ObjectStoreException e) {
+      bucket = authorizeAccess(access, context.clusterView().getSnapshot(), isMapRefreshed);
+    } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
     return request
@@ -67,7 +70,7 @@ public final class IndexAccess {
             failure -> {
               if (Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_NOT_DURABLE)
                   && attemptNumber < MAX_REPAIR_ATTEMPT_COUNT) {
-                return attemptCall(access, request, attemptNumber + 1);
+                return attemptCall(access, request, attemptNumber + 1, isMapRefreshed);
               }
               boolean needsNewMap =
                   Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_STALE_MAP)
@@ -81,7 +84,10 @@ public final class IndexAccess {
               return access
                   .deadline()
                   .limitRead(refresh)
-                  .thenCompose(_ -> attemptCall(access, request, attemptNumber + 1));
+                  .thenCompose(
+                      _ ->
+                          attemptCall(
+                              access, request, attemptNumber + 1, /* isMapRefreshed= */ true));
             });
   }
 
@@ -89,7 +95,12 @@ public final class IndexAccess {
    * The map is no older than the one that authorized the request, so a bucket that it lacks was
    * deleted while the request ran, or was found deleted by a linearizable read.
    */
-  private BucketRef authorizeAccess(BucketAccess access, ClusterSnapshot snapshot) {
+  private BucketRef authorizeAccess(
+      BucketAccess access, ClusterSnapshot snapshot, boolean isMapRefreshed) {
+    Runnable mapCheck = access.mapCheck();
+    if (mapCheck != null) {
+      mapCheck.run();
+    }
     String name = access.bucket().getName();
     Bucket bucket = snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name));
     if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())) {
@@ -110,11 +121,14 @@ public final class IndexAccess {
     }
     long principalId =
         key == null ? Withdrawals.getPrincipalId(bucket) : Withdrawals.getPrincipalId(key);
+    // Without a principal, a shard refuses every map below its minimum version.
+    boolean sendsPrincipal =
+        snapshot.featureVersion() >= FeatureVersion.V3 && (mapCheck == null || isMapRefreshed);
     return new BucketRef(
         bucket.getId(),
         bucket.getHomeRegion(),
         snapshot.getVersion(),
-        snapshot.featureVersion() >= FeatureVersion.V3 ? principalId : 0,
+        sendsPrincipal ? principalId : 0,
         OptionalLong.of(access.deadline().startWait()));
   }
 

@@ -76,7 +76,7 @@ final class Warnings {
               .formatted(lostExtentCount));
     }
     if (!isAccessEnforced) {
-      warnings.add("A revocation or policy change has not reached every shard yet.");
+      warnings.add("A revocation or bucket change has not reached every shard yet.");
     }
     return warnings;
   }

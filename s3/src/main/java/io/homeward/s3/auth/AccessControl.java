@@ -21,17 +21,41 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes requests by the caller's grants and the bucket's policy, on one event loop. */
 public final class AccessControl {
   private final ObjectStore store;
+  private final @Nullable Runnable mapCheck;
 
   // Parsed documents by the identity of the bucket message, which every change replaces.
-  private final Cache<Bucket, BucketPolicy> policies = CacheBuilder.newBuilder().weakKeys().build();
-  private final Cache<Bucket, CorsRules> corsRules = CacheBuilder.newBuilder().weakKeys().build();
+  private final Cache<Bucket, BucketPolicy> policies;
+  private final Cache<Bucket, CorsRules> corsRules;
 
   public AccessControl(ObjectStore store) {
     this.store = store;
+    mapCheck = null;
+    policies = CacheBuilder.newBuilder().weakKeys().build();
+    corsRules = CacheBuilder.newBuilder().weakKeys().build();
+  }
+
+  private AccessControl(AccessControl original, Runnable mapCheck) {
+    store = original.store;
+    this.mapCheck = mapCheck;
+    policies = original.policies;
+    corsRules = original.corsRules;
+  }
+
+  /** Returns an instance for one request, whose accesses have {@link BucketAccess#mapCheck}. */
+  public AccessControl withMapCheck(Runnable newMapCheck) {
+    return new AccessControl(this, newMapCheck);
+  }
+
+  /** Runs the request's map check, if it has one. Call it after a refresh of the cluster map. */
+  public void runMapCheck() {
+    if (mapCheck != null) {
+      mapCheck.run();
+    }
   }
 
   public static S3Exception createDenial(
@@ -55,14 +79,13 @@ public final class AccessControl {
       throw createDenial(caller, action, bucketName, keyOrPrefix);
     }
     Predicate<Bucket> allowsPublicRead = bucket -> isPublic(bucket, keyOrPrefix);
-    return deadline
-        .limitRead(store.findBucket(bucketName))
+    return findBucket(bucketName, deadline)
         .thenApply(
             bucket -> {
               if (!allowsPublicRead.test(bucket)) {
                 throw createDenial(caller, action, bucketName, keyOrPrefix);
               }
-              return new BucketAccess(bucket, null, deadline, allowsPublicRead);
+              return new BucketAccess(bucket, null, deadline, allowsPublicRead, mapCheck);
             });
   }
 
@@ -72,9 +95,9 @@ public final class AccessControl {
     if (!caller.canSeeBucket(bucketName)) {
       throw S3Error.ACCESS_DENIED.createException("%s has no access to %s", caller, bucketName);
     }
-    return deadline
-        .limitRead(store.findBucket(bucketName))
-        .thenApply(bucket -> new BucketAccess(bucket, caller.accessKey(), deadline));
+    return findBucket(bucketName, deadline)
+        .thenApply(
+            bucket -> new BucketAccess(bucket, caller.accessKey(), deadline, _ -> false, mapCheck));
   }
 
   /**
@@ -99,6 +122,17 @@ public final class AccessControl {
                     .thenApply(_ -> access));
   }
 
+  /**
+   * Like {@link #confirmVisibleBucket}, and a linearizable read of the bucket's CORS document and
+   * policy. The shard refuses a map that lacks a change which was acknowledged or read before.
+   */
+  public CompletableFuture<Bucket> readBucketDocuments(
+      Caller caller, String bucketName, RequestDeadline deadline) {
+    return withMapCheck(this::runMapCheck)
+        .confirmVisibleBucket(caller, bucketName, deadline)
+        .thenCompose(_ -> deadline.limitRead(store.confirmBucketDocuments(bucketName)));
+  }
+
   /** Returns whether the bucket's policy lets everyone read {@code key}. */
   public boolean isPublic(Bucket bucket, String key) {
     return !bucket.getPolicyJson().isEmpty() && getPolicy(bucket).allowsRead(key);
@@ -109,6 +143,16 @@ public final class AccessControl {
         ? Optional.empty()
         : Optional.of(
             corsRules.asMap().computeIfAbsent(bucket, _ -> CorsRules.parse(bucket.getCorsXml())));
+  }
+
+  private CompletableFuture<Bucket> findBucket(String bucketName, RequestDeadline deadline) {
+    return deadline
+        .limitRead(store.findBucket(bucketName))
+        .exceptionallyCompose(
+            failure -> {
+              runMapCheck();
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
   private BucketPolicy getPolicy(Bucket bucket) {

@@ -94,7 +94,6 @@ final class BucketConfigurationOperations {
             });
   }
 
-  /** Reads the current cluster map, because the document may have been set at another gateway. */
   private static CompletableFuture<S3Response> getDocument(
       RequestContext context,
       Function<Bucket, String> getText,
@@ -103,17 +102,19 @@ final class BucketConfigurationOperations {
     String name = context.request().bucketName();
     return context
         .authorize(Action.ACTION_MANAGE)
-        .thenCompose(_ -> context.refreshAuthorization())
+        .thenCompose(
+            _ ->
+                context
+                    .accessControl()
+                    .readBucketDocuments(context.caller(), name, context.deadline()))
+        .thenApply(getText)
         .thenApply(
-            buckets ->
-                buckets.stream()
-                    .filter(bucket -> bucket.getName().equals(name))
-                    .map(getText)
-                    .filter(text -> !text.isEmpty())
-                    .findAny()
-                    .orElseThrow(
-                        () -> missingError.createException("%s has no such configuration", name)))
-        .thenApply(text -> S3Response.createText(HttpResponseStatus.OK, contentType, text));
+            text -> {
+              if (text.isEmpty()) {
+                throw missingError.createException("%s has no such configuration", name);
+              }
+              return S3Response.createText(HttpResponseStatus.OK, contentType, text);
+            });
   }
 
   private static CompletableFuture<Void> putDocument(

@@ -28,6 +28,11 @@ record RequestContext(
     AccessControl accessControl,
     RequestDeadline deadline) {
 
+  RequestContext withMapCheck(Runnable mapCheck) {
+    return new RequestContext(
+        request, body, caller, store, accessControl.withMapCheck(mapCheck), deadline);
+  }
+
   HttpHeaders getHeaders() {
     return request.headers();
   }
@@ -70,6 +75,7 @@ record RequestContext(
                           if (current.isEmpty()) {
                             throw S3Error.ACCESS_DENIED.createException("%s is revoked", caller);
                           }
+                          accessControl.runMapCheck();
                           return buckets;
                         }));
   }

@@ -96,8 +96,10 @@ public final class RequestDispatcher implements RequestHandler {
           }
           UnsupportedHeaders.check(operation, request.headers());
           Account.checkExpectedOwner(request.headers());
-          var context = new RequestContext(request, body, caller, store, accessControl, deadline);
-          AmbiguousHosts.checkHost(context, domains);
+          RequestContext context =
+              AmbiguousHosts.checkHost(
+                  new RequestContext(request, body, caller, store, accessControl, deadline),
+                  domains);
           return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
         });
   }
