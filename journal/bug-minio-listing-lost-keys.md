@@ -21,7 +21,11 @@ minio-js puts that marker into the query unescaped.
 Omitting `NextMarker` in turn broke rclone with `list_url_encode`, as another tester found: without it,
 rclone decodes a page's last key twice. So rclone gets it without a delimiter too, as in 0.2.0.
 
+Opaque markers were first sent at any feature version. A reviewer, also a model, showed that a 0.2.0
+gateway behind the same proxy takes one for a key: minio-js listed 1,000 of 1,200 keys. They are now
+sent from feature version 3 on, and always decoded.
+
 **Test.** `ListingDocumentTest`, and `client-tests/minio-check.js` with the real client.
 
-**Cost.** A proxy must forward `User-Agent`. Gateways of earlier releases take an opaque marker for a
-key, so such listings are reliable only once all gateways are upgraded.
+**Cost.** A proxy must forward `User-Agent`. Until the upgrade is complete, markers are literal, as in
+0.2.0.

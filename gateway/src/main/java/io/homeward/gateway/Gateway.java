@@ -321,8 +321,13 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public boolean allowsOpaqueMarkers() {
+    return hasFeatureVersion3();
+  }
+
+  @Override
   public boolean allowsConditionInUploadId() {
-    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V3;
+    return hasFeatureVersion3();
   }
 
   @Override
@@ -379,6 +384,10 @@ public final class Gateway implements ObjectStore {
 
   private <T> CompletableFuture<T> adoptMapChange(CompletableFuture<T> change) {
     return Failures.translate(Futures.completeOn(context.getScheduler(), change));
+  }
+
+  private boolean hasFeatureVersion3() {
+    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V3;
   }
 
   private BucketClient getBucketClient(RequestDeadline deadline) {

@@ -130,6 +130,9 @@ public interface ObjectStore {
   /** Lists objects. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query);
 
+  /** Returns whether every gateway of the cluster decodes opaque listing markers. */
+  boolean allowsOpaqueMarkers();
+
   /** Lists multipart uploads. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query);
 

@@ -83,6 +83,7 @@ final class InMemoryObjectStore implements ObjectStore {
   volatile UploadCompletion lastCompletion;
   volatile WriteCondition lastCondition;
   volatile boolean allowsConditionInUploadId = true;
+  volatile boolean allowsOpaqueMarkers = true;
 
   /** False for an index at feature version 1. */
   volatile boolean appendsUploadIdSuffix = true;
@@ -295,6 +296,11 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query) {
     return completedFuture(ListPage.newBuilder().addAllUploads(uploads.values()).build());
+  }
+
+  @Override
+  public boolean allowsOpaqueMarkers() {
+    return allowsOpaqueMarkers;
   }
 
   @Override

@@ -39,6 +39,7 @@ final class Listing {
   private final String delimiter;
   private final boolean isUrlEncoded;
   private final boolean usesOpaqueMarkers;
+  private final boolean sendsOpaqueMarkers;
 
   Listing(RequestContext context) {
     this.context = context;
@@ -46,6 +47,7 @@ final class Listing {
     prefix = request.getParameter("prefix");
     delimiter = request.getParameter("delimiter");
     usesOpaqueMarkers = OpaqueMarkers.isRequiredBy(request);
+    sendsOpaqueMarkers = usesOpaqueMarkers && context.store().allowsOpaqueMarkers();
     String encodingType = request.getParameter("encoding-type");
     isUrlEncoded = encodingType.equals("url");
     if (!isUrlEncoded && !encodingType.isEmpty()) {
@@ -116,7 +118,7 @@ final class Listing {
             // minio-js puts this marker into its query unescaped, and then signs a slash wrongly.
             document.add(
                 "NextKeyMarker",
-                usesOpaqueMarkers && nextMarker.contains("/")
+                sendsOpaqueMarkers && nextMarker.contains("/")
                     ? OpaqueMarkers.encodeKey(nextMarker)
                     : encodeMarker(nextMarker));
             document.add("NextVersionIdMarker", "null");
@@ -251,7 +253,7 @@ final class Listing {
   }
 
   private String encodeMarker(String key) {
-    return usesOpaqueMarkers && !OpaqueMarkers.isLiteralSafe(key)
+    return sendsOpaqueMarkers && !OpaqueMarkers.isLiteralSafe(key)
         ? OpaqueMarkers.encodeKey(key)
         : encode(key);
   }
