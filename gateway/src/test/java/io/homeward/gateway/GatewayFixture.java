@@ -18,6 +18,7 @@ import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
+import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
@@ -220,6 +221,31 @@ final class GatewayFixture {
     long startNanos = scheduler.getNanoTime();
     scheduler.await(startPut(key, content));
     return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+  }
+
+  /** Stores an object whose fragments have one byte each, and returns its content. */
+  byte[] putFragmentedObject(String key, int fragmentCount) {
+    byte[] content = createContent(fragmentCount);
+    putObject(key, content);
+    var object = index.objects.get(key).toBuilder();
+    var cursor = new FragmentCursor(object.getFragmentsList());
+    object.clearFragments();
+    for (int i = 0; i < fragmentCount; i++) {
+      object.addAllFragments(cursor.takeBytes(1));
+    }
+    index.objects.put(key, object.build());
+    return content;
+  }
+
+  /** Reads until at least {@code byteCount} bytes have arrived. */
+  byte[] readBytes(ObjectReader reader, int byteCount) {
+    var received = new ByteArrayOutputStream();
+    while (received.size() < byteCount) {
+      ByteBuf bytes = scheduler.await(reader.read());
+      received.writeBytes(ByteBufUtil.getBytes(bytes));
+      bytes.release();
+    }
+    return received.toByteArray();
   }
 
   ObjectReader openObject(String key, ByteSelection selection) {

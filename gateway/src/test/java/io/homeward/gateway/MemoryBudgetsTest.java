@@ -6,7 +6,6 @@ import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
-import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -18,6 +17,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.internal.PlatformDependent;
 import java.io.ByteArrayOutputStream;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,10 +34,12 @@ class MemoryBudgetsTest {
   private GatewayFixture fixture = createFixture(FRAGMENT_LIST_BYTES);
 
   private static GatewayFixture createFixture(int fragmentListBytes) {
+    return createFixture(new FragmentListBudget(fragmentListBytes));
+  }
+
+  private static GatewayFixture createFixture(FragmentListBudget budget) {
     return new GatewayFixture(
-        GatewaySettings.DEFAULTS,
-        new MemoryBudgets(new BufferBudget(8 << 20), new FragmentListBudget(fragmentListBytes)),
-        1);
+        GatewaySettings.DEFAULTS, new MemoryBudgets(new BufferBudget(8 << 20), budget), 1);
   }
 
   @Test
@@ -126,21 +128,58 @@ class MemoryBudgetsTest {
     assertThat(received.toByteArray()).isEqualTo(expected);
   }
 
+  @Test
+  void refusesReadWhoseLaterPagesDoNotFitAndReleasesThem() {
+    var budget = new FragmentListBudget(5000);
+    fixture = createFixture(budget);
+    putFragmentedObject();
+    fixture.index.maxFragmentsPerLookup = 20;
+
+    assertThat(fixture.awaitFailure(openOnSecondLoop(ReadIntent.PREFETCH)))
+        .isEqualTo(Reason.SLOW_DOWN);
+
+    assertThat(drainBudget(budget)).isEqualTo(5000);
+  }
+
+  @Test
+  void keepsPrefetchingWhileOtherReadsTakeAllFreeBudget() {
+    var budget = new FragmentListBudget(FRAGMENT_LIST_BYTES);
+    fixture = createFixture(budget);
+    byte[] expected = putFragmentedObject();
+    fixture.index.maxFragmentsPerLookup = 10;
+    var received = new ByteArrayOutputStream();
+    int drainedBytes = 0;
+
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      while (received.size() < expected.length) {
+        drainedBytes += drainBudget(budget);
+        received.writeBytes(fixture.readBytes(reader, 10));
+        fixture.scheduler.runFor(FakeCatalog.ROUND_TRIP_TIME);
+        if (received.size() == expected.length / 2) {
+          fixture.putObject("key", new byte[1]);
+        }
+      }
+    }
+
+    assertThat(received.toByteArray()).isEqualTo(expected);
+    assertThat(drainedBytes + drainBudget(budget)).isEqualTo(FRAGMENT_LIST_BYTES);
+  }
+
+  /** Reserves each free byte for an access key of its own, and returns their number. */
+  private static int drainBudget(FragmentListBudget budget) {
+    int byteCount = 0;
+    while (budget.tryReserveBytes(UUID.randomUUID().toString(), 1)) {
+      byteCount++;
+    }
+    return byteCount;
+  }
+
   private CompletableFuture<ObjectReader> openOnSecondLoop(ReadIntent intent) {
     return fixture.secondLoopGateway.openObject(
         fixture.getAccess(), "key", new ByteSelection.All(), intent);
   }
 
   private byte[] putFragmentedObject() {
-    byte[] content = fixture.createContent(FRAGMENT_COUNT);
-    fixture.putObject("key", content);
-    var object = fixture.index.objects.get("key").toBuilder();
-    var cursor = new FragmentCursor(object.getFragmentsList());
-    object.clearFragments();
-    for (int i = 0; i < FRAGMENT_COUNT; i++) {
-      object.addAllFragments(cursor.takeBytes(1));
-    }
-    fixture.index.objects.put("key", object.build());
-    return content;
+    return fixture.putFragmentedObject("key", FRAGMENT_COUNT);
   }
 }

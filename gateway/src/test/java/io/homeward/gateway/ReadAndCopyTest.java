@@ -17,12 +17,13 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
-import io.homeward.testkit.KnownBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -65,9 +66,10 @@ class ReadAndCopyTest {
   }
 
   @Test
-  void reportsUnavailableIfKeyIsDeletedBetweenPages() {
-    putInterleavedObjects();
+  void reportsUnavailableIfKeyIsDeletedBeyondThePrefetchedPages() {
+    fixture.putFragmentedObject("key", 100);
     fixture.index.maxFragmentsPerLookup = 1;
+
     try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
       fixture.index.objects.remove("key");
 
@@ -79,7 +81,6 @@ class ReadAndCopyTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "The object changed during the read")
   void finishesReadOfSeveralPagesAfterOverwrite() {
     putInterleavedObjects();
     // Stands in for the index's limit of 8,192 fragments per page.
@@ -100,6 +101,33 @@ class ReadAndCopyTest {
     }
 
     assertThat(received.toByteArray()).isEqualTo(content);
+  }
+
+  @Test
+  void opensNewVersionIfKeyIsOverwrittenDuringPrefetch() {
+    fixture.putFragmentedObject("key", 50);
+    fixture.index.maxFragmentsPerLookup = 1;
+    byte[] newContent = fixture.createContent(10);
+    fixture.scheduler.schedule(Duration.ofSeconds(1), () -> fixture.startPut("key", newContent));
+
+    assertThat(fixture.getObject("key")).isEqualTo(newContent);
+  }
+
+  @Test
+  void startsReadWhileSlowPrefetchContinues() {
+    byte[] expected = fixture.putFragmentedObject("key", 50);
+    fixture.index.maxFragmentsPerLookup = 1;
+    fixture.index.nextLatencies.addAll(Collections.nCopies(50, Duration.ofSeconds(3)));
+
+    var opening =
+        fixture.gateway.openObject(
+            fixture.getAccess(), "key", new ByteSelection.All(), ReadIntent.PREFETCH);
+    fixture.scheduler.runFor(Duration.ofSeconds(25));
+
+    assertThat(opening).isCompleted();
+    try (ObjectReader reader = opening.join()) {
+      assertThat(fixture.readBytes(reader, expected.length)).isEqualTo(expected);
+    }
   }
 
   @Test

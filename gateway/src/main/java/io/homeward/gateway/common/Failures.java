@@ -43,6 +43,11 @@ public final class Failures {
         "The link to another region is overloaded, and this access key is above its share.");
   }
 
+  public static ObjectStoreException createFragmentListBudgetFull() {
+    return new ObjectStoreException(
+        Reason.SLOW_DOWN, "The gateway's memory for reads of large objects is full.");
+  }
+
   public static ObjectStoreException createObjectChanged() {
     return createUnavailable("The object was replaced or deleted during the read.");
   }

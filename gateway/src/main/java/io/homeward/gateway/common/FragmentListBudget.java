@@ -27,7 +27,11 @@ public final class FragmentListBudget {
 
   /** Reserves the memory of a read's first {@code page}, and returns whether it fits. */
   public boolean tryReserve(String accessKeyId, LookupResult page) {
-    long heapBytes = countBytes(page);
+    return tryReserveBytes(accessKeyId, countBytes(page));
+  }
+
+  /** Reserves {@code heapBytes}, and returns whether they fit. */
+  public boolean tryReserveBytes(String accessKeyId, long heapBytes) {
     if (heapBytes == 0) {
       return true;
     }
@@ -47,7 +51,11 @@ public final class FragmentListBudget {
   }
 
   public void releasePage(String accessKeyId, LookupResult page) {
-    addBytes(accessKeyId, -countBytes(page));
+    releaseBytes(accessKeyId, countBytes(page));
+  }
+
+  public void releaseBytes(String accessKeyId, long heapBytes) {
+    addBytes(accessKeyId, -heapBytes);
   }
 
   private void addBytes(String accessKeyId, long heapBytes) {

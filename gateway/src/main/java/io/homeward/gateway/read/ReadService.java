@@ -2,6 +2,7 @@ package io.homeward.gateway.read;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.homeward.common.Futures;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.common.GatewayContext;
@@ -14,9 +15,8 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
-import io.homeward.objectapi.ObjectStoreException;
-import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.Fragment;
@@ -25,12 +25,15 @@ import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,11 @@ public final class ReadService {
 
   private static final int MAX_INLINE_SOURCE_BYTES = 1 << 20;
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
+
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 3;
+
+  /** After this long a read starts, and its remaining pages are prefetched in the background. */
+  private static final Duration PREFETCH_TIMEOUT = Duration.ofSeconds(20);
 
   private record CacheKey(long bucketId, String key, ByteSelection selection) {}
 
@@ -91,6 +99,45 @@ public final class ReadService {
   }
 
   public CompletableFuture<ObjectReader> openObject(
+      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+    return attemptOpen(access, () -> lookUpVersion(access, key, selection, intent), 1);
+  }
+
+  /** Starts again with the new version if the key is overwritten during the prefetch. */
+  private CompletableFuture<ObjectReader> attemptOpen(
+      BucketAccess access,
+      Supplier<CompletableFuture<VersionReader>> lookUpVersion,
+      int attemptNumber) {
+    return lookUpVersion
+        .get()
+        .thenCompose(reader -> awaitPrefetch(access, reader))
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_VERSION_CHANGED)
+                        && attemptNumber < MAX_OPEN_ATTEMPT_COUNT
+                    ? attemptOpen(access, lookUpVersion, attemptNumber + 1)
+                    : CompletableFuture.failedFuture(Failures.translate(failure)));
+  }
+
+  private CompletableFuture<ObjectReader> awaitPrefetch(BucketAccess access, VersionReader reader) {
+    CompletableFuture<Void> prefetch = reader.prefetchPages();
+    if (prefetch.state() == Future.State.SUCCESS) {
+      return CompletableFuture.completedFuture(reader);
+    }
+    Futures.pollUntilDone(
+        context.getScheduler(), prefetch, PREFETCH_TIMEOUT, () -> prefetch.complete(null));
+    return prefetch
+        .whenComplete(
+            (_, failure) -> {
+              access.deadline().restart();
+              if (failure != null) {
+                reader.close();
+              }
+            })
+        .thenApply(_ -> reader);
+  }
+
+  private CompletableFuture<VersionReader> lookUpVersion(
       BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
     return indexAccess.call(
         access,
@@ -154,7 +201,7 @@ public final class ReadService {
                 new ObjectParts(lookup.getInfo(), lookup.getPartsList(), lookup.getHasMoreParts()));
   }
 
-  private ObjectReader createReader(
+  private VersionReader createReader(
       BucketAccess access,
       BucketRef bucket,
       CacheKey cacheKey,
@@ -167,8 +214,7 @@ public final class ReadService {
     // Keeping less of the list would need later lookups, which fail once the key is overwritten.
     if (!budget.tryReserve(access.getAccessKeyId(), lookup)) {
       firstBytes.release();
-      throw new ObjectStoreException(
-          Reason.SLOW_DOWN, "The gateway's memory for reads of large objects is full.");
+      throw Failures.createFragmentListBudgetFull();
     }
     // The callback lives as long as the reader, so it must not retain the whole lookup.
     List<Fragment> firstFragments = lookup.getFragmentsList().stream().limit(1).toList();
@@ -195,7 +241,12 @@ public final class ReadService {
         selectedSpan,
         firstBytes,
         lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
-        span -> lookUpSpan(bucket, cacheKey.key(), version, span));
+        new PagePrefetcher(
+            budget,
+            access.getAccessKeyId(),
+            selectedSpan.filter(_ -> lookup.getFragmentsCount() > 0).orElse(new Span(0, 0)),
+            lookup,
+            span -> lookUpSpan(bucket, cacheKey.key(), version, span)));
   }
 
   /** A failure only leaves the fetch to the next reader. */
@@ -217,14 +268,7 @@ public final class ReadService {
             .build();
     return index
         .lookUpObject(new BucketRef(bucket.bucketId(), bucket.homeRegion(), mapVersion), request)
-        .handle(
-            (response, failure) -> {
-              if (failure != null) {
-                throw Failures.createUnavailable(
-                    "The object changed during the read, or its home region is unreachable.");
-              }
-              return response.message();
-            });
+        .thenApply(Envelope::message);
   }
 
   private static LookupRequest.Builder createRequest(String key, ByteSelection selection) {

@@ -17,7 +17,6 @@ import io.netty.buffer.Unpooled;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a span of one version: first the bytes that came with the lookup, then its fragments. */
@@ -31,9 +30,7 @@ public final class VersionReader implements ObjectReader {
   private final ObjectInfo info;
   private final Optional<PartInfo> part;
   private final Optional<Span> span;
-
-  /** Returns the fragments of a span of this same version, or of the span's beginning. */
-  private final Function<Span, CompletableFuture<LookupResult>> lookUpSpan;
+  private final PagePrefetcher laterPages;
 
   /** Sees the bytes that start the span, and does not own them. */
   private final Consumer<ByteBuf> onFirstBytes;
@@ -63,7 +60,7 @@ public final class VersionReader implements ObjectReader {
       Optional<Span> span,
       ByteBuf firstBytes,
       Consumer<ByteBuf> onFirstBytes,
-      Function<Span, CompletableFuture<LookupResult>> lookUpSpan) {
+      PagePrefetcher laterPages) {
     this.sources = sources;
     this.download = download;
     this.budget = budget;
@@ -73,13 +70,18 @@ public final class VersionReader implements ObjectReader {
     this.span = span;
     this.firstBytes = firstBytes;
     this.onFirstBytes = onFirstBytes;
-    this.lookUpSpan = lookUpSpan;
+    this.laterPages = laterPages;
     page = lookup;
   }
 
   /** Returns the latest lookup, which begins at the span's start until the first read. */
   public LookupResult getLookup() {
     return page;
+  }
+
+  /** See {@link PagePrefetcher#fillQueue}. */
+  CompletableFuture<Void> prefetchPages() {
+    return laterPages.fillQueue();
   }
 
   @Override
@@ -126,6 +128,7 @@ public final class VersionReader implements ObjectReader {
     }
     isClosed = true;
     download.close();
+    laterPages.close();
     firstBytes.release();
     firstBytes = Unpooled.EMPTY_BUFFER;
     closeStream();
@@ -162,9 +165,8 @@ public final class VersionReader implements ObjectReader {
     if (position < pagePosition + FragmentCursor.sumLengths(page.getFragmentsList())) {
       return readPage();
     }
-    Span whole = span.orElseThrow();
-    return lookUpSpan
-        .apply(new Span(whole.offset() + position, whole.length() - position))
+    return laterPages
+        .takePage()
         .thenCompose(
             nextPage -> {
               if (!isClosed) {
