@@ -130,6 +130,23 @@ class ReadAndCopyTest {
     }
   }
 
+  /** The nodes answer probes and the region is not silent, so no failure detector ends the read. */
+  @Test
+  void failsReadBeforeClientTimeoutIfLiveNodesSendNoBytes() {
+    putObjectAtHome();
+    fixture.network.setDropFilter(message -> message.body() instanceof ReadRequest);
+
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.Range(0, 999))) {
+      long startNanos = fixture.scheduler.getNanoTime();
+      var read = reader.read();
+      fixture.scheduler.runUntil(read::isDone, Duration.ofHours(1));
+
+      assertThat(Duration.ofNanos(fixture.scheduler.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(60));
+      assertThat(fixture.awaitFailure(read)).isEqualTo(Reason.UNAVAILABLE);
+    }
+  }
+
   @Test
   void reportsUnavailableIfNoCopyIsReachable() {
     putObjectAtHome();

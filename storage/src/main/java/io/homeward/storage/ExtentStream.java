@@ -12,7 +12,8 @@ public interface ExtentStream extends AutoCloseable {
 
   /**
    * Returns the next chunk, of 1 byte to 1 MiB, which the caller releases. One call may be
-   * outstanding. It fails with a {@link StorageException} if no good copy is reachable.
+   * outstanding. It fails with a {@link StorageException} if no good copy is reachable, or after 55
+   * s.
    */
   CompletableFuture<ByteBuf> readNext();
 

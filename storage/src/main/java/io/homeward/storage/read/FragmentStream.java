@@ -2,10 +2,12 @@ package io.homeward.storage.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.Placements;
+import io.homeward.storage.StorageException;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,6 +44,12 @@ final class FragmentStream implements ExtentStream {
   private static final int FAST_START_BYTES = 6 << 20;
   private static final long FAST_START_NANOS = Duration.ofMillis(600).toNanos();
   private static final int FAST_START_WINDOW_BYTES = 40 << 20;
+
+  /**
+   * Limits a consumer's wait for one chunk. The timeouts of the cache node, the link's queue and
+   * each replica add up to minutes, but clients time out after 60 s.
+   */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(55);
 
   private record Chunk(CompletableFuture<ByteBuf> data, int length, int budgetBytes) {}
 
@@ -94,6 +102,9 @@ final class FragmentStream implements ExtentStream {
     Chunk chunk = chunks.remove();
     var result = new CompletableFuture<ByteBuf>();
     lastResult = result;
+    if (!chunk.data().isDone()) {
+      Futures.pollUntilDone(scheduler, result, READ_TIMEOUT, () -> failWithTimeout(result));
+    }
     // Asynchronous even if the chunk is there, so that a consumer's loop cannot recurse.
     chunk
         .data()
@@ -109,6 +120,14 @@ final class FragmentStream implements ExtentStream {
             },
             scheduler);
     return result;
+  }
+
+  private static void failWithTimeout(CompletableFuture<ByteBuf> result) {
+    result.completeExceptionally(
+        new StorageException(
+            StorageException.Reason.SOURCE_UNREACHABLE,
+            0,
+            "No bytes arrived within timeout=" + READ_TIMEOUT));
   }
 
   private void recordConsumption(int byteCount) {
