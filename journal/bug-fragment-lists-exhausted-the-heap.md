@@ -16,4 +16,4 @@ A third tester filled the budget with 526 viewers of one video, so that another 
 
 **Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, and refuses most viewers: it served 91 of 2,500 while one key could take the whole budget. Viewers of one version do not share their list.
 
-**Still open.** A read of more than 8,192 fragments needs a lookup for each further page, and fails there after an overwrite, even within the grace period. The expected failure is `ReadAndCopyTest.finishesReadOfSeveralPagesAfterOverwrite`, with a fake index and pages of one fragment. No fix was tried.
+The [later pages](bug-overwrite-failed-long-reads.md) of a list count against the same budget.

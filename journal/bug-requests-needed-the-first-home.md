@@ -11,10 +11,18 @@ before an upload failed for a bucket of another home.
 refuses it. CreateBucket of a bucket in the gateway's copy asks that bucket's shard, as HeadBucket does,
 and answers 409.
 
-GetBucketCors and GetBucketPolicy still get 503. Those documents live in the map, and a gateway cannot
-tell a dead first home from a partition behind which they were changed, so its copy could be a wrong
-answer. The rules themselves keep applying.
+GetBucketCors and GetBucketPolicy cannot simply use the copy: a gateway cannot tell a dead first home from
+a partition behind which the document was changed. From feature version 3 on, the shards of the bucket's
+home order these reads and writes:
 
-**Test.** `LostFirstHomeIT`.
+1. A change of either document succeeds only once those shards refuse older maps.
+2. A read asks one of the shards, and refreshes the map if it is refused.
+3. If the reader's map has a change that may not have reached all of them, the reader logs it there before
+   it answers. Otherwise a change that got 503 could be read at one gateway, and its predecessor later at another.
 
-**Cost.** CreateBucket of an existing bucket gets 503 instead of 409 while that bucket's home is down.
+A read still gets 503 if the shards know of a change that the gateway cannot fetch.
+
+**Test.** `LostFirstHomeIT`, and `WithdrawalTest.neitherAcknowledgesNorReturnsCorsDocumentBeforeOlderMapsAreFenced`.
+
+**Cost.** While a bucket's own home is down, CreateBucket of it gets 503 instead of 409, and so do reads of its
+documents and changes of its CORS rules. Such a change takes up to three more round trips.

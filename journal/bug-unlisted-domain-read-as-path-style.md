@@ -18,12 +18,29 @@ Refusing all unlisted hosts would stop existing path-style deployments. Refusing
 first label is a bucket would let a new bucket `media` stop all clients of `media.example.com`; the
 certificate and the caller's grants exclude that in the documented set-up.
 
-The check reads the gateway's copy of the map, so that it adds no round trip. It therefore misses a
-bucket that this copy lacks, for about 3 s after its creation through another gateway. A certificate
-that lists `<bucket>.<domain>` literally also turns the check off for that host.
+A certificate that lists `<bucket>.<domain>` literally turns the check off for that host.
 
-**Test.** `DomainSettingTest`, and `TlsTest.acceptsPathStyleOnHostThatCertificateListsLiterally`.
+**New buckets.** The check reads the gateway's copy of the map, so at first it missed a bucket for about
+3 s after its creation through another gateway. From feature version 3 on, CreateBucket raises the
+minimum map version of all shards before it answers. A request with an unlisted host names no principal,
+so its shard refuses any older map. The gateway then refreshes the map and repeats the check. It also
+repeats it after any other refresh, which covers requests that reach no shard.
+
+A linearizable read of the map for each such request was rejected on paper. It would add a round trip to
+every upload at an unlisted path-style endpoint, and make other homes' buckets depend on the first home.
+
+**Still open.** If a shard does not answer for 8 s, the creation succeeds without it, and the map's leader
+informs it on its return. Until then it serves gateways that also lack the bucket, as in a second home that
+is cut off. That side cannot learn of the bucket. Only refusing its unlisted hosts, or every creation while
+a home is unreachable or destroyed, would close the gap. A 503 after the creation would not, since the
+client's retry learns that the bucket exists.
+
+**Test.** `DomainSettingTest`, `TlsTest.acceptsPathStyleOnHostThatCertificateListsLiterally`,
+`OutdatedMapSimulationTest` and `WithdrawalTest`, whose `fencesMapsWithoutNewBucketInUnreachableShard` is
+the expected failure.
 
 **Cost.** A node whose `s3.domains` has a malformed entry no longer starts. A path-style endpoint whose
 name starts with a bucket's name needs an entry in `s3.domains`, unless its gateways terminate TLS with
-a certificate for exactly that name.
+a certificate for exactly that name. CreateBucket takes three more round trips, and at least 8 s while any
+shard is unreachable. A request with an unlisted host takes two more if its gateway has just missed a
+withdrawal or a bucket change.
