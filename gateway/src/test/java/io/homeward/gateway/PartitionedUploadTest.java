@@ -74,7 +74,7 @@ class PartitionedUploadTest {
   void completesFastUploadAfterPartitionOfFourMinutes() {
     limitExtentLength(1 << 20);
     byte[] content = fixture.createContent(32 * WRITE_BYTES);
-    var put = startPutInPartition(content);
+    var put = startPutInPartition(fixture, content);
 
     fixture.scheduler.runFor(Duration.ofMinutes(4));
     assertThat(put).isNotDone();
@@ -88,7 +88,7 @@ class PartitionedUploadTest {
   @Test
   void failsPausedUploadOnceItsSessionMustHaveExpired() {
     limitExtentLength(1 << 20);
-    var put = startPutInPartition(new byte[32 * WRITE_BYTES]);
+    var put = startPutInPartition(fixture, new byte[32 * WRITE_BYTES]);
 
     fixture.scheduler.runFor(ExtentCatalogClient.PARTITION_TIMEOUT.plus(Deadlines.REFUSAL));
 
@@ -98,7 +98,7 @@ class PartitionedUploadTest {
   @Test
   void refusesUploadWhoseRemainingBytesFitInSocketBuffers() {
     limitExtentLength(1 << 20);
-    var put = startPutInPartition(new byte[16 * WRITE_BYTES]);
+    var put = startPutInPartition(fixture, new byte[16 * WRITE_BYTES]);
 
     fixture.scheduler.runFor(Deadlines.REFUSAL);
 
@@ -124,7 +124,7 @@ class PartitionedUploadTest {
     sink.abort();
   }
 
-  private CompletableFuture<?> startPutInPartition(byte[] content) {
+  static CompletableFuture<?> startPutInPartition(GatewayFixture fixture, byte[] content) {
     var sink = fixture.scheduler.await(fixture.beginUpload("key", content.length));
     fixture.catalog.isReachable = false;
     return GatewayFixture.writeContent(sink, content)

@@ -19,6 +19,9 @@ public final class Chunk {
     /** Returns false only if the client is still sending, and so does not wait for an answer. */
     boolean mayHaveSentLastByte();
 
+    /** Returns whether the upload would read more bytes at once, and so has missed none. */
+    boolean isAcceptingBytes();
+
     FlowId getFlowId();
 
     /** Precedes {@link #onStored} for a chunk that has crossed a link in {@code delayNanos}. */

@@ -138,7 +138,7 @@ public final class ChunkWriter implements Append.Listener {
   public void maintainExtents() {
     long nowNanos = context.getNanoTime();
     extentsByRegion.values().forEach(extents -> extents.maintainExtents(nowNanos));
-    relayedChunks.failAbandonedChunks(nowNanos, this::failChunk);
+    relayedChunks.failAbandonedChunks(nowNanos, isHomeSilent(), this::failChunk);
     unfinishedChunks.stream()
         .filter(chunk -> isCutOff(chunk, nowNanos))
         .toList()
@@ -273,7 +273,7 @@ public final class ChunkWriter implements Append.Listener {
 
   /** A late chunk waits for home if the registration of another extent is late too. */
   private boolean isPastDeadline(Chunk chunk, long nowNanos) {
-    if (!chunk.listener.mayHaveSentLastByte()) {
+    if (!mayClientAwaitAnswer(chunk)) {
       return Math.max(session.getRegistrationWaitNanos(nowNanos), nowNanos - chunk.createdNanos)
           >= ExtentCatalogClient.PARTITION_TIMEOUT.toNanos();
     }
@@ -285,8 +285,12 @@ public final class ChunkWriter implements Append.Listener {
 
   private boolean isCutOff(Chunk chunk, long nowNanos) {
     return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
-        && chunk.listener.mayHaveSentLastByte()
+        && mayClientAwaitAnswer(chunk)
         && isHomeSilent();
+  }
+
+  private static boolean mayClientAwaitAnswer(Chunk chunk) {
+    return chunk.listener.mayHaveSentLastByte() && !chunk.listener.isAcceptingBytes();
   }
 
   private boolean isHomeSilent() {

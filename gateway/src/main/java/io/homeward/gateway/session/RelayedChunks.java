@@ -23,8 +23,12 @@ final class RelayedChunks {
   /** The latest chunk that was hedged without evidence that the link has spare capacity. */
   private @Nullable Chunk probingChunk;
 
+  /** When home was last silent. The time until then does not count as a wait for a busy link. */
+  private long homeSilenceNanos;
+
   RelayedChunks(GatewayContext context) {
     this.context = context;
+    homeSilenceNanos = context.getNanoTime();
   }
 
   /** Sets {@link Chunk#isQueued} until {@code onStart} runs. */
@@ -89,7 +93,11 @@ final class RelayedChunks {
   }
 
   /** Calls {@code failChunk} for each queued chunk that has timed out or whose client has left. */
-  void failAbandonedChunks(long nowNanos, BiConsumer<Chunk, ObjectStoreException> failChunk) {
+  void failAbandonedChunks(
+      long nowNanos, boolean isHomeSilent, BiConsumer<Chunk, ObjectStoreException> failChunk) {
+    if (isHomeSilent) {
+      homeSilenceNanos = nowNanos;
+    }
     for (Chunk chunk : List.copyOf(entries.keySet())) {
       if (!chunk.isQueued) {
         continue;
@@ -99,7 +107,8 @@ final class RelayedChunks {
       } catch (ObjectStoreException e) {
         failChunk.accept(chunk, e);
       }
-      if (nowNanos - chunk.createdNanos >= LinkQueue.QUEUE_TIMEOUT.toNanos()) {
+      long waitNanos = Math.min(nowNanos - chunk.createdNanos, nowNanos - homeSilenceNanos);
+      if (waitNanos >= LinkQueue.QUEUE_TIMEOUT.toNanos()) {
         failChunk.accept(chunk, Failures.createLinkOverloaded());
       }
     }

@@ -234,6 +234,11 @@ final class UploadBody implements Chunk.Listener {
   }
 
   @Override
+  public boolean isAcceptingBytes() {
+    return !isCopy && !hasEnded && windowOpened == null;
+  }
+
+  @Override
   public FlowId getFlowId() {
     return flowId;
   }
