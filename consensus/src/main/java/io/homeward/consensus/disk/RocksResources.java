@@ -1,5 +1,6 @@
 package io.homeward.consensus.disk;
 
+import io.homeward.common.SystemError;
 import io.homeward.consensus.ConsensusSettings;
 import java.util.List;
 import java.util.Properties;
@@ -37,6 +38,7 @@ final class RocksResources implements AutoCloseable {
   private final Options rowOptions;
 
   RocksResources(ConsensusSettings settings) {
+    SystemError.disableTranslations();
     RocksDB.loadLibrary();
     blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.5);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
