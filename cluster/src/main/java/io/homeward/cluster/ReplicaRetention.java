@@ -73,10 +73,14 @@ public final class ReplicaRetention {
       storedGroupIds.add(groupId);
       return true;
     }
-    if (snapshot.featureVersion() < FeatureVersion.V3 || snapshot.isRemoved(nodeId)) {
+    // A removed node cannot ask a leader. It deletes only a replica that left while it was a
+    // member.
+    boolean isRemoved = snapshot.isRemoved(nodeId);
+    if (snapshot.featureVersion() < FeatureVersion.V3
+        || (isRemoved && confirmingGroupIds.contains(groupId))) {
       storedGroupIds.remove(groupId);
     }
-    if (storedGroupIds.contains(groupId) && confirmingGroupIds.add(groupId)) {
+    if (!isRemoved && storedGroupIds.contains(groupId) && confirmingGroupIds.add(groupId)) {
       scheduler.execute(() -> requestConfirmation(groupId));
     }
     return storedGroupIds.contains(groupId);

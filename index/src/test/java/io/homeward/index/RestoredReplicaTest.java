@@ -8,7 +8,6 @@ import io.homeward.protocol.index.ShardLeader;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,7 +34,6 @@ class RestoredReplicaTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "shards of the removed voters")
   void keepsAReplicaIfAllItsVotersAreRemovedAndTheNewVotersHaveNoData() {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(fetchShardIdsOfHome()).contains(1);

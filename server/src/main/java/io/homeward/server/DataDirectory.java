@@ -157,7 +157,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private static Identity readIdentity(Path path, Identity expected) throws IOException {
+  static Identity readIdentity(Path path) throws IOException {
     Section stored = YamlFiles.readSection(path.resolve(IDENTITY_FILE_NAME));
     // The version comes first, because another format may have other fields.
     Object version = stored.entries().get("format_version");
@@ -168,7 +168,11 @@ public final class DataDirectory implements Closeable {
           "has format_version=%s, but this release reads up to format_version=%d"
               .formatted(version, FeatureVersion.LATEST));
     }
-    Identity actual = new RecordBinder(path).bind(stored, Identity.class);
+    return new RecordBinder(path).bind(stored, Identity.class);
+  }
+
+  private static Identity readIdentity(Path path, Identity expected) throws IOException {
+    Identity actual = readIdentity(path);
     if (!actual.clusterId().equals(expected.clusterId()) || actual.nodeId() != expected.nodeId()) {
       throw createRefusal(
           path,

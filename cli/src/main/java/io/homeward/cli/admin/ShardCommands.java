@@ -8,16 +8,29 @@ import io.homeward.operations.api.AdminMessages.GroupId;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
+import io.homeward.server.IndexImport;
+import io.homeward.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The commands for the consensus groups of the index and of the map. */
 @Command(
     name = "shard",
-    description = "Move index replicas, and resume a shard without its absent voters.",
-    subcommands = {ShardCommands.MoveVoter.class, ShardCommands.ForceResume.class})
+    description = "Move or import index replicas, and resume a shard without its absent voters.",
+    subcommands = {
+      ShardCommands.MoveVoter.class,
+      ShardCommands.ImportReplicas.class,
+      ShardCommands.ForceResume.class
+    })
 public final class ShardCommands {
   private ShardCommands() {}
 
@@ -35,6 +48,40 @@ public final class ShardCommands {
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
       return client.call(AdminMethods.MOVE_VOTER, new VoterMove(groupId, source, target));
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = "Copy the replicas of removed nodes into a stopped index node that lacks them.")
+  static final class ImportReplicas implements Callable<Integer> {
+    @Spec private CommandSpec spec;
+
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        required = true,
+        description = "The configuration of the stopped node.")
+    private Path configFile;
+
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "DIRECTORY",
+        description = "A copy of a removed node's data directory. It is only read.")
+    private List<Path> sourceDirectories;
+
+    @Override
+    public Integer call() throws IOException {
+      Map<Integer, Path> sourcesByGroupId =
+          IndexImport.importReplicas(NodeConfig.read(configFile), sourceDirectories);
+      checkArgument(
+          !sourcesByGroupId.isEmpty(),
+          "directories=%s hold no intact replica that this node lacks",
+          sourceDirectories);
+      sourcesByGroupId.forEach(
+          (groupId, source) ->
+              spec.commandLine().getOut().printf("Imported shard %d from %s.%n", groupId, source));
+      return 0;
     }
   }
 

@@ -74,7 +74,7 @@ public final class NodeDisk implements AutoCloseable {
         new GroupDisk(
             this,
             groupId,
-            directory.resolve(GROUP_PREFIX + groupId),
+            getGroupDirectory(groupId),
             new GroupLog(sharedLog, groupId),
             resources.getRowOptions(),
             onFailure);
@@ -203,6 +203,16 @@ public final class NodeDisk implements AutoCloseable {
     SharedLog sharedLog = openLog();
     getSalvage().readReplacedLog(logName, groupId, sharedLog::writeSynced);
     return new GroupLog(sharedLog, groupId).getTerm();
+  }
+
+  Path getGroupDirectory(int groupId) {
+    return directory.resolve(GROUP_PREFIX + groupId);
+  }
+
+  /** Copies the keys of a stopped group to the log of {@code target}. */
+  synchronized void copyEntries(int groupId, NodeDisk target) throws IOException {
+    getSalvage()
+        .readReplacedLog(Quarantine.CURRENT_LOG_NAME, groupId, target.openLog()::writeSynced);
   }
 
   private LogSalvage getSalvage() throws IOException {

@@ -1,0 +1,119 @@
+package io.homeward.consensus.disk;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import io.homeward.common.DurableFiles;
+import io.homeward.consensus.ConsensusSettings;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Copies replicas from other nodes' consensus directories into that of a stopped node. A removed
+ * node may not call the cluster, so nothing else can return its replicas to their groups.
+ */
+public final class ReplicaImporter {
+  private static final String STAGING_NAME = "importing";
+  private static final String INTERRUPTION_CAUSE = "The import of the replica was interrupted";
+
+  private final NodeDisk target;
+  private final SortedMap<Integer, LogId> lastIdsByGroupId = new TreeMap<>();
+  private final SortedMap<Integer, Path> sourcesByGroupId = new TreeMap<>();
+
+  private ReplicaImporter(NodeDisk target) {
+    this.target = target;
+  }
+
+  /**
+   * Imports the best intact replica in {@code sources} of each group of which {@code directory} has
+   * no history. It only reads {@code sources}, and may be repeated after a failure.
+   *
+   * @return the source of each imported replica, by group id
+   */
+  public static SortedMap<Integer, Path> importReplicas(
+      Path directory, ConsensusSettings settings, List<Path> sources) throws IOException {
+    for (Path source : sources) {
+      Path logDirectory = source.resolve(Quarantine.CURRENT_LOG_NAME);
+      if (!Files.isDirectory(logDirectory)) {
+        throw new IOException(
+            "directory=%s is missing. If the node had consensus.log_directory, copy its log there"
+                .formatted(logDirectory));
+      }
+    }
+    Path staging = directory.resolve(STAGING_NAME);
+    try (var target = new NodeDisk(directory, settings)) {
+      var importer = new ReplicaImporter(target);
+      for (Path source : sources) {
+        stageHistories(source, staging);
+        try (var staged = new NodeDisk(staging, ConsensusSettings.DEFAULTS)) {
+          for (int groupId : staged.listGroupIds()) {
+            importer.importIfBetter(source, staged, groupId);
+          }
+        }
+      }
+      // Until all sources are compared, a repeated import must replace these replicas.
+      for (int groupId : importer.sourcesByGroupId.keySet()) {
+        new Quarantine(target.getGroupDirectory(groupId)).deleteMarker();
+      }
+      return importer.sourcesByGroupId;
+    } finally {
+      Directories.deleteIfExists(staging);
+    }
+  }
+
+  /** Opening a directory changes it. The rows are omitted, because a replica rebuilds them. */
+  private static void stageHistories(Path source, Path staging) throws IOException {
+    Directories.deleteIfExists(staging);
+    try (Stream<Path> paths = Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : paths.toList()) {
+        Path name = source.relativize(path);
+        if (name.toString().matches("log(/.*)?|group-[0-9]+(\\.damaged|/snapshots(/.*)?)?")) {
+          copyDurably(path, staging.resolve(name));
+        }
+      }
+    }
+  }
+
+  private static void copyDurably(Path path, Path copy) throws IOException {
+    if (Files.isDirectory(path)) {
+      DurableFiles.createDirectories(copy);
+      return;
+    }
+    DurableFiles.createDirectories(Directories.getParent(copy));
+    // A stream does not pass on the permissions of a read-only backup.
+    try (var input = Files.newInputStream(path)) {
+      Files.copy(input, copy);
+    }
+    DurableFiles.syncPath(copy);
+    Directories.syncParent(copy);
+  }
+
+  private void importIfBetter(Path source, NodeDisk staged, int groupId) throws IOException {
+    GroupDisk own = target.openGroup(groupId, _ -> {});
+    boolean isReplaceable =
+        own.findUnrepairedDamage().map(INTERRUPTION_CAUSE::equals).orElse(true)
+            && own.readSummary().lastId().getIndex() == 0;
+    if (!isReplaceable) {
+      return;
+    }
+    GroupDisk candidate = staged.openGroup(groupId, _ -> {});
+    candidate.diagnoseFailure();
+    LogId lastId = candidate.readSummary().lastId();
+    if (lastId.compareTo(lastIdsByGroupId.getOrDefault(groupId, new LogId(0, 0))) <= 0) {
+      return;
+    }
+    Path groupDirectory = target.getGroupDirectory(groupId);
+    own.erase();
+    new Quarantine(groupDirectory).writeMarker(INTERRUPTION_CAUSE, Optional.empty());
+    Files.move(staged.getGroupDirectory(groupId), groupDirectory);
+    Directories.syncParent(groupDirectory);
+    staged.copyEntries(groupId, target);
+    lastIdsByGroupId.put(groupId, lastId);
+    sourcesByGroupId.put(groupId, source);
+  }
+}

@@ -1,0 +1,64 @@
+package io.homeward.consensus.raft;
+
+import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.disk.ReplicaImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportedReplicaTest {
+  private static final List<Integer> NEW_NODE_IDS = List.of(6, 7, 8, 9, 10);
+
+  @Test
+  void newVotersResumeFromTheBestCopyOfTheRemovedVoters(@TempDir Path directory)
+      throws IOException {
+    try (var cluster = new RaftTestCluster(directory)) {
+      cluster.createGroup();
+      List.of(1, 5).forEach(cluster::stopNode);
+      cluster.writeValues(400);
+      awaitWithTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getDirectory(3).resolve("group-7/snapshots"))
+                      .isDirectoryContaining("glob:**/snapshot_*"));
+      cluster.writeValues(5);
+      List.of(2, 3, 4).forEach(cluster::stopNode);
+      // This import fails after it has taken the outdated replica of node 1.
+      Path danglingLink =
+          Files.createSymbolicLink(
+              cluster.getDirectory(3).resolve("log/link"), directory.resolve("absent"));
+      assertThatThrownBy(() -> importReplicas(cluster)).isInstanceOf(NoSuchFileException.class);
+      Files.delete(danglingLink);
+
+      assertThat(importReplicas(cluster)).isEqualTo(Map.of(7, cluster.getDirectory(3)));
+
+      assertThat(importReplicas(cluster)).as("import over an existing replica").isEmpty();
+      cluster.setPlacement(NEW_NODE_IDS);
+      NEW_NODE_IDS.forEach(nodeId -> cluster.startNode(nodeId, false));
+      awaitWithTimeout()
+          .until(() -> cluster.getStatus(8).state() == GroupStatus.State.AWAITING_CONSENT);
+      cluster.callAsync(8, ReplicatedGroup::forceResume).join();
+      cluster.callLeader(group -> group.setVoters(NEW_NODE_IDS));
+      cluster.awaitVoters(NEW_NODE_IDS);
+      cluster.assertConsistent(NEW_NODE_IDS);
+    }
+  }
+
+  private static Map<Integer, Path> importReplicas(RaftTestCluster cluster) throws IOException {
+    return ReplicaImporter.importReplicas(
+        cluster.getDirectory(8),
+        ConsensusSettings.DEFAULTS,
+        List.of(cluster.getDirectory(1), cluster.getDirectory(3), cluster.getDirectory(5)));
+  }
+}
