@@ -107,6 +107,9 @@ public final class LocalGroups implements GroupRegistry {
                     .group()
                     .setEraseDeadline(Duration.ofMillis(shared.getEraseDeadlineMillis())));
     ClusterSnapshot snapshot = view.getSnapshot();
+    if (snapshot.featureVersion() >= FeatureVersion.V3) {
+      replica.group().enableLineage();
+    }
     snapshot
         .findPlacement(groupId)
         .ifPresent(

@@ -10,6 +10,8 @@ import java.util.List;
  *     ReplicatedGroup#setVoters}
  * @param unavailableNodeIds on the leader, the target voters that are unreachable or not yet
  *     voting; in state {@link State#AWAITING_VOTERS}, the voters that have not answered
+ * @param divergedNodeIds while no leader can form, the nodes whose logs belong to another history
+ *     than the best log. A forced resume erases their replicas.
  */
 public record GroupStatus(
     State state,
@@ -17,7 +19,8 @@ public record GroupStatus(
     long appliedIndex,
     List<Integer> voterNodeIds,
     List<Integer> targetVoterNodeIds,
-    List<Integer> unavailableNodeIds) {
+    List<Integer> unavailableNodeIds,
+    List<Integer> divergedNodeIds) {
 
   /** What the replica is doing. */
   public enum State {

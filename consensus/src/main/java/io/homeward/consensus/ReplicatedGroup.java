@@ -107,6 +107,12 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
   CompletableFuture<Void> forceResume();
 
   /**
+   * Makes each resume that this replica coordinates record its id with the logs, by which a later
+   * resume recognizes disks from both sides of a rollback. Needs feature version 3.
+   */
+  default void enableLineage() {}
+
+  /**
    * Asks the leader whether this node is neither a voter nor a target voter. Returns false, or
    * fails, while the group has no leader with a quorum.
    */

@@ -6,6 +6,8 @@ import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.homeward.protocol.consensus.LogLineage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ public final class GroupLog {
   public static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
 
   private enum Section {
+    /** The term at index 0, and the lineage at {@code LINEAGE_INDEX}. */
     TERM,
     ENTRIES,
     /** Copies of the configuration entries, so that a start reads no others. */
@@ -54,6 +57,8 @@ public final class GroupLog {
 
   /** JRaft forgets an entry once it is applied, but asks for its term with every message. */
   private static final int RECENT_ENTRY_COUNT = 16;
+
+  private static final long LINEAGE_INDEX = 1;
 
   private final SharedLog sharedLog;
   private final int groupId;
@@ -84,6 +89,24 @@ public final class GroupLog {
   public synchronized void resetTerm() {
     writeSynced(batch -> batch.delete(createKey(Section.TERM, 0)));
     term = 0;
+  }
+
+  /** Returns the default if none is stored. */
+  public LogLineage readLineage() {
+    byte[] encoded = readValue(createKey(Section.TERM, LINEAGE_INDEX));
+    try {
+      return encoded == null ? LogLineage.getDefaultInstance() : LogLineage.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException _) {
+      throw createDamage("the lineage cannot be decoded");
+    }
+  }
+
+  /** {@code lineage} must not exclude the replica's last entry. */
+  public void writeLineage(LogLineage lineage) {
+    if (!lineage.equals(readLineage())) {
+      writeSynced(
+          batch -> batch.put(createKey(Section.TERM, LINEAGE_INDEX), lineage.toByteArray()));
+    }
   }
 
   public @Nullable LogEntry findFirstEntry() {

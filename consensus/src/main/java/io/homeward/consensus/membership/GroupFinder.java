@@ -13,7 +13,6 @@ import io.homeward.protocol.consensus.DepartureRequest;
 import io.homeward.protocol.consensus.DepartureResponse;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
-import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeMark;
 import java.time.Duration;
@@ -59,6 +58,7 @@ public final class GroupFinder {
   private WitnessReport witnesses = WitnessReport.NOT_NEEDED;
   private @Nullable ResumeMark verifiedResume;
   private long lastLeaderNanos;
+  private List<Integer> divergedNodeIds = List.of();
   private boolean isConsentNeeded;
   private boolean isClosed;
 
@@ -102,6 +102,15 @@ public final class GroupFinder {
     return List.of().equals(awaitedNodeIds) && !witnesses.isSufficient()
         ? GroupStatus.State.AWAITING_WITNESS
         : GroupStatus.State.AWAITING_VOTERS;
+  }
+
+  /** Returns the replicas that a forced resume would erase, as of the last survey. */
+  public List<Integer> getDivergedNodeIds() {
+    return divergedNodeIds;
+  }
+
+  public void enableLineage() {
+    coordinator.enableLineage();
   }
 
   public CompletableFuture<Void> forceResume() {
@@ -177,7 +186,10 @@ public final class GroupFinder {
     if (leadership.isLeader() || resume.getId() == 0 || isVerified) {
       return completedFuture(IDLE_INTERVAL);
     }
-    return sendJoin(leadership.leaderNodeId(), leadership.term(), replica.getMember())
+    return sendJoin(
+            leadership.leaderNodeId(),
+            leadership.term(),
+            JoinRequest.newBuilder().setMember(replica.getMember()))
         .thenApply(
             response -> {
               verifiedResume = response.getHasDiverged() ? null : resume;
@@ -190,16 +202,25 @@ public final class GroupFinder {
     return replica
         .prepareToJoin(leader.getLastLogTerm())
         .thenCompose(
-            member -> sendJoin(leader.getMember().getNodeId(), leader.getLastLogTerm(), member))
+            member ->
+                replica
+                    .adoptLineage(leader)
+                    .thenApply(
+                        isAdopted ->
+                            JoinRequest.newBuilder()
+                                .setMember(member)
+                                .setDivergedFromTerm(isAdopted ? 0 : leader.getTerm())))
+        .thenCompose(
+            request -> sendJoin(leader.getMember().getNodeId(), leader.getLastLogTerm(), request))
         .thenApply(response -> response.getIsAdmitted() ? JOIN_INTERVAL : IDLE_INTERVAL);
   }
 
   /** Erases the replica if the leader finds that it has diverged. */
-  private CompletableFuture<JoinResponse> sendJoin(int leaderNodeId, long term, Member member) {
+  private CompletableFuture<JoinResponse> sendJoin(
+      int leaderNodeId, long term, JoinRequest.Builder builder) {
     JoinRequest request =
-        JoinRequest.newBuilder()
+        builder
             .setGroupId(peers.groupId())
-            .setMember(member)
             .setAppliedIndex(replica.getAppliedState().getAppliedIndex())
             .setLastResume(replica.getLastResume())
             .setForcedResumeCount(Terms.getForcedResumeCount(term))
@@ -217,6 +238,7 @@ public final class GroupFinder {
     boolean isElectionExpected = survey.isResuming() || survey.canElectLeader();
     awaitedNodeIds = isElectionExpected ? null : survey.listAbsentNodeIds();
     isConsentNeeded = survey.needsConsent();
+    divergedNodeIds = survey.listDivergedNodeIds();
     boolean isOverdue = scheduler.getNanoTime() - lastLeaderNanos > MAX_ELECTION_DURATION.toNanos();
     // Every voter must answer anyway, so the one with the lowest id can coordinate.
     if (survey.isLossless()

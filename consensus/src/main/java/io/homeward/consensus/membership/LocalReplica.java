@@ -4,6 +4,7 @@ import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.Leadership;
 import io.homeward.protocol.consensus.AppliedState;
 import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeMark;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,4 +37,7 @@ public interface LocalReplica {
    * stopped replica starts under a new one. One that missed a resume is erased first.
    */
   CompletableFuture<Member> prepareToJoin(long leaderTerm);
+
+  /** Stores the lineage of {@code leader}, or returns false if it excludes the last entry. */
+  CompletableFuture<Boolean> adoptLineage(ReplicaReport leader);
 }

@@ -2,14 +2,17 @@ package io.homeward.consensus.membership;
 
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
+import io.homeward.protocol.consensus.LogLineage;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeRequest;
 import io.homeward.protocol.consensus.ResumeResponse;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,10 +33,17 @@ final class ResumeCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(ResumeCoordinator.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final RandomGenerator RANDOM = new SecureRandom();
+
   private final GroupPeers peers;
+  private boolean isLineageEnabled;
 
   ResumeCoordinator(GroupPeers peers) {
     this.peers = peers;
+  }
+
+  void enableLineage() {
+    isLineageEnabled = true;
   }
 
   /** With {@code isForced}, a majority of the voters is enough, and commits may be lost. */
@@ -95,6 +105,7 @@ final class ResumeCoordinator {
             .setGroupId(peers.groupId())
             .setTerm(frozen.getNextTerm())
             .setBestLogTerm(best.getLastLogTerm())
+            .setLineage(createLineage(frozen))
             .build();
     List<CompletableFuture<ResumeResponse>> followerStarts =
         voters.stream()
@@ -107,6 +118,13 @@ final class ResumeCoordinator {
         .thenCompose(
             _ -> sendResume(request.toBuilder().setMember(best.getMember()).addAllVoters(voters)))
         .thenApply(_ -> null);
+  }
+
+  private LogLineage createLineage(Survey frozen) {
+    return isLineageEnabled && !frozen.isEveryLogEmpty()
+        ? Lineage.fromReport(frozen.getBestReport())
+            .appendSegment(frozen.getNextTerm(), RANDOM.nextLong(1, Long.MAX_VALUE))
+        : LogLineage.getDefaultInstance();
   }
 
   private CompletableFuture<ResumeResponse> sendResume(ResumeRequest.Builder request) {

@@ -103,6 +103,28 @@ record Survey(
         && !isBeingCreated();
   }
 
+  /**
+   * Returns the replicas from the other side of a rollback, which may hold commits that the best
+   * log lacks. One that is a voter in neither log is skipped, because resumes do not wait for a
+   * learner.
+   */
+  List<Integer> listDivergedNodeIds() {
+    Lineage best = Lineage.fromReport(getBestReport());
+    return reports.values().stream()
+        .filter(
+            report -> best.excludesEntryWithoutConsent(Lineage.fromReport(report).getLastEntry()))
+        .filter(this::isVoterInEitherLog)
+        .map(report -> report.getMember().getNodeId())
+        .sorted()
+        .toList();
+  }
+
+  private boolean isVoterInEitherLog(ReplicaReport report) {
+    int nodeId = report.getMember().getNodeId();
+    return getVoterNodeIds().contains(nodeId)
+        || report.getVotersList().stream().anyMatch(voter -> voter.getNodeId() == nodeId);
+  }
+
   private boolean lacksWitnessedCommit() {
     ReplicaReport best = getBestReport();
     LogPosition end = LogPositions.create(best.getLastLogTerm(), best.getLastLogIndex());
@@ -116,7 +138,10 @@ record Survey(
 
   /** Returns whether no voter and no witness that answered shows a loss. */
   boolean isLossless() {
-    return isComplete() && !hasLostQuorum() && !lacksWitnessedCommit();
+    return isComplete()
+        && !hasLostQuorum()
+        && !lacksWitnessedCommit()
+        && listDivergedNodeIds().isEmpty();
   }
 
   /** Returns the term in which the group starts from these reports. */

@@ -191,6 +191,13 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   /** A joiner that lacks the last resume is only behind if its own resume and index are earlier. */
   private boolean hasDiverged(JoinRequest request) {
+    if (request.getDivergedFromTerm() != 0) {
+      // After any other term, the joiner has to compare its log with a new report.
+      if (request.getDivergedFromTerm() != getLeadership().term()) {
+        throw tracker.createNotLeaderError();
+      }
+      return true;
+    }
     ResumeMark own = getLastResume();
     long resumeIndex = own.getIndex() != 0 ? own.getIndex() : getAppliedState().getAppliedIndex();
     return own.getId() != 0
@@ -348,6 +355,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     VoterState voterState = incarnation == null ? null : incarnation.findVoterState();
     State state = isVoter() ? State.FOLLOWER : State.JOINING;
     List<Integer> unavailableNodeIds = List.of();
+    List<Integer> divergedNodeIds = List.of();
     if (hasFailed) {
       state = State.FAILED;
     } else if (voterState != null) {
@@ -358,6 +366,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         && finder.findAwaitedNodeIds().isPresent()) {
       state = finder.getAwaitingState();
       unavailableNodeIds = finder.findAwaitedNodeIds().orElseThrow();
+      divergedNodeIds = finder.getDivergedNodeIds();
     }
     return new GroupStatus(
         state,
@@ -365,7 +374,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         getAppliedState().getAppliedIndex(),
         listNodeIds(voterState == null ? listVoters() : voterState.listVoters()),
         targetNodeIds,
-        unavailableNodeIds);
+        unavailableNodeIds,
+        divergedNodeIds);
   }
 
   private static List<Integer> listNodeIds(List<Member> members) {
@@ -385,6 +395,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
     finder.setCommitWitness(askWitnesses);
+  }
+
+  @Override
+  public void enableLineage() {
+    finder.enableLineage();
   }
 
   @Override
@@ -427,6 +442,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public CompletableFuture<Member> prepareToJoin(long leaderTerm) {
     return getLifecycle().prepareToJoin(leaderTerm);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> adoptLineage(ReplicaReport leader) {
+    return getLifecycle().adoptLineage(leader);
   }
 
   @Override

@@ -9,9 +9,12 @@ import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.consensus.disk.LogSummary;
 import io.homeward.consensus.disk.NodeDisk;
 import io.homeward.consensus.jraft.Members;
 import io.homeward.consensus.jraft.RaftNode;
+import io.homeward.consensus.membership.Lineage;
+import io.homeward.protocol.consensus.LogLineage;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeRequest;
@@ -136,6 +139,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
           return failOnError(
                   rebuildIfDamaged(disk)
                       .thenCompose(_ -> eraseIfSuperseded(disk, request.getBestLogTerm()))
+                      .thenCompose(_ -> replaceLineage(disk, request.getLineage()))
                       .thenCompose(_ -> start(disk, request.getTerm(), request.getVotersList())))
               .thenRun(
                   () -> resumeDeadlineNanos = scheduler.getNanoTime() + RESUME_TIMEOUT.toNanos());
@@ -165,6 +169,26 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
                           }))
               .thenApply(_ -> member);
         });
+  }
+
+  /** Stores the lineage of {@code leader}, or returns false if it excludes the last entry. */
+  CompletableFuture<Boolean> adoptLineage(ReplicaReport leader) {
+    return enqueue(
+        disk ->
+            createReport(disk)
+                .thenCompose(
+                    own -> {
+                      if (own.getLineage().equals(leader.getLineage())) {
+                        return completedFuture(true);
+                      }
+                      if (Lineage.fromReport(leader)
+                          .excludesEntry(Lineage.fromReport(own).getLastEntry())) {
+                        return completedFuture(false);
+                      }
+                      return failOnError(
+                              runBlocking(() -> disk.getLog().writeLineage(leader.getLineage())))
+                          .thenApply(_ -> true);
+                    }));
   }
 
   CompletableFuture<Void> eraseDivergedHistory() {
@@ -286,6 +310,22 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
             });
   }
 
+  /** Erases another history first: Raft would take its equal terms and indexes for a match. */
+  private CompletableFuture<Void> replaceLineage(GroupDisk disk, LogLineage lineage) {
+    return createReport(disk)
+        .thenCompose(
+            own -> {
+              if (!new Lineage(lineage.getSegmentEndsList())
+                  .excludesEntry(Lineage.fromReport(own).getLastEntry())) {
+                return completedFuture(null);
+              }
+              LOG.warn(
+                  "Group {} erases its data, which belongs to another history", context.groupId());
+              return eraseHistory(disk);
+            })
+        .thenCompose(_ -> runBlocking(() -> disk.getLog().writeLineage(lineage)));
+  }
+
   private CompletableFuture<Void> eraseHistory(GroupDisk disk) {
     return Futures.completeOn(scheduler, context.applier().closeRows())
         .thenCompose(
@@ -308,15 +348,21 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
             .setIsRunning(running != null)
             .setLeaderNodeId(leadership.leaderNodeId())
             .setIsResuming(resumeDeadlineNanos - scheduler.getNanoTime() > 0);
-    return Futures.completeOn(scheduler, host.callBlocking(disk::readSummary))
-        .thenApply(
-            summary ->
-                report
-                    .setTerm(Math.max(disk.getLog().getTerm(), summary.lastId().getTerm()))
-                    .setLastLogTerm(summary.lastId().getTerm())
-                    .setLastLogIndex(summary.lastId().getIndex())
-                    .addAllVoters(Members.fromPeerIds(summary.voters()))
-                    .addAllOldVoters(Members.fromPeerIds(summary.oldVoters())));
+    return Futures.completeOn(scheduler, host.callBlocking(() -> completeReport(report, disk)));
+  }
+
+  private static ReplicaReport.Builder completeReport(ReplicaReport.Builder report, GroupDisk disk)
+      throws IOException {
+    LogSummary summary = disk.readSummary();
+    if (!disk.isDamaged()) {
+      report.setLineage(disk.getLog().readLineage());
+    }
+    return report
+        .setTerm(Math.max(disk.getLog().getTerm(), summary.lastId().getTerm()))
+        .setLastLogTerm(summary.lastId().getTerm())
+        .setLastLogIndex(summary.lastId().getIndex())
+        .addAllVoters(Members.fromPeerIds(summary.voters()))
+        .addAllOldVoters(Members.fromPeerIds(summary.oldVoters()));
   }
 
   private Member drawMember() {

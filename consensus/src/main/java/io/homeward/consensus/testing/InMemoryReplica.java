@@ -213,7 +213,8 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
         appliedCount,
         voters,
         targets,
-        targets.stream().filter(id -> !voters.contains(id) || !log.isRunning(id)).toList());
+        targets.stream().filter(id -> !voters.contains(id) || !log.isRunning(id)).toList(),
+        List.of());
   }
 
   @Override

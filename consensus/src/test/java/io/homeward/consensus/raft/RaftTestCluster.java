@@ -96,6 +96,7 @@ final class RaftTestCluster implements AutoCloseable {
                     () ->
                         CompletableFuture.completedFuture(
                             new WitnessReport(witnessedCommit, isWitnessReachable))));
+    process.loops().getScheduler(nodeId).execute(group::enableLineage);
     nodes.put(nodeId, new Node(process, group));
   }
 

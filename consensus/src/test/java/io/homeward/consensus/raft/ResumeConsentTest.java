@@ -9,7 +9,6 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
-import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -161,11 +160,15 @@ class ResumeConsentTest {
 
     FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
 
+    awaitLastingState(GroupStatus.State.AWAITING_CONSENT);
+    assertThat(cluster.getStatus(1).divergedNodeIds()).containsExactly(5);
+    String lostValue = cluster.listLocalValues(5).getLast();
+    cluster.callAsync(2, ReplicatedGroup::forceResume).join();
+    assertThat(cluster.listLocalValues(5)).as("values of the new voter").doesNotContain(lostValue);
     cluster.assertConsistent(FIVE_NODES);
   }
 
   @Test
-  @KnownBug(failureMessage = "values after a resume without consent")
   void disksFromBothSidesOfARollbackLoseNoWritesWithoutConsent(@TempDir Path directory)
       throws IOException {
     FIVE_NODES.forEach(cluster::stopNode);
@@ -191,11 +194,15 @@ class ResumeConsentTest {
 
     FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
 
-    awaitWithTimeout().until(() -> isAwaitingConsent() || !cluster.listLeaders().isEmpty());
-    if (!isAwaitingConsent()) {
-      List<String> values = cluster.callLeader(group -> group.read(ListStateMachine::listValues));
-      assertThat(values).as("values after a resume without consent").contains("after the rollback");
-    }
+    awaitLastingState(GroupStatus.State.AWAITING_CONSENT);
+    assertThat(cluster.getStatus(1).divergedNodeIds()).containsExactly(1, 2, 3, 4);
+    cluster.stopNode(5);
+    cluster.callAsync(2, ReplicatedGroup::forceResume).join();
+    cluster.awaitLeader();
+    cluster.startNode(5, false);
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.assertConsistent(FIVE_NODES);
+    assertThat(cluster.listLocalValues(5)).contains("after the rollback");
   }
 
   @Test
@@ -243,10 +250,6 @@ class ResumeConsentTest {
     awaitWithTimeout().until(() -> confirmDeparture(1));
     assertThat(cluster.getStatus(cluster.awaitLeader()).voterNodeIds()).contains(6);
     assertThat(confirmDeparture(2)).isFalse();
-  }
-
-  private boolean isAwaitingConsent() {
-    return cluster.getStatus(1).state() == GroupStatus.State.AWAITING_CONSENT;
   }
 
   private boolean confirmDeparture(int nodeId) {

@@ -125,6 +125,7 @@ public final class LocalState {
         .setAppliedIndex(status.appliedIndex())
         .addAllVoterNodeIds(status.voterNodeIds())
         .addAllUnavailableNodeIds(status.unavailableNodeIds())
+        .addAllDivergedNodeIds(status.divergedNodeIds())
         .build();
   }
 

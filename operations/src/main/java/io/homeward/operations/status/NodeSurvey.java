@@ -97,6 +97,14 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         .toList();
   }
 
+  /** Returns the nodes whose logs of a leaderless group a forced resume would erase. */
+  List<String> listDivergedNodeNames(int groupId) {
+    return findAwaitingReplica(groupId).stream()
+        .flatMap(replica -> replica.getValue().getDivergedNodeIdsList().stream())
+        .map(nodeId -> snapshot.findNode(nodeId).map(Node::getName).orElse("node_id=" + nodeId))
+        .toList();
+  }
+
   /** Returns a replica that has found that its group cannot elect a leader. */
   public Optional<Map.Entry<Integer, GroupState>> findAwaitingReplica(int groupId) {
     return Stream.of(State.AWAITING_CONSENT, State.AWAITING_WITNESS, State.AWAITING_VOTERS)

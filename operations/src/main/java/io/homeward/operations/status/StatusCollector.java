@@ -80,6 +80,7 @@ public final class StatusCollector {
         links,
         Stream.of(
                 Warnings.listWarnings(
+                    survey,
                     regions,
                     nodes,
                     groups,

@@ -18,6 +18,7 @@ final class Warnings {
   private Warnings() {}
 
   static List<String> listWarnings(
+      NodeSurvey survey,
       Map<String, RegionStatus> regions,
       List<NodeStatus> nodes,
       List<GroupStatus> groups,
@@ -52,7 +53,10 @@ final class Warnings {
       if (Objects.equals(group.hasLostCommits(), true)) {
         warnings.add(describeLostCommits(group));
       }
-      if (group.state().equals(State.AWAITING_VOTERS.name())) {
+      List<String> divergedNodeNames = survey.listDivergedNodeNames(group.id());
+      if (group.leader() == null && !divergedNodeNames.isEmpty()) {
+        warnings.add(describeDivergedGroup(group, divergedNodeNames));
+      } else if (group.state().equals(State.AWAITING_VOTERS.name())) {
         warnings.add(
             group.unavailableVoters().isEmpty()
                 ? describeGroupWithoutLog(group)
@@ -118,6 +122,15 @@ final class Warnings {
         .formatted(group.id());
   }
 
+  private static String describeDivergedGroup(GroupStatus group, List<String> nodeNames) {
+    return """
+        Group %d has disks from both sides of a rollback, and each side may hold acknowledged \
+        writes that the other lacks. `homeward shard force-resume --accept-data-loss` erases the \
+        replicas on %s. To keep their side instead, first take the other side's disks out.\
+        """
+        .formatted(group.id(), nodeNames);
+  }
+
   private static String describeLostCommits(GroupStatus group) {
     return """
         Group %d has lost acknowledged writes: it resumed from old disks before a witness could \
@@ -140,7 +153,8 @@ final class Warnings {
   private static String describeGroupWithoutLog(GroupStatus group) {
     return """
         Group %d has not resumed, although all its voters run. If this lasts, none of them has \
-        its log: stop them, mount their data disks, and start them.\
+        its log: stop them, mount their data disks, and start them. If only removed nodes have \
+        it, run `homeward shard import`.\
         """
         .formatted(group.id());
   }

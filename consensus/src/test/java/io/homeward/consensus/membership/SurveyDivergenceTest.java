@@ -1,0 +1,124 @@
+package io.homeward.consensus.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.consensus.Terms;
+import io.homeward.consensus.WitnessReport;
+import io.homeward.protocol.consensus.Member;
+import io.homeward.protocol.consensus.ReplicaReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SurveyDivergenceTest {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5);
+  private static final ReplicaReport ORIGINAL =
+      ReplicaReport.newBuilder()
+          .setLastLogTerm(1)
+          .setLastLogIndex(10)
+          .addAllVoters(NODE_IDS.stream().map(SurveyDivergenceTest::createMember).toList())
+          .build();
+
+  @Test
+  void oldOrEmptyDisksNeedNoConsent() {
+    ReplicaReport first = resumeLog(ORIGINAL, 1);
+    for (ReplicaReport old : List.of(ReplicaReport.getDefaultInstance(), ORIGINAL, first)) {
+      assertThat(createSurvey(resumeLog(first, 2), old).mayResumeUnaided()).isTrue();
+    }
+  }
+
+  @Test
+  void aResumeThatWasInterruptedBeforeItsFirstEntryNeedsNoConsent() {
+    ReplicaReport interrupted =
+        ORIGINAL.toBuilder().setLineage(resumeLog(ORIGINAL, 1).getLineage()).build();
+
+    assertThat(createSurvey(resumeLog(ORIGINAL, 2), interrupted).mayResumeUnaided()).isTrue();
+    assertThat(createSurvey(interrupted, appendEntry(ORIGINAL)).mayResumeUnaided()).isTrue();
+  }
+
+  @Test
+  void resumesFromCopiesOfOneLogDivergeDespiteEqualPositions() {
+    Survey survey = createSurvey(resumeLog(ORIGINAL, 1), resumeLog(ORIGINAL, 2));
+
+    assertThat(survey.listDivergedNodeIds()).containsExactly(1, 2, 3, 4);
+    assertThat(survey.needsConsent()).isTrue();
+  }
+
+  @Test
+  void entriesBeyondTheResumedLogDivergeUnlessTheResumeWasForced() {
+    ReplicaReport longer = appendEntry(ORIGINAL);
+
+    assertThat(createSurvey(resumeLog(ORIGINAL, 1), longer).listDivergedNodeIds())
+        .containsExactly(5);
+    assertThat(createSurvey(forceResume(ORIGINAL, 1), longer).mayResumeUnaided()).isTrue();
+  }
+
+  @Test
+  void aForcedResumeOfALostHistoryIsNoConsentForTheOther() {
+    Survey survey = createSurvey(resumeLog(ORIGINAL, 1), forceResume(ORIGINAL, 2));
+
+    assertThat(survey.listDivergedNodeIds()).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void uncommittedEntriesOfALearnerNeedNoConsent() {
+    ReplicaReport fourVoters = ORIGINAL.toBuilder().removeVoters(4).build();
+
+    assertThat(createSurvey(resumeLog(fourVoters, 1), appendEntry(fourVoters)).mayResumeUnaided())
+        .isTrue();
+  }
+
+  @Test
+  void resumesOfAnOlderReleaseNeedNoConsent() {
+    ReplicaReport first = resumeLog(ORIGINAL, 1).toBuilder().clearLineage().build();
+    ReplicaReport second = resumeLog(first, 2).toBuilder().clearLineage().build();
+    for (ReplicaReport old : List.of(ORIGINAL, first, second)) {
+      assertThat(createSurvey(second, old).mayResumeUnaided()).isTrue();
+      assertThat(createSurvey(resumeLog(second, 3), old).mayResumeUnaided()).isTrue();
+    }
+  }
+
+  @Test
+  void aDiskOlderThanTheBoundedLineageNeedsNoConsent() {
+    ReplicaReport latest = ORIGINAL;
+    for (int resumeId = 1; resumeId <= 300; resumeId++) {
+      latest = resumeLog(latest, resumeId);
+    }
+
+    assertThat(latest.getLineage().getSegmentEndsCount()).isEqualTo(256);
+    assertThat(createSurvey(latest, resumeLog(ORIGINAL, 1)).mayResumeUnaided()).isTrue();
+  }
+
+  private static ReplicaReport resumeLog(ReplicaReport log, long resumeId) {
+    return startSegment(log, Terms.getTermAfterResume(log.getLastLogTerm()), resumeId);
+  }
+
+  private static ReplicaReport forceResume(ReplicaReport log, long resumeId) {
+    return startSegment(log, Terms.getTermAfterForcedResume(log.getLastLogTerm()), resumeId);
+  }
+
+  private static ReplicaReport startSegment(ReplicaReport log, long term, long resumeId) {
+    return appendEntry(log).toBuilder()
+        .setLineage(Lineage.fromReport(log).appendSegment(term, resumeId))
+        .setLastLogTerm(term + 1)
+        .build();
+  }
+
+  private static ReplicaReport appendEntry(ReplicaReport log) {
+    return log.toBuilder().setLastLogIndex(log.getLastLogIndex() + 1).build();
+  }
+
+  private static Survey createSurvey(ReplicaReport majorityLog, ReplicaReport fifthLog) {
+    Map<Integer, ReplicaReport> reports = new HashMap<>();
+    for (int nodeId : NODE_IDS) {
+      ReplicaReport log = nodeId == 5 ? fifthLog : majorityLog;
+      reports.put(nodeId, log.toBuilder().setMember(createMember(nodeId)).build());
+    }
+    return new Survey(reports, NODE_IDS, WitnessReport.NOT_NEEDED);
+  }
+
+  private static Member createMember(int nodeId) {
+    return Member.newBuilder().setNodeId(nodeId).build();
+  }
+}
