@@ -21,16 +21,17 @@ majority of the restored log's voters, which no longer answered.
 Judging the departure by the leader's last configuration entry was rejected, because that entry may be
 uncommitted.
 
-**Still open.** A copy whose five voters have all been removed cannot resume. A removed node runs no replica and
-deletes an open one, and the new voters have no log. The expected failure is
-`RestoredReplicaTest.keepsAReplicaIfAllItsVotersAreRemovedAndTheNewVotersHaveNoData`, which covers the deletion
-but not the resume. No fix was tried; one must still [erase a removed node's secrets](bug-removed-index-node-kept-secrets.md).
+**If all five voters were removed,** no member has a log, and a removed node deleted a replica that its map had moved
+away. It now keeps a shard's replica, unless that left while the node was a member. It still
+[erases its secrets](bug-removed-index-node-kept-secrets.md). `shard import` copies the replicas into a stopped member,
+from which the last rule resumes. Letting a removed node answer the survey was rejected: whoever holds a discarded
+disk and its certificate could then supply the index. Extent replicas on removed nodes stay lost.
 
 **Limits.** The last rule trusts the map:
 between a resume and the listing of the former voters, normally a second, a partition and a second
 forced resume could give the group two leaders.
 
-**Tests.** `RestoredReplicaTest`; `ResumeConsentTest.theMapsVotersReplaceFormerVotersOfARestoredLog` and
+**Tests.** `RestoredReplicaTest`; `ImportedReplicaTest`; `ResumeConsentTest.theMapsVotersReplaceFormerVotersOfARestoredLog` and
 `theLeaderConfirmsADepartureOnlyAfterTheVoterIsReplaced`.
 
 **Cost.** One call per moved replica, from feature version 3. Its disk space stays in use while its group

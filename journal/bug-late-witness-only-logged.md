@@ -26,11 +26,7 @@ If the leader's node returned with such a disk before the election, the group re
 later writes. A running majority whose identities the best log does not know now elects its leader instead
 (`SurveyElectionTest`).
 
-**Still open.** If disks of both histories start together, the best log wins, whichever history it belongs to, and
-the other's acknowledged writes are lost without consent. The expected failure is
-`ResumeConsentTest.disksFromBothSidesOfARollbackLoseNoWritesWithoutConsent`. No fix was tried.
-
-**Limits.** A diverged voter needs about a second to notice, and would pass its rows on if it were elected in that time.
+[A lineage in the log](bug-both-sides-of-a-rollback.md) covers disks of both histories that start together.
 
 **Tests.** `LateWitnessTest`; `ResumeConsentTest.aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`
 and `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `client-tests/alerts.test.yml`.
