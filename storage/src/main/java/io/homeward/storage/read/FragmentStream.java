@@ -6,6 +6,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentStream;
+import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
 import io.netty.buffer.ByteBuf;
@@ -51,15 +52,21 @@ final class FragmentStream implements ExtentStream {
    */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(55);
 
-  private record Chunk(CompletableFuture<ByteBuf> data, int length, int budgetBytes) {}
+  private record Chunk(
+      Fragment fragment,
+      long offset,
+      CompletableFuture<ByteBuf> data,
+      int length,
+      int budgetBytes) {}
 
   private final List<Fragment> fragments;
   private final RelocatingReads reads;
   private final Scheduler scheduler;
   private final ReadAheadBudget budget;
-  private final AdaptiveWindow window;
   private final long openedNanos;
   private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private AdaptiveWindow window;
+  private boolean isReadingLocally;
   private int fragmentIndex;
   private long requestedFragmentBytes;
   private long aheadBytes;
@@ -82,12 +89,13 @@ final class FragmentStream implements ExtentStream {
     this.scheduler = scheduler;
     this.budget = budget;
     boolean isLong = fragments.stream().mapToLong(Fragment::getLength).sum() > ON_DEMAND_BYTES;
-    remainingOnDemandBytes = isLong && reads.isLocal(fragments.getFirst()) ? ON_DEMAND_BYTES : 0;
+    remainingOnDemandBytes =
+        isLong && reads.isLocal(fragments.getFirst(), fragments.getFirst().getOffset())
+            ? ON_DEMAND_BYTES
+            : 0;
     remainingFastStartBytes = remainingOnDemandBytes == 0 ? FAST_START_BYTES : 0;
     openedNanos = scheduler.getNanoTime();
-    window =
-        new AdaptiveWindow(
-            2 * CHUNK_BYTES, budget.isContended() ? 0 : INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    window = createWindow();
   }
 
   @Override
@@ -98,28 +106,39 @@ final class FragmentStream implements ExtentStream {
   @Override
   public CompletableFuture<ByteBuf> readNext() {
     checkState(hasNext(), "The stream is closed or at its end");
+    boolean isReadAhead = !chunks.isEmpty();
     requestChunks();
     Chunk chunk = chunks.remove();
     var result = new CompletableFuture<ByteBuf>();
     lastResult = result;
-    if (!chunk.data().isDone()) {
+    CompletableFuture<ByteBuf> read = isReadAhead ? repeatIfExpired(chunk) : chunk.data();
+    if (!read.isDone()) {
       Futures.pollUntilDone(scheduler, result, READ_TIMEOUT, () -> failWithTimeout(result));
     }
     // Asynchronous even if the chunk is there, so that a consumer's loop cannot recurse.
-    chunk
-        .data()
-        .whenCompleteAsync(
-            (data, failure) -> {
-              recordConsumption(chunk.length());
-              budget.release(chunk.budgetBytes());
-              if (failure != null) {
-                result.completeExceptionally(failure);
-              } else if (!result.complete(data)) {
-                data.release();
-              }
-            },
-            scheduler);
+    read.whenCompleteAsync(
+        (data, failure) -> {
+          recordConsumption(chunk.length());
+          budget.release(chunk.budgetBytes());
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          } else if (!result.complete(data)) {
+            data.release();
+          }
+        },
+        scheduler);
     return result;
+  }
+
+  /** Read-ahead can expire in a link's queue behind the chunks that this stream has received. */
+  private CompletableFuture<ByteBuf> repeatIfExpired(Chunk chunk) {
+    return chunk
+        .data()
+        .exceptionallyCompose(
+            failure ->
+                !isClosed && Futures.unwrap(failure) instanceof LinkOverloadException
+                    ? readChunk(chunk.fragment(), chunk.offset(), chunk.length())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static void failWithTimeout(CompletableFuture<ByteBuf> result) {
@@ -142,6 +161,22 @@ final class FragmentStream implements ExtentStream {
     }
   }
 
+  private AdaptiveWindow createWindow() {
+    return new AdaptiveWindow(
+        2 * CHUNK_BYTES, budget.isContended() ? 0 : INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
+  /** A window that has grown within the region would queue on a slow link until it times out. */
+  private void resetWindowAtLink(Fragment fragment, long offset) {
+    if (reads.isLocal(fragment, offset)) {
+      isReadingLocally = true;
+    } else if (isReadingLocally && reads.isLocated(fragment)) {
+      isReadingLocally = false;
+      remainingFastStartBytes = 0;
+      window = createWindow();
+    }
+  }
+
   private void requestChunks() {
     while (fragmentIndex < fragments.size()
         && (chunks.isEmpty()
@@ -150,6 +185,7 @@ final class FragmentStream implements ExtentStream {
                 && chunks.size() < MAX_CHUNK_COUNT))) {
       Fragment fragment = fragments.get(fragmentIndex);
       long offset = fragment.getOffset() + requestedFragmentBytes;
+      resetWindowAtLink(fragment, offset);
       int length = getChunkLength(offset, fragment.getLength() - requestedFragmentBytes);
       boolean hasBudget = budget.tryAcquire(length);
       if (!hasBudget) {
@@ -164,7 +200,13 @@ final class FragmentStream implements ExtentStream {
         requestedFragmentBytes = 0;
       }
       aheadBytes += length;
-      chunks.add(new Chunk(readChunk(fragment, offset, length), length, hasBudget ? length : 0));
+      chunks.add(
+          new Chunk(
+              fragment,
+              offset,
+              readChunk(fragment, offset, length),
+              length,
+              hasBudget ? length : 0));
     }
   }
 
@@ -183,6 +225,7 @@ final class FragmentStream implements ExtentStream {
 
   private CompletableFuture<ByteBuf> readChunk(Fragment fragment, long offset, int length) {
     long startNanos = scheduler.getNanoTime();
+    AdaptiveWindow chunkWindow = window;
     inFlightBytes += length;
     return reads
         .readRange(fragment, Placements.createRange(offset, length))
@@ -191,7 +234,7 @@ final class FragmentStream implements ExtentStream {
               boolean isConsumerWaiting = lastResult != null && !lastResult.isDone();
               boolean mayGrow = isConsumerWaiting && inFlightBytes >= window.getBytes() / 4;
               inFlightBytes -= length;
-              window.recordCompletion(length, startNanos, scheduler.getNanoTime(), mayGrow);
+              chunkWindow.recordCompletion(length, startNanos, scheduler.getNanoTime(), mayGrow);
             });
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** The reads of one stream. When one fails, it looks the extent up again and follows a move. */
 final class RelocatingReads {
@@ -59,14 +60,20 @@ final class RelocatingReads {
     requests.cancelReads();
   }
 
-  /** Returns whether the first bytes of {@code fragment} are known to be in this region. */
-  boolean isLocal(Fragment fragment) {
+  boolean isLocated(Fragment fragment) {
+    return findLocation(fragment) != null;
+  }
+
+  /** Returns whether the byte at {@code offset} of the extent is known to be in this region. */
+  boolean isLocal(Fragment fragment, long offset) {
+    ExtentLocation location = findLocation(fragment);
+    return location != null
+        && reader.getPlacementReader().isLocal(reader.selectLocation(location, offset + 1));
+  }
+
+  private @Nullable ExtentLocation findLocation(Fragment fragment) {
     CompletableFuture<ExtentLocation> lookup = locations.get(fragment.getExtentId());
-    return lookup != null
-        && lookup.state() == Future.State.SUCCESS
-        && reader
-            .getPlacementReader()
-            .isLocal(reader.selectLocation(lookup.join(), fragment.getOffset() + 1));
+    return lookup != null && lookup.state() == Future.State.SUCCESS ? lookup.join() : null;
   }
 
   /** Reads {@code range}, which lies within {@code fragment}. */

@@ -5,11 +5,16 @@ import static io.homeward.storage.SimulatedStorageCluster.HOME_CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.SimulatedStorageCluster;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +37,51 @@ class RemoteReadFailureTest {
     }
 
     assertReadCompletes(extent);
+  }
+
+  @Test
+  void finishesStreamWhoseReadAheadTimesOutInTheLinkQueue() {
+    byte[] content = cluster.createBytes(4 << 20);
+    ExtentLocation extent = cluster.writeExtent(REPLICATED, content);
+    int length = content.length - READ_BYTES;
+    cluster.setReadTransmissionTime(Duration.ofSeconds(7));
+    // A slow transfer closes the window of the segment's cache node, so later reads queue there.
+    cluster.read(HOME_CLIENT, extent, length, READ_BYTES);
+
+    try {
+      assertThat(cluster.read(HOME_CLIENT, extent, 0, length))
+          .isEqualTo(Arrays.copyOf(content, length));
+    } finally {
+      cluster.scheduler.runFor(Duration.ofMinutes(10));
+    }
+  }
+
+  @Test
+  void doesNotCarryLocalWindowOverToTheLink() {
+    ExtentLocation local =
+        SimulatedStorageCluster.withReplicas(
+            cluster.createNearbyExtent(REPLICATED), cluster.createReplicas(REPLICATED, 1));
+    cluster.append(local, 0, cluster.createBytes(1 << 20));
+    ExtentLocation remote = cluster.writeExtent(REPLICATED, cluster.createBytes(16 << 20));
+    List<Fragment> fragments =
+        new ArrayList<>(
+            Collections.nCopies(100, SimulatedStorageCluster.createFragment(local, 0, 1 << 20)));
+    fragments.add(SimulatedStorageCluster.createFragment(remote, 0, 16 << 20));
+
+    try (ExtentStream stream =
+        cluster
+            .getReader(HOME_CLIENT)
+            .openStream(fragments, List.of(local, remote), _ -> new CompletableFuture<>())) {
+      for (int byteCount = 0; byteCount <= 100 << 20; ) {
+        ByteBuf chunk = cluster.scheduler.await(stream.readNext());
+        byteCount += chunk.readableBytes();
+        chunk.release();
+      }
+
+      assertThat(cluster.getCrossRegionBytes()).isBetween(1L, 9L << 20);
+    } finally {
+      cluster.scheduler.runFor(Duration.ofSeconds(10));
+    }
   }
 
   @Test
