@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadAndCopyTest {
   private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
@@ -274,9 +276,11 @@ class ReadAndCopyTest {
     fixture.assertNoByteIsLeaked();
   }
 
-  @Test
-  void copiesEachPartOfMixedSourceInItsOwnRegion() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 64})
+  void copiesEachPartOfMixedSourceInItsOwnRegion(int maxLocationsPerLookup) {
     byte[] expected = putMixedObject(3_000_000);
+    fixture.index.maxLocationsPerLookup = maxLocationsPerLookup;
     List<Integer> readerNodeIds = recordReadsAcrossLink();
 
     ObjectInfo copy =

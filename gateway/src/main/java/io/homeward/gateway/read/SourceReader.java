@@ -4,12 +4,15 @@ import io.homeward.common.load.FlowId;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
+import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -35,6 +38,14 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
                           bytes.release();
                         }))
         .whenComplete((_, _) -> stream.close());
+  }
+
+  /** Returns the locations that {@code lookup} lacks for its fragments. */
+  CompletableFuture<List<ExtentLocation>> findMissingLocations(LookupResult lookup) {
+    Set<Long> extentIds = new LinkedHashSet<>();
+    lookup.getFragmentsList().forEach(fragment -> extentIds.add(fragment.getExtentId()));
+    lookup.getLocationsList().forEach(location -> extentIds.remove(location.getExtentId()));
+    return catalog.locateExtents(extentIds);
   }
 
   /** An extent vanishes only after its objects were replaced, which is never a 404 for a reader. */

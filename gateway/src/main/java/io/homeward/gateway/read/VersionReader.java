@@ -79,6 +79,23 @@ public final class VersionReader implements ObjectReader {
     return page;
   }
 
+  /** Adds the locations that the index has omitted from the lookup. Call it before any read. */
+  public CompletableFuture<Void> locateAllExtents() {
+    return Failures.translate(sources.findMissingLocations(page))
+        .thenAccept(
+            locations -> {
+              if (locations.isEmpty() || isClosed) {
+                return;
+              }
+              LookupResult locatedPage = page.toBuilder().addAllLocations(locations).build();
+              if (!budget.tryReserve(accessKeyId, locatedPage)) {
+                throw Failures.createFragmentListBudgetFull();
+              }
+              budget.releasePage(accessKeyId, page);
+              page = locatedPage;
+            });
+  }
+
   /** See {@link PagePrefetcher#fillQueue}. */
   CompletableFuture<Void> prefetchPages() {
     return laterPages.fillQueue();

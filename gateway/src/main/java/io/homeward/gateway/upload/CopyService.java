@@ -30,8 +30,10 @@ import io.homeward.storage.ExtentStream;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Copies bytes into a new object or part, since a range has only one owner. What a large source has
@@ -67,13 +69,29 @@ public final class CopyService {
       ChecksumAlgorithm algorithm,
       Committer<T> committer) {
     long size = source.getSpan().orElseThrow().length();
+    boolean mayUseRelays =
+        size >= MIN_RELAYED_BYTES
+            && FragmentCursor.sumLengths(source.getLookup().getFragmentsList()) == size;
+    CompletableFuture<Void> located =
+        mayUseRelays
+            ? access.deadline().limitRead(source.locateAllExtents())
+            : CompletableFuture.completedFuture(null);
+    return located.thenCompose(
+        _ -> startCopy(source, mayUseRelays, access, isLaterPart, algorithm, committer));
+  }
+
+  private <T> CompletableFuture<T> startCopy(
+      VersionReader source,
+      boolean mayUseRelays,
+      BucketAccess access,
+      boolean isLaterPart,
+      ChecksumAlgorithm algorithm,
+      Committer<T> committer) {
+    long size = source.getSpan().orElseThrow().length();
     LookupResult lookup = source.getLookup();
     RegionStatus localRegion = regions.getRegion(context.region());
     CopyPlan plan = CopyPlan.create(lookup, access.bucket(), regions, localRegion);
-    boolean usesRelays =
-        size >= MIN_RELAYED_BYTES
-            && FragmentCursor.sumLengths(lookup.getFragmentsList()) == size
-            && !plan.listRelayRegions().isEmpty();
+    boolean usesRelays = mayUseRelays && !plan.listRelayRegions().isEmpty();
     Supplier<RegionStatus> destination =
         usesRelays && plan.countBytesOutside(localRegion) == size
             ? trackRegion(plan.findMainRegion())
@@ -233,8 +251,9 @@ public final class CopyService {
 
   private static SourceBytes describeSource(List<Fragment> fragments, LookupResult lookup) {
     SourceBytes.Builder source = SourceBytes.newBuilder().addAllFragments(fragments);
+    Set<Long> extentIds = fragments.stream().map(Fragment::getExtentId).collect(Collectors.toSet());
     for (ExtentLocation location : lookup.getLocationsList()) {
-      if (fragments.stream().anyMatch(each -> each.getExtentId() == location.getExtentId())) {
+      if (extentIds.contains(location.getExtentId())) {
         source.addLocations(location);
       }
     }
