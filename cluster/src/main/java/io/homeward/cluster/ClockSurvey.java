@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets the reference of an index node's wall clock to the median of the system clocks of its
- * region's index nodes. So no single clock expires an upload or a key, ends a grace period or
- * delays an erasure. The clock is unconfirmed until two peers have answered. Runs on the client's
- * scheduler.
+ * region's index nodes, or of all regions' if its own has fewer than three. So no single clock
+ * expires an upload or a key, ends a grace period or delays an erasure. The clock is unconfirmed
+ * until two peers have answered. Runs on the client's scheduler.
  */
 public final class ClockSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(ClockSurvey.class);
@@ -106,10 +106,14 @@ public final class ClockSurvey {
   }
 
   private List<Integer> listPeerIds() {
-    return snapshots.get().getIndexNodes().stream()
-        .filter(node -> node.getId() != self.getId() && node.getRegion().equals(self.getRegion()))
-        .map(Node::getId)
-        .toList();
+    List<Node> peers =
+        snapshots.get().getIndexNodes().stream()
+            .filter(node -> node.getId() != self.getId())
+            .toList();
+    List<Node> regionalPeers =
+        peers.stream().filter(node -> node.getRegion().equals(self.getRegion())).toList();
+    return (regionalPeers.size() + 1 < MIN_CLOCK_COUNT ? peers : regionalPeers)
+        .stream().map(Node::getId).toList();
   }
 
   private void requestReading(int nodeId) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +103,22 @@ class ClockSurveyTest {
 
     assertThat(clocks.values()).allMatch(WallClock::isConfirmed);
     assertCorrectTime(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRegionWithTooFewIndexNodesReadsTheClocksOfOtherRegions(int nodeCount) {
+    int[] nodeIds = IntStream.rangeClosed(6, 5 + nodeCount).toArray();
+    for (int nodeId : nodeIds) {
+      view.update(map -> map.addNodes(TestMaps.createNode(nodeId, "usw", nodeId, true)));
+    }
+    skewDays.put(6, 8);
+    startNodes(1, 2, 3, 4, 5);
+
+    startNodes(nodeIds);
+
+    assertThat(clocks.values()).allMatch(WallClock::isConfirmed);
+    assertCorrectTime(nodeIds);
   }
 
   @Test
