@@ -3,6 +3,7 @@ package io.homeward.replication;
 import static io.homeward.replication.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.NodeState;
 import java.util.ArrayList;
@@ -47,6 +48,20 @@ class FullHomeRepairTest {
   @ParameterizedTest
   @CsvSource({"4, 1, 60000, 1", "5, 2, 30000, 1", "5, 1, 10000, 7", "8, 1, 50000, 1"})
   void everyDueCompactionFinishes(int nodeCount, int lostCount, int keptBytes, int extentStride) {
+    assertCompactionsFinish(nodeCount, lostCount, keptBytes, extentStride);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 2, 30000", "8, 2, 70000"})
+  void compactsAfterRepairAtFeatureVersion2HasFilledTheHeadroom(
+      int nodeCount, int lostCount, int keptBytes) {
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+
+    assertCompactionsFinish(nodeCount, lostCount, keptBytes, /* extentStride= */ 1);
+  }
+
+  private void assertCompactionsFinish(
+      int nodeCount, int lostCount, int keptBytes, int extentStride) {
     cluster.setState(
         node -> node.getId() > nodeCount && node.getId() <= 10, NodeState.NODE_STATE_REMOVED);
     IntStream.rangeClosed(1, nodeCount).forEach(nodeId -> cluster.startEmpty(nodeId, 3 << 20));
@@ -70,6 +85,7 @@ class FullHomeRepairTest {
             .filter(id -> cluster.isAtHome(id) && countSpareReplicas(id) >= 0)
             .toList();
 
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
     releasedIds.forEach(id -> writer.release(id, keptBytes, EXTENT_BYTES - keptBytes));
 
     cluster.runForSeconds(90);

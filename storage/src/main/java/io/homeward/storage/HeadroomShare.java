@@ -8,14 +8,16 @@ import io.homeward.protocol.storage.WritePurpose;
  */
 public enum HeadroomShare {
   NONE(0),
-  HALF(2),
-  THREE_QUARTERS(3),
-  ALL(4);
+  HALF(4),
+  THREE_QUARTERS(6),
+  ALL(8),
+  /** An eighth more, for a headroom that repairs have filled before feature version 3. */
+  OVERCOMMITTED(9);
 
-  private final int quarterCount;
+  private final int eighthCount;
 
-  HeadroomShare(int quarterCount) {
-    this.quarterCount = quarterCount;
+  HeadroomShare(int eighthCount) {
+    this.eighthCount = eighthCount;
   }
 
   /**
@@ -27,12 +29,12 @@ public enum HeadroomShare {
     return switch (purpose) {
       case WRITE_PURPOSE_UPLOAD, WRITE_PURPOSE_RELOCATION, UNRECOGNIZED -> NONE;
       case WRITE_PURPOSE_HOME_REPAIR -> isReplacement ? ALL : HALF;
-      case WRITE_PURPOSE_COMPACTION -> isReplacement ? ALL : THREE_QUARTERS;
+      case WRITE_PURPOSE_COMPACTION -> isReplacement ? OVERCOMMITTED : THREE_QUARTERS;
       case WRITE_PURPOSE_MAINTENANCE -> ALL;
     };
   }
 
   public long getBytes(long headroomBytes) {
-    return headroomBytes * quarterCount / 4;
+    return headroomBytes * eighthCount / 8;
   }
 }
