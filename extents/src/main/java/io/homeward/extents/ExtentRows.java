@@ -3,6 +3,7 @@ package io.homeward.extents;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ExtentRowOrBuilder;
 import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.Placements;
@@ -124,6 +125,26 @@ public final class ExtentRows {
     return Placement.newBuilder()
         .setLayout(lease.getLayout())
         .addAllReplicas(lease.getTargetsList());
+  }
+
+  /**
+   * Returns the home prefix as the row of a home extent, with which its repair is planned. It has
+   * no replicas if {@code row} has no prefix.
+   */
+  public static ExtentRow createHomePrefixRow(ExtentRowOrBuilder row) {
+    ExtentLocation location = row.getLocation();
+    return ExtentRow.newBuilder()
+        .setLocation(location.getHomePrefix().toBuilder().setEpoch(location.getEpoch()))
+        .setSealed(true)
+        .setLength(Placements.getHomePrefixLength(location))
+        .setSealedAtMillis(row.getSealedAtMillis())
+        .addAllDamagedReplicaIds(row.getDamagedPrefixReplicaIdsList())
+        .build();
+  }
+
+  public static boolean isInHomePrefix(ExtentRowOrBuilder row, long replicaId) {
+    return row.getLocation().getHomePrefix().getPlacement().getReplicasList().stream()
+        .anyMatch(replica -> replica.getReplicaId() == replicaId);
   }
 
   public static boolean isDamaged(ExtentRow row, Replica replica) {

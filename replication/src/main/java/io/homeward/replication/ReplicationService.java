@@ -41,6 +41,7 @@ public final class ReplicationService implements AutoCloseable {
   private final InterimRepair interimRepair;
   private final RelocationWorker worker;
   private final InventoryReconciler inventory;
+  private final JournalCleanup journalCleanup;
   private volatile Cancellable ticker = () -> {};
 
   public ReplicationService(
@@ -59,7 +60,14 @@ public final class ReplicationService implements AutoCloseable {
     this.storage = storage;
     scheduler = rpc.getScheduler();
     ExtentCopier copier = storage.getCopier();
-    placements = new PlacementRecords(nodeId, placementStore, rpc, router, view);
+    placements =
+        new PlacementRecords(
+            nodeId,
+            placementStore,
+            rpc,
+            router,
+            view,
+            () -> !storage.getDiskUsage().faults().isEmpty());
     worker = new RelocationWorker(nodeId, scheduler, router, copier, placements, registry);
     var probe = new ShardProbe(scheduler, router, view, health);
     pendingPlacements = new PendingPlacements(nodeId, pendingPlacementStore, rpc);
@@ -67,6 +75,7 @@ public final class ReplicationService implements AutoCloseable {
         new InterimReplicas(
             nodeId, rpc, router, copier, pendingPlacements, probe, random, registry);
     interimRepair = new InterimRepair(nodeId, rpc, pendingPlacements, probe, view, health, random);
+    journalCleanup = new JournalCleanup(nodeId, rpc, router, view, storage);
     inventory =
         new InventoryReconciler(
             nodeId,
@@ -103,6 +112,7 @@ public final class ReplicationService implements AutoCloseable {
               placements.deleteObsoleteRecords();
               pendingPlacements.tick();
               interimRepair.tick();
+              journalCleanup.tick();
             });
   }
 

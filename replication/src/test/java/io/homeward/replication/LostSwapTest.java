@@ -2,18 +2,26 @@ package io.homeward.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.homeward.extents.ExtentIds;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.ReportOpenExtents;
+import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.replication.placement.PlacementStore;
+import io.homeward.storage.testing.InMemoryDisk;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shard resumes without the swap of an extent whose former replicas are deleted. */
 class LostSwapTest {
+  private static final List<Integer> HOME_NODE_IDS = IntStream.rangeClosed(1, 10).boxed().toList();
+
   private final SimulatedCluster cluster = new SimulatedCluster();
   private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
 
@@ -82,6 +90,75 @@ class LostSwapTest {
     cluster.assertHealthyAfter(40);
     assertThat(cluster.getRow(extentId).getReleasedBytes()).isEqualTo(500_000);
     writer.assertReadable(1, extentId, 995_000, 5000);
+  }
+
+  @Test
+  void restoresACopyHomeAfterAStartWithoutItsDisks() {
+    Runnable rollback = copyExtentHome(10_000);
+    Map<Integer, InMemoryDisk> disksByNodeId = Maps.toMap(HOME_NODE_IDS, cluster::getDisk);
+    disksByNodeId.forEach(
+        (nodeId, disk) ->
+            cluster.restartWithDiskFault(nodeId, disk, InMemoryDisk::deleteDirectory));
+    rollback.run();
+    cluster.runForSeconds(10);
+
+    disksByNodeId.forEach(
+        (nodeId, disk) -> cluster.start(nodeId, disk, SimulatedCluster.CAPACITY_BYTES));
+
+    cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void keepsReplicasWithoutARecordUntilTheOnlyRecordIsOffered() {
+    Runnable rollback = copyExtentHome(1_000_000);
+    List<Integer> holderNodeIds =
+        HOME_NODE_IDS.stream()
+            .filter(nodeId -> !cluster.getPlacementStore(nodeId).listNextKeys(1).join().isEmpty())
+            .toList();
+    holderNodeIds.stream()
+        .skip(1)
+        .map(cluster::getPlacementStore)
+        .forEach(store -> store.deleteRecords(store.listNextKeys(10).join()).join());
+    int nodeId = holderNodeIds.getFirst();
+    cluster.kill(nodeId);
+    rollback.run();
+    cluster.runForSeconds(30);
+
+    cluster.start(nodeId, cluster.getDisk(nodeId), SimulatedCluster.CAPACITY_BYTES);
+
+    cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void deletesReplicasWithoutARecordOnceTheirExtentIsReleased() {
+    Runnable rollback = copyExtentHome(10_000);
+    long extentId = 0;
+    for (int nodeId : HOME_NODE_IDS) {
+      PlacementStore store = cluster.getPlacementStore(nodeId);
+      for (ReplicaKey key : store.listNextKeys(10).join()) {
+        extentId = key.getExtentId();
+        store.deleteRecords(List.of(key)).join();
+      }
+    }
+    rollback.run();
+
+    writer.release(extentId, 0, 10_000);
+
+    cluster.assertHealthyAfter(40);
+    assertThat(cluster.getStoredBytes(SimulatedCluster.HOME)).isZero();
+  }
+
+  /** Writes an extent, and returns the rollback of its swap. */
+  private Runnable copyExtentHome(int length) {
+    long extentId = writer.writeOpenExtent(length, 11, 12, 13);
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    writer.sealExtent(extentId, length);
+    Runnable rollback = cluster.prepareRollback();
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, true);
+    cluster.assertHealthyAfter(10);
+    return rollback;
   }
 
   @Test

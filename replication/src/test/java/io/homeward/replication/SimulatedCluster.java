@@ -34,6 +34,8 @@ import io.homeward.rpc.auth.Callers;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
+import io.homeward.storage.disk.Disk;
+import io.homeward.storage.disk.DiskSet;
 import io.homeward.storage.node.StorageNode;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedNetwork;
@@ -48,6 +50,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -198,6 +202,24 @@ final class SimulatedCluster {
 
   /** Starts or restarts a node from a copy of {@code disk}. */
   void start(int nodeId, InMemoryDisk disk, long capacityBytes) {
+    startProcess(nodeId, disk, capacityBytes, process -> process.disk);
+  }
+
+  /** Restarts a node from a copy of {@code disk}, to which {@code fault} is applied first. */
+  void restartWithDiskFault(int nodeId, InMemoryDisk disk, Consumer<InMemoryDisk> fault) {
+    startProcess(
+        nodeId,
+        disk,
+        CAPACITY_BYTES,
+        process -> {
+          fault.accept(process.disk);
+          return new DiskSet(
+              List.of(new DiskSet.Member("disk", process.disk, true, true)), process.scheduler);
+        });
+  }
+
+  private void startProcess(
+      int nodeId, InMemoryDisk disk, long capacityBytes, Function<NodeProcess, Disk> openDisk) {
     kill(nodeId);
     var process = new NodeProcess();
     processes.put(nodeId, process);
@@ -211,7 +233,7 @@ final class SimulatedCluster {
     process.storage =
         scheduler.await(
             StorageNode.start(
-                process.disk,
+                openDisk.apply(process),
                 rpc,
                 rpc,
                 new ClusterStorageTopology(nodeId, view, health),

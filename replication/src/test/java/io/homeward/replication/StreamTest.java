@@ -3,9 +3,11 @@ package io.homeward.replication;
 import static io.homeward.replication.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.Layout;
@@ -78,6 +80,51 @@ class StreamTest {
 
     assertThat(getPrefixLength()).isGreaterThan(length / 2);
     writer.assertReadable(nodeIds.getLast(), extentId, 0, getPrefixLength());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefixIsRepairedWhileItsNearbyRegionIsDown(boolean restartsWithEmptyDisk) {
+    loseNearbyRegionBeforeTheSwap();
+
+    for (int nodeId : listPrefixNodeIds().subList(0, 3)) {
+      if (restartsWithEmptyDisk) {
+        cluster.startEmpty(nodeId, SimulatedCluster.CAPACITY_BYTES);
+      } else {
+        cluster.kill(nodeId);
+      }
+      cluster.runForSeconds(45);
+    }
+
+    writer.assertReadable(listPrefixNodeIds().getLast(), extentId, 0, getPrefixLength());
+    assertThat(cluster.isAtHome(extentId)).isFalse();
+    cluster.setDropFilter(_ -> false);
+    cluster.health.setRegionReachable(NEARBY, true);
+    cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+    assertThat(cluster.getRow(extentId).toString()).doesNotContain("prefix");
+  }
+
+  @Test
+  void repairsNoPrefixBeforeFeatureVersion3() {
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+    loseNearbyRegionBeforeTheSwap();
+    ExtentRow row = cluster.getRow(extentId);
+
+    cluster.kill(listPrefixNodeIds().getFirst());
+    cluster.startEmpty(listPrefixNodeIds().getLast(), SimulatedCluster.CAPACITY_BYTES);
+    cluster.runForSeconds(45);
+
+    assertThat(cluster.getRow(extentId)).isEqualTo(row);
+  }
+
+  private void loseNearbyRegionBeforeTheSwap() {
+    growFor(6);
+    cluster.setDropFilter(message -> message.body() instanceof ReadRequest);
+    writer.sealExtent(extentId, length);
+    cluster.setDropFilter(DrainTest::crossesLink);
+    cluster.health.setRegionReachable(NEARBY, false);
+    cluster.runUntil(() -> !cluster.getRow(extentId).hasLease(), 120);
   }
 
   @Test

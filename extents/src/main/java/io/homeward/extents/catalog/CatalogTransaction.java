@@ -107,6 +107,9 @@ final class CatalogTransaction {
     }
     ExtentRow.Builder builder = previous.toBuilder();
     change.accept(builder);
+    if (builder.getDamagedPrefixReplicaIdsCount() > 0) {
+      HomePrefixes.pruneDamagedIds(builder);
+    }
     if (builder.getLostOffset() > 0) {
       HomePrefixes.countLostBytes(reader, builder);
     }

@@ -6,6 +6,7 @@ import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Packing;
+import io.homeward.protocol.storage.Placement;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.Placements;
 import java.util.List;
@@ -30,6 +31,31 @@ final class HomePrefixes {
     row.getLocationBuilder().setHomePrefix(prefix);
   }
 
+  /** Swaps in the repaired {@code placement} of the prefix. */
+  static void replacePlacement(ExtentRow.Builder row, Placement placement) {
+    long epoch = row.getLocation().getEpoch() + 1;
+    row.getLocationBuilder()
+        .setEpoch(epoch)
+        .getHomePrefixBuilder()
+        .setEpoch(epoch)
+        .setPlacement(placement);
+  }
+
+  /** Has no effect unless {@code replicaId} belongs to the prefix. */
+  static void markDamaged(ExtentRow.Builder row, long replicaId) {
+    if (ExtentRows.isInHomePrefix(row, replicaId)
+        && !row.getDamagedPrefixReplicaIdsList().contains(replicaId)) {
+      row.addDamagedPrefixReplicaIds(replicaId);
+    }
+  }
+
+  /** Removes the damaged ids of replicas that have left the prefix. */
+  static void pruneDamagedIds(ExtentRow.Builder row) {
+    List<Long> damagedIds = List.copyOf(row.getDamagedPrefixReplicaIdsList());
+    row.clearDamagedPrefixReplicaIds();
+    damagedIds.forEach(replicaId -> markDamaged(row, replicaId));
+  }
+
   /** Makes the prefix the placement of a sealed extent, which retires the nearby replicas. */
   static void promotePrefix(CatalogTransaction transaction, ExtentRow.Builder row) {
     ExtentLocation location = row.getLocation();
@@ -39,6 +65,7 @@ final class HomePrefixes {
         .clearUnreadable()
         .clearAdoptedReplicaIds()
         .clearDamagedReplicaIds()
+        .addAllDamagedReplicaIds(row.getDamagedPrefixReplicaIdsList())
         .clearEvictedReplicaIds();
     row.setNeedsCoding(transaction.needsCoding(row));
     long prefixLength = Placements.getHomePrefixLength(location);

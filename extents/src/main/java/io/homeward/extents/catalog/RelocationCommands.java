@@ -44,6 +44,7 @@ final class RelocationCommands {
                 && !row.hasLease()
                 && (!row.hasDisplacedLease()
                     || grant.getLease().getKind() == TaskKind.TASK_KIND_REBUILD)
+                && !(grant.getLease().getRepairsHomePrefix() && row.hasDisplacedLease())
                 && !(isStream && row.getLocation().hasHomePrefix())
                 && (needsOpenExtent ? !row.getSealed() : ExtentRows.hasLiveBytes(row)),
         row -> {
@@ -123,6 +124,11 @@ final class RelocationCommands {
     if (lease.getKind() == TaskKind.TASK_KIND_STREAM) {
       HomePrefixes.extendPrefix(row, lease, row.getLength());
       HomePrefixes.promotePrefix(transaction, row);
+      return;
+    }
+    if (lease.getRepairsHomePrefix()) {
+      Placement previous = row.getLocation().getHomePrefix().getPlacement();
+      HomePrefixes.replacePlacement(row.clearLease(), addTargets(previous, lease, complete));
       return;
     }
     ExtentLocation.Builder location = row.clearLease().clearUnreadable().getLocationBuilder();
@@ -207,6 +213,9 @@ final class RelocationCommands {
             if (isPlaced(row, key.getReplicaId())
                 && !row.getDamagedReplicaIdsList().contains(key.getReplicaId())) {
               row.addDamagedReplicaIds(key.getReplicaId());
+            }
+            if (transaction.hasFeatureVersion3()) {
+              HomePrefixes.markDamaged(row, key.getReplicaId());
             }
           });
     }

@@ -290,6 +290,7 @@ public final class CatalogLeader implements AutoCloseable {
             .findExtent(abandon.getLease().getExtentId())
             // A displaced copy has not tried the replicas that repairs have added.
             .filter(row -> row.getLease().getLeaseId() == abandon.getLease().getLeaseId())
+            .filter(row -> !row.getLease().getRepairsHomePrefix())
             .filter(row -> ExtentRows.hasReadableBytes(row) && nodes.lacksUndamagedReplicas(row))
             .isPresent();
   }

@@ -89,6 +89,14 @@ final class CatalogQueries {
               .setKey(key)
               .setRequiredLength(isRequired ? ExtentRows.getReplicaLength(row) : 0)
               .setIsDamaged(row.getDamagedReplicaIdsList().contains(key.getReplicaId()));
+      if (environment.hasFeatureVersion(FeatureVersion.V3)
+          && ExtentRows.hasLiveBytes(row)
+          && ExtentRows.isInHomePrefix(row, key.getReplicaId())) {
+        reference
+            .setIsInHomePrefix(true)
+            .setRequiredLength(ExtentRows.getReplicaLength(ExtentRows.createHomePrefixRow(row)))
+            .setIsDamaged(row.getDamagedPrefixReplicaIdsList().contains(key.getReplicaId()));
+      }
       if (isPlaced && allowsInterimReplicas(ExtentRows.getRegion(row))) {
         reference
             .getPendingPlacementBuilder()

@@ -184,6 +184,7 @@ final class LeasePlanner {
     return Optional.of(
         lease
             .setKind(isPrefixCopy ? TaskKind.TASK_KIND_COPY_PREFIX : TaskKind.TASK_KIND_REBUILD)
+            .setRepairsHomePrefix(task.action() == Action.REPAIR_HOME_PREFIX)
             .build());
   }
 

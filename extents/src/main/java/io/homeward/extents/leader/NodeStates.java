@@ -43,6 +43,13 @@ record NodeStates(ClusterView view, ClusterHealth health) {
         ExtentRows.getPlacement(row), replica -> isIntact(row, replica));
   }
 
+  /** Returns whether the nodes that are not gone have enough replicas, damaged or not. */
+  boolean isReadable(ExtentRow row) {
+    return ExtentRows.countSpareReplicas(
+            ExtentRows.getPlacement(row), replica -> !isGone(replica.getNodeId()))
+        >= 0;
+  }
+
   /** Returns whether the undamaged replicas do not cover the extent, even if all nodes return. */
   boolean lacksUndamagedReplicas(ExtentRow row) {
     return ExtentRows.countSpareReplicas(

@@ -1,5 +1,7 @@
 package io.homeward.extents.leader;
 
+import io.homeward.extents.ExtentRows;
+import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.storage.Replica;
 import java.util.List;
 
@@ -35,6 +37,8 @@ record Task(
     COMPACT,
     /** Replaces failed replicas. It may use the disks' headroom. */
     REPAIR,
+    /** Replaces failed replicas of the home prefix. */
+    REPAIR_HOME_PREFIX,
     /** Replaces intact replicas. */
     MOVE,
     COPY_PREFIX
@@ -45,6 +49,11 @@ record Task(
     boolean isLocal() {
       return sourceRegion.equals(workerRegion);
     }
+  }
+
+  /** Returns the row whose placement this task reads. */
+  ExtentRow getSourceRow(ExtentRow row) {
+    return action == Action.REPAIR_HOME_PREFIX ? ExtentRows.createHomePrefixRow(row) : row;
   }
 
   boolean needsWorker() {

@@ -80,6 +80,10 @@ final class TaskPlanner {
         isHome && !isLastCopy ? environment.settings().repairDelay() : getShortRepairDelay();
     List<Replica> failed =
         listFailedReplicas(row, isAwaited ? Duration.ZERO : delay, silentReplicaIds);
+    Optional<Task> prefixRepair = planHomePrefixRepair(row, !failed.isEmpty());
+    if (prefixRepair.isPresent()) {
+      return prefixRepair;
+    }
     if (!failed.isEmpty()) {
       TaskPriority priority = isAwaited ? TaskPriority.AWAITED : TaskPriority.REPAIR;
       return planRepair(row, failed, isLastCopy ? TaskPriority.LAST_COPY : priority);
@@ -88,6 +92,34 @@ final class TaskPlanner {
       return createTask(row, Action.RELOCATE, TaskPriority.NORMAL, List.of());
     }
     return planMaintenance(row);
+  }
+
+  /**
+   * While the nearby replicas can be read, their own repair goes first, and the prefix takes no
+   * headroom.
+   */
+  private Optional<Task> planHomePrefixRepair(ExtentRow row, boolean needsNearbyRepair) {
+    if (!row.getLocation().hasHomePrefix()
+        || row.hasDisplacedLease()
+        || !environment.hasFeatureVersion(FeatureVersion.V3)) {
+      return Optional.empty();
+    }
+    boolean isOnlyCopy =
+        row.getUnreadable()
+            || !nodes.isReadable(row)
+            || !environment.health().isRegionReachable(ExtentRows.getRegion(row));
+    ExtentRow prefix = ExtentRows.createHomePrefixRow(row);
+    boolean isLastCopy = nodes.countSpareReplicas(prefix) == 0;
+    Duration delay = isLastCopy ? getShortRepairDelay() : environment.settings().repairDelay();
+    List<Replica> failed = listFailedReplicas(prefix, delay, Set.of());
+    if (failed.isEmpty()
+        || nodes.countSpareReplicas(prefix) < 0
+        || (needsNearbyRepair && !isOnlyCopy)
+        || !leasePlanner.canReplace(prefix, failed, /* mayUseHeadroom= */ isOnlyCopy)) {
+      return Optional.empty();
+    }
+    TaskPriority priority = isLastCopy ? TaskPriority.LAST_COPY : TaskPriority.REPAIR;
+    return createTask(prefix, Action.REPAIR_HOME_PREFIX, priority, failed);
   }
 
   /** A copy home may take minutes on a slow link, which is too long to wait with fewer replicas. */

@@ -129,11 +129,11 @@ final class TaskScheduler {
         schedule(row);
         continue;
       }
-      Optional<TaskLease> lease = planLease(row, task, workerNodeId);
+      Optional<TaskLease> lease = planLease(task.getSourceRow(row), task, workerNodeId);
       if (lease.isPresent()) {
         return grant(row, task, lease.get());
       }
-      if (++unleasedCount == MAX_ENTRIES_PER_STEP && !route.isLocal() && isReadable(row)) {
+      if (++unleasedCount == MAX_ENTRIES_PER_STEP && !route.isLocal() && nodes.isReadable(row)) {
         blockRoute(route);
       }
     }
@@ -143,7 +143,7 @@ final class TaskScheduler {
   /** Returns no lease, and puts the task back, if its sources or its targets are unavailable. */
   private Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
     long retryNanos = environment.getNanoTime() + RETRY_DELAY.toNanos();
-    boolean isReadable = isReadable(row);
+    boolean isReadable = nodes.isReadable(row);
     Optional<TaskLease> lease =
         isReadable ? leasePlanner.planLease(row, task, workerNodeId) : Optional.empty();
     if (lease.isEmpty()) {
@@ -157,12 +157,6 @@ final class TaskScheduler {
       }
     }
     return lease;
-  }
-
-  private boolean isReadable(ExtentRow row) {
-    return ExtentRows.countSpareReplicas(
-            ExtentRows.getPlacement(row), replica -> !nodes.isGone(replica.getNodeId()))
-        >= 0;
   }
 
   private void blockRoute(Route route) {
@@ -191,7 +185,7 @@ final class TaskScheduler {
         task.action() == Action.COPY_PREFIX ? getSilentReplicaIds(task.extentId()) : Set.of();
     RelocationTask.Builder description =
         RelocationTask.newBuilder()
-            .setSource(omitRemovedNodes(row.getLocation(), omittedReplicaIds))
+            .setSource(omitRemovedNodes(task.getSourceRow(row).getLocation(), omittedReplicaIds))
             .setLease(lease)
             .setSealedLength(row.getLength())
             .setRank(task.rank());

@@ -149,10 +149,8 @@ public final class ReplicaComparison {
             .filter(key -> ExtentIds.predatesResume(key.getReplicaId(), index.getNextNumber()))
             .filter(
                 key ->
-                    referencesByKey
-                            .getOrDefault(key, ReplicaReference.getDefaultInstance())
-                            .getRequiredLength()
-                        == 0)
+                    !isRequiredByPlacement(
+                        referencesByKey.getOrDefault(key, ReplicaReference.getDefaultInstance())))
             .toList();
     List<ReplicaReference> suspects =
         listDefective(references, verifiesBlocks ? List.of() : disk.getReplicasList());
@@ -181,6 +179,10 @@ public final class ReplicaComparison {
                 unresolvedKeys,
                 interimKeys,
                 pendingPlacements));
+  }
+
+  private static boolean isRequiredByPlacement(ReplicaReference reference) {
+    return reference.getRequiredLength() > 0 && !reference.getIsInHomePrefix();
   }
 
   private static List<ReplicaReference> listDefective(

@@ -10,8 +10,10 @@ import io.homeward.extents.ExtentMethods;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ShardRouter;
 import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
 import io.homeward.protocol.extents.CompleteTask;
+import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.extents.PlacementRecord;
 import io.homeward.protocol.extents.RecordPlacementResponse;
 import io.homeward.protocol.extents.RelocationTask;
@@ -28,10 +30,13 @@ import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,15 +56,28 @@ public final class PlacementRecords {
   private final RpcClient rpc;
   private final ShardRouter router;
   private final ClusterView view;
+  private final BooleanSupplier hasDiskFault;
+
+  /**
+   * This process wrote their replicas, so none is on a disk that has been absent since its start.
+   */
+  private final Set<ReplicaKey> keysSavedDuringFault = new HashSet<>();
+
   private CompletableFuture<Void> cleanup = completedFuture(null);
 
   public PlacementRecords(
-      int nodeId, PlacementStore store, RpcClient rpc, ShardRouter router, ClusterView view) {
+      int nodeId,
+      PlacementStore store,
+      RpcClient rpc,
+      ShardRouter router,
+      ClusterView view,
+      BooleanSupplier hasDiskFault) {
     this.nodeId = nodeId;
     this.store = store;
     this.rpc = rpc;
     this.router = router;
     this.view = view;
+    this.hasDiskFault = hasDiskFault;
   }
 
   public void registerHandler(RpcServer server) {
@@ -73,6 +91,7 @@ public final class PlacementRecords {
    */
   public CompletableFuture<?> recordOnTargets(RelocationTask task, CompleteTask completion) {
     if (view.getSnapshot().featureVersion() < FeatureVersion.V3
+        || task.getLease().getRepairsHomePrefix()
         || task.getLease().getKind() == TaskKind.TASK_KIND_COPY_PREFIX) {
       return completedFuture(null);
     }
@@ -101,14 +120,36 @@ public final class PlacementRecords {
   public CompletableFuture<Boolean> offerReplica(ReplicaKey key) {
     return Futures.completeOn(rpc.getScheduler(), store.findRecord(key))
         .thenCompose(
+            record -> record.isPresent() ? completedFuture(record) : createEmptyRecord(key))
+        .thenCompose(
             record ->
                 record.isEmpty()
                     ? completedFuture(false)
-                    : router
-                        .callCatalog(
-                            ExtentIds.getShardId(key.getExtentId()),
-                            CatalogRequest.newBuilder().setOfferPlacement(record.get()).build())
+                    : callShard(key, CatalogRequest.newBuilder().setOfferPlacement(record.get()))
                         .thenApply(response -> response.getStatus() == Status.STATUS_OK));
+  }
+
+  /**
+   * Returns a record without replicas, if the extent exists. Its offer restores nothing, but keeps
+   * the replica while the record of another node may need it.
+   */
+  private CompletableFuture<Optional<PlacementRecord>> createEmptyRecord(ReplicaKey key) {
+    if (view.getSnapshot().featureVersion() < FeatureVersion.V3) {
+      return completedFuture(Optional.empty());
+    }
+    var extentIds = ExtentIdList.newBuilder().addExtentIds(key.getExtentId());
+    return callShard(key, CatalogRequest.newBuilder().setLocateExtents(extentIds))
+        .thenApply(
+            response ->
+                response.getLocationsList().stream()
+                    .map(location -> location.toBuilder().clearPlacement().clearHomePrefix())
+                    .map(location -> PlacementRecord.newBuilder().setLocation(location).build())
+                    .findAny());
+  }
+
+  private CompletableFuture<CatalogResponse> callShard(
+      ReplicaKey key, CatalogRequest.Builder request) {
+    return router.callCatalog(ExtentIds.getShardId(key.getExtentId()), request.build());
   }
 
   /** Examines the next records, and deletes those whose replica no longer exists. */
@@ -127,6 +168,11 @@ public final class PlacementRecords {
             replicas -> {
               Set<ReplicaKey> absentKeys = new LinkedHashSet<>(keys);
               replicas.forEach(replica -> absentKeys.remove(replica.getKey()));
+              if (hasDiskFault.getAsBoolean()) {
+                // Any other replica may be on an absent disk.
+                absentKeys.retainAll(keysSavedDuringFault);
+              }
+              keysSavedDuringFault.removeAll(absentKeys);
               return store.deleteRecords(List.copyOf(absentKeys));
             });
   }
@@ -140,8 +186,12 @@ public final class PlacementRecords {
             .findFirst()
             .orElseThrow(
                 () -> new IllegalArgumentException("The placement lacks nodeId=" + nodeId));
+    ReplicaKey key = Placements.createKey(location.getExtentId(), own.getReplicaId());
+    if (hasDiskFault.getAsBoolean()) {
+      keysSavedDuringFault.add(key);
+    }
     return store
-        .saveRecord(Placements.createKey(location.getExtentId(), own.getReplicaId()), record)
+        .saveRecord(key, record)
         .thenApply(_ -> RecordPlacementResponse.getDefaultInstance());
   }
 

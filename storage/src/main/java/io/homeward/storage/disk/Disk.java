@@ -66,7 +66,7 @@ public interface Disk {
     return List.of();
   }
 
-  /** Has {@link #listFaults} report {@code fault} for the device of the file {@code name}. */
+  /** Has {@link #listFaults} report {@code fault} until the file {@code name} is deleted. */
   default void recordFileFault(String name, String fault) {}
 
   /** Returns whether a device without a fault takes new replicas. */

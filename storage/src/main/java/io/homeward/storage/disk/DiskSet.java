@@ -59,7 +59,7 @@ public final class DiskSet implements Disk {
     final DiskHealth health;
     final Disk disk;
     final PendingDeletions deletions = new PendingDeletions();
-    final List<String> fileFaults = new ArrayList<>();
+    final Map<String, String> fileFaults = new LinkedHashMap<>();
     long usableBytes;
     long penaltyEndNanos = scheduler.getNanoTime();
 
@@ -83,7 +83,7 @@ public final class DiskSet implements Disk {
       return health
           .findFault()
           .or(deletions::findFault)
-          .or(() -> fileFaults.stream().reduce((first, second) -> first + " " + second));
+          .or(() -> fileFaults.values().stream().reduce((first, second) -> first + " " + second));
     }
   }
 
@@ -151,7 +151,7 @@ public final class DiskSet implements Disk {
 
   @Override
   public void recordFileFault(String name, String fault) {
-    findDevice(name).fileFaults.add(fault);
+    findDevice(name).fileFaults.put(name, fault);
   }
 
   @Override
@@ -275,6 +275,7 @@ public final class DiskSet implements Disk {
   }
 
   private CompletableFuture<Void> deleteFile(Device device, String name) {
+    device.fileFaults.remove(name);
     return device.deletions.runDeletion(
         name, () -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
   }

@@ -44,16 +44,16 @@ final class DirectoryLoader {
   private final List<FileName.Duplicate> duplicates = new ArrayList<>();
   private boolean hasFormatFile;
 
-  private DirectoryLoader(Disk disk, Scheduler scheduler) {
+  private DirectoryLoader(Disk disk, Scheduler scheduler, UnreadableJournalFiles unreadableFiles) {
     this.disk = disk;
     this.scheduler = scheduler;
-    journal = new RecoveredJournal(disk);
+    journal = new RecoveredJournal(disk, unreadableFiles);
   }
 
   /** Returns all replicas. Those that still have a writer are readable, and being sealed. */
   static CompletableFuture<NavigableMap<ReplicaId, StoredReplica>> loadReplicas(
-      Disk disk, Scheduler scheduler) {
-    var loader = new DirectoryLoader(disk, scheduler);
+      Disk disk, Scheduler scheduler, UnreadableJournalFiles unreadableFiles) {
+    var loader = new DirectoryLoader(disk, scheduler, unreadableFiles);
     return disk.listFiles()
         .thenCompose(loader::classifyFiles)
         .thenCompose(_ -> loader.recoverReplicas())

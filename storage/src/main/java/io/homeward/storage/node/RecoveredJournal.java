@@ -28,14 +28,16 @@ final class RecoveredJournal {
   private static final int MAX_FILE_BYTES = 64 << 20;
 
   private final Disk disk;
+  private final UnreadableJournalFiles unreadableFiles;
   private final List<String> loadedFileNames = new ArrayList<>();
   private final Map<ReplicaId, NavigableMap<Long, Entry>> entriesByReplica = new TreeMap<>();
 
-  RecoveredJournal(Disk disk) {
+  RecoveredJournal(Disk disk, UnreadableJournalFiles unreadableFiles) {
+    this.unreadableFiles = unreadableFiles;
     this.disk = disk;
   }
 
-  /** Never fails: a file that cannot be read in full is reported, and left for the next start. */
+  /** Never fails: a file that cannot be read in full is reported and kept. */
   CompletableFuture<Void> loadFile(String name, long nonce) {
     return disk.getFileSize(name)
         .thenApply(size -> Math.ceilDiv((int) Math.min(size, MAX_FILE_BYTES), BLOCK_SIZE))
@@ -51,25 +53,15 @@ final class RecoveredJournal {
               if (result.unreadableIndexes().isEmpty()) {
                 loadedFileNames.add(name);
               } else {
-                reportKeptFile(name);
+                unreadableFiles.addFile(name);
               }
             })
         .exceptionally(
             failure -> {
               LOG.error("Starting without file={}: {}", name, Futures.unwrap(failure).toString());
-              reportKeptFile(name);
+              unreadableFiles.addFile(name);
               return null;
             });
-  }
-
-  private void reportKeptFile(String name) {
-    disk.recordFileFault(
-        name,
-        """
-        Cannot read all of file=%s, which may hold bytes of deleted objects. Restart the node to \
-        read it again. If that fails and no object is lost, delete it and restart the node.\
-        """
-            .formatted(name));
   }
 
   Set<ReplicaId> getReplicaIds() {
@@ -116,5 +108,6 @@ final class RecoveredJournal {
 
   void deleteLoadedFiles() {
     loadedFileNames.forEach(disk::delete);
+    unreadableFiles.markReplayed();
   }
 }

@@ -48,6 +48,7 @@ public final class StorageNode implements AutoCloseable {
   private final Scheduler replicaScheduler;
   private final Scheduler copyScheduler;
   private final ReplicaStore store;
+  private final UnreadableJournalFiles unreadableFiles;
   private final ReplicaReadService reads;
   private final Scrubber scrubber;
   private final RegionalCache cache;
@@ -63,6 +64,7 @@ public final class StorageNode implements AutoCloseable {
 
   private StorageNode(
       ReplicaStore store,
+      UnreadableJournalFiles unreadableFiles,
       Disk disk,
       Scheduler replicaScheduler,
       RpcClient rpc,
@@ -70,6 +72,7 @@ public final class StorageNode implements AutoCloseable {
       StorageSettings settings,
       MeterRegistry meters) {
     this.store = store;
+    this.unreadableFiles = unreadableFiles;
     this.replicaScheduler = replicaScheduler;
     copyScheduler = rpc.getScheduler();
     reads = new ReplicaReadService(store, disk, replicaScheduler, meters);
@@ -116,10 +119,11 @@ public final class StorageNode implements AutoCloseable {
       StorageTopology topology,
       StorageSettings settings,
       MeterRegistry meters) {
+    var unreadableFiles = new UnreadableJournalFiles(disk);
     return Futures.startOn(
             replicaScheduler,
             () ->
-                DirectoryLoader.loadReplicas(disk, replicaScheduler)
+                DirectoryLoader.loadReplicas(disk, replicaScheduler, unreadableFiles)
                     .thenCombine(
                         disk.getUsableBytes(),
                         (replicas, freeBytes) ->
@@ -128,7 +132,15 @@ public final class StorageNode implements AutoCloseable {
         .thenApplyAsync(
             store -> {
               var node =
-                  new StorageNode(store, disk, replicaScheduler, rpc, topology, settings, meters);
+                  new StorageNode(
+                      store,
+                      unreadableFiles,
+                      disk,
+                      replicaScheduler,
+                      rpc,
+                      topology,
+                      settings,
+                      meters);
               node.registerHandlers(server);
               node.registerGauges(meters);
               node.scrubber.start();
@@ -148,6 +160,16 @@ public final class StorageNode implements AutoCloseable {
   /** Any thread may call it. */
   public DiskUsage getDiskUsage() {
     return diskUsage;
+  }
+
+  /** Returns whether journal files are kept that the start could not read. Any thread may call. */
+  public boolean hasUnreadableJournalFiles() {
+    return !unreadableFiles.isEmpty();
+  }
+
+  /** Call it, on any thread, only once no extent can need the bytes of those files. */
+  public void deleteUnreadableJournalFiles() {
+    replicaScheduler.dispatch(unreadableFiles::deleteFiles);
   }
 
   public ExtentReader getReader() {

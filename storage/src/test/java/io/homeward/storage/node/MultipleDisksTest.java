@@ -69,7 +69,8 @@ class MultipleDisksTest {
         new ReplicaStore(
             disk,
             scheduler,
-            scheduler.await(DirectoryLoader.loadReplicas(disk, scheduler)),
+            scheduler.await(
+                DirectoryLoader.loadReplicas(disk, scheduler, new UnreadableJournalFiles(disk))),
             scheduler.await(disk.getUsableBytes()),
             StorageSettings.DEFAULTS,
             meters);

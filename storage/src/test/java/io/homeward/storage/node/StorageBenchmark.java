@@ -66,7 +66,9 @@ public final class StorageBenchmark {
     StorageSettings settings =
         StorageSettings.DEFAULTS.withSyncInterval(
             Duration.ofNanos(1000L * Integer.getInteger("syncMicros", 2000)));
-    return Futures.startOn(scheduler, () -> DirectoryLoader.loadReplicas(disk, scheduler))
+    return Futures.startOn(
+            scheduler,
+            () -> DirectoryLoader.loadReplicas(disk, scheduler, new UnreadableJournalFiles(disk)))
         .thenApply(
             replicas ->
                 new ReplicaStore(
