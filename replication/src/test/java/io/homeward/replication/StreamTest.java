@@ -106,6 +106,21 @@ class StreamTest {
   }
 
   @Test
+  void repairedPrefixBecomesThePlacementOfALostRegion() {
+    loseNearbyRegionBeforeTheSwap();
+    List<Integer> nodeIds = listPrefixNodeIds();
+    nodeIds.subList(0, 2).forEach(cluster::kill);
+    cluster.runForSeconds(45);
+    int prefixLength = getPrefixLength();
+    nodeIds.subList(2, 4).forEach(cluster::kill);
+
+    cluster.setState(node -> node.getRegion().equals(NEARBY), NodeState.NODE_STATE_REMOVED);
+
+    cluster.runUntil(() -> cluster.isAtHome(extentId), 30);
+    writer.assertReadable(nodeIds.getLast(), extentId, 0, prefixLength);
+  }
+
+  @Test
   void repairsNoPrefixBeforeFeatureVersion3() {
     cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
     loseNearbyRegionBeforeTheSwap();
