@@ -20,7 +20,7 @@ shard adopts or rejects each one through its log.
 | The row lists the ids that it has adopted. | Otherwise a retired replica could be adopted again while its deletion is under way. |
 | A home prefix is promoted only after a search of the region. | The promotion retires the nearby replicas, which interim replicas under a code need. |
 
-The home prefix itself is still not repaired: the nearby replicas hold its bytes, and are repaired.
+The repair of the home prefix is [a separate fix](bug-home-prefix-never-repaired.md).
 
 **Tests.** `RepairInPartitionTest` failed without the fix. `InterimReplicaTest` covers coded and open
 extents, removed nodes, home prefixes, restarts, late offers and isolated nodes.

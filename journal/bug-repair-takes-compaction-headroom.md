@@ -20,5 +20,4 @@ space in three copies as the whole did.
 **Test.** `FullHomeRepairTest`.
 
 **Cost.** A full home repairs half as many bytes before it needs deletes or another node. The shares need
-feature version 3. Headroom that an older release has filled is freed only by deleting whole extents or
-adding nodes.
+feature version 3. Headroom that an older release has filled has [its own fix](bug-filled-headroom-blocked-compaction.md).

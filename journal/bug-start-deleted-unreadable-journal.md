@@ -16,6 +16,5 @@ beyond the replica's length stay too.
 **Tests.** `MultipleDisksTest.keepsAJournalWithAnUnreadableBlockForTheNextStart` and
 `keepsAnUnreadableLastBlockForTheNextStart`.
 
-**Cost.** A journal file with a permanently bad block, and any deleted bytes in it, stay until an operator
-deletes it or replaces the disk. Nothing tells whose entries the block holds, so no node can prove that erasing
-it is safe. `status` and `fsck` name the file as a disk fault (`MultipleDisksTest.reportsAKeptJournalFileAsADiskFault`).
+**Cost.** Such a journal file, and any deleted bytes in it, stay [until no extent can need it](bug-unreadable-journal-kept-deleted-bytes.md).
+`status` and `fsck` name the file as a disk fault (`MultipleDisksTest.reportsAKeptJournalFileAsADiskFault`).
