@@ -3,6 +3,7 @@ package io.homeward.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.common.PayloadAllocator;
@@ -29,7 +30,6 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -100,7 +100,7 @@ public final class S3Server implements AutoCloseable {
     long maxBufferedBytes =
         settings.maxBufferedBytes() > 0
             ? settings.maxBufferedBytes()
-            : PlatformDependent.maxDirectMemory() / 4;
+            : DirectMemoryLimit.CLIENT_BUFFERS.getBytes() / 2;
     for (int index = 0; index < loopCount; index++) {
       EventLoopScheduler scheduler = eventLoops.getScheduler(index);
       var uploadTracker = new UploadTracker(scheduler, meters);

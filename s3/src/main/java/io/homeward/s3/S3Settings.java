@@ -13,7 +13,7 @@ import java.util.Locale;
  * @param maxConnectionCount open connections above which new ones are answered with SlowDown; at
  *     most three quarters of the limit on open files, and one per 20 KiB of heap
  * @param maxBufferedBytes memory for request bytes that wait for the store, and as much again for
- *     response bytes that wait for a client; 0 selects a quarter of the JVM's direct memory limit
+ *     response bytes that wait for a client; 0 selects a share of the JVM's direct memory limit
  * @param idleTimeout time in which a connection must deliver the headers of its next request
  * @param stallTimeout time for which a request or response body may make no progress
  */

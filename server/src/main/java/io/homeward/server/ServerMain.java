@@ -1,8 +1,10 @@
 package io.homeward.server;
 
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Futures;
 import io.homeward.common.MemoryExhaustion;
 import io.homeward.server.config.NodeConfig;
+import io.homeward.server.config.NodeRole;
 import io.homeward.server.log.Logging;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ public final class ServerMain {
     NodeConfig config = NodeConfig.read(configFile);
     Logging.configureNode(config.log(), config.node().name());
     MemoryExhaustion.setHandler(failure -> halt("The node is out of memory or threads", failure));
+    DirectMemoryLimit.setRoles(config.hasRole(NodeRole.GATEWAY), config.hasRole(NodeRole.STORAGE));
     var node = new NodeRuntime(config, failure -> halt("The node cannot continue", failure));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     try {

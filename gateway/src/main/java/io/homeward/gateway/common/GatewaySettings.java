@@ -14,7 +14,7 @@ import java.time.Duration;
  *     with the chunk, to twice as long at 1 MiB
  * @param appendInterval the least time between two batches of small appends from one event loop.
  *     See journal/nearby-latency.md.
- * @param maxBufferedBytes the memory for upload bodies, per node; at most a quarter of the JVM's
+ * @param maxBufferedBytes the memory for upload bodies, per node; at most a share of the JVM's
  *     direct memory limit
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown

@@ -1,6 +1,6 @@
 package io.homeward.gateway.common;
 
-import io.homeward.storage.MemoryLimits;
+import io.homeward.common.DirectMemoryLimit;
 
 /** The memory limits that all event loops of one gateway node share. Thread-safe. */
 public record MemoryBudgets(BufferBudget uploadBuffers, FragmentListBudget fragmentLists) {
@@ -8,7 +8,8 @@ public record MemoryBudgets(BufferBudget uploadBuffers, FragmentListBudget fragm
   public static MemoryBudgets create(GatewaySettings settings) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new MemoryBudgets(
-        new BufferBudget(MemoryLimits.getDirectMemoryShare(4, settings.maxBufferedBytes())),
+        new BufferBudget(
+            Math.min(DirectMemoryLimit.UPLOAD_BODIES.getBytes(), settings.maxBufferedBytes())),
         new FragmentListBudget(heapBytes / 8));
   }
 }

@@ -1,8 +1,8 @@
 package io.homeward.storage.cache;
 
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
-import io.homeward.storage.MemoryLimits;
 import io.homeward.storage.Placements;
 import io.homeward.storage.disk.BlockFile;
 import io.homeward.storage.disk.BlockFormat;
@@ -61,7 +61,7 @@ public final class CacheFiles {
   private final Duration retention;
   private final BooleanSupplier hasDeviceSpace;
   private final Deque<CacheFile> files = new ArrayDeque<>();
-  private final long maxUnwrittenBytes = MemoryLimits.getDirectMemoryShare(16, 128 << 20);
+  private final long maxUnwrittenBytes = DirectMemoryLimit.CACHE_WRITES.getBytes();
   private long unwrittenBytes;
   private long usedBytes;
   private int entryCount;

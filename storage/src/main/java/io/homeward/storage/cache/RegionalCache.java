@@ -4,6 +4,7 @@ import static io.homeward.storage.Placements.getEndOffset;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Futures;
 import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ByteRange;
@@ -19,7 +20,6 @@ import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.rpc.Envelope;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.LinkOverloadException;
-import io.homeward.storage.MemoryLimits;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
 import io.homeward.storage.cache.ReadWaiters.StreamKey;
@@ -87,7 +87,7 @@ public final class RegionalCache {
   private final Counter hitBytesCounter;
   private final Counter missBytesCounter;
   private final Map<ExtentKey, NavigableMap<Long, Entry>> entriesByExtent = new HashMap<>();
-  private final long maxPendingBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
+  private final long maxPendingBytes = DirectMemoryLimit.CACHE_READS.getBytes();
   private long pendingBytes;
 
   // Requested bytes of extents that have not been relocated. Both halve periodically.

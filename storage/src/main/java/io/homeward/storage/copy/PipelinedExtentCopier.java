@@ -3,6 +3,7 @@ package io.homeward.storage.copy;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -145,7 +146,15 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   }
 
   private TransferQueue getTransferQueue(String sourceRegion) {
-    return queuesByRegion.computeIfAbsent(sourceRegion, _ -> new TransferQueue(scheduler));
+    return queuesByRegion.computeIfAbsent(
+        sourceRegion, _ -> new TransferQueue(scheduler, this::getMaxWindowBytes));
+  }
+
+  /** The regions with running transfers share one limit. */
+  private long getMaxWindowBytes() {
+    long activeQueueCount =
+        queuesByRegion.values().stream().filter(TransferQueue::hasTransfers).count();
+    return DirectMemoryLimit.COPY_WINDOW.getBytes() / Math.max(1, activeQueueCount);
   }
 
   private List<Unit> createRewriteUnits(

@@ -3,12 +3,12 @@ package io.homeward.storage.copy;
 import io.homeward.common.Scheduler;
 import io.homeward.storage.CopyQueue;
 import io.homeward.storage.HeadroomShare;
-import io.homeward.storage.MemoryLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * The transfers from one region, which share one window: maintenance first, then oldest first.
@@ -36,19 +36,23 @@ final class TransferQueue implements CopyQueue {
   private static final int MAX_SHARE_COUNT = 5;
 
   private final Scheduler scheduler;
-  private final long maxWindowBytes =
-      Math.max(MIN_WINDOW_BYTES, MemoryLimits.getDirectMemoryShare(8, 256 << 20));
+  private final LongSupplier maxWindowBytes;
   private final List<Transfer> transfers = new ArrayList<>();
   private Runnable demandListener = () -> {};
   private long targetLatencyNanos;
-  private long windowBytes = Math.min(INITIAL_WINDOW_BYTES, maxWindowBytes);
+  private long windowBytes = INITIAL_WINDOW_BYTES;
   private long inFlightBytes;
   private long syncedBytes;
   private volatile long copiedBytes;
   private boolean isStarting = true;
 
-  TransferQueue(Scheduler scheduler) {
+  TransferQueue(Scheduler scheduler, LongSupplier maxWindowBytes) {
     this.scheduler = scheduler;
+    this.maxWindowBytes = maxWindowBytes;
+  }
+
+  boolean hasTransfers() {
+    return !transfers.isEmpty();
   }
 
   void addTransfer(Transfer transfer, boolean isLocal) {
@@ -116,6 +120,7 @@ final class TransferQueue implements CopyQueue {
   }
 
   private void startUnits() {
+    windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, maxWindowBytes.getAsLong()));
     while (inFlightBytes < windowBytes) {
       Transfer transfer = selectTransfer().orElse(null);
       if (transfer == null) {
@@ -169,7 +174,7 @@ final class TransferQueue implements CopyQueue {
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - surplusBytes);
     } else if ((isStarting || latencyNanos < targetLatencyNanos)
         && inFlightBytes >= windowBytes / 2) {
-      windowBytes = Math.min(maxWindowBytes, windowBytes + (isStarting ? 2 : 1) * unitBytes);
+      windowBytes += (isStarting ? 2 : 1) * unitBytes;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.homeward.storage.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.DiskUsage;
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.AppendResponse;
@@ -11,7 +12,6 @@ import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ListReplicasResponse;
 import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.storage.HeadroomShare;
-import io.homeward.storage.MemoryLimits;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.Disk;
@@ -47,7 +47,7 @@ final class ReplicaStore {
   private final FilePool filePool;
   private final MeterRegistry meters;
   private final Counter appendedBytesCounter;
-  private final long maxUnsyncedBytes = MemoryLimits.getDirectMemoryShare(4, 512 << 20);
+  private final long maxUnsyncedBytes = DirectMemoryLimit.UNSYNCED_APPENDS.getBytes();
   private long unsyncedBytes;
   private long sealedBytes;
 

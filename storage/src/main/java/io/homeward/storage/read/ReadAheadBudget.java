@@ -1,6 +1,6 @@
 package io.homeward.storage.read;
 
-import io.homeward.storage.MemoryLimits;
+import io.homeward.common.DirectMemoryLimit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that the streams of a node's event loops share for read-ahead. Thread-safe. */
@@ -9,7 +9,7 @@ public final class ReadAheadBudget {
   private final AtomicLong availableBytes;
 
   public ReadAheadBudget() {
-    this(MemoryLimits.getDirectMemoryShare(8, 1 << 30));
+    this(DirectMemoryLimit.READ_AHEAD.getBytes());
   }
 
   ReadAheadBudget(long maxBytes) {
