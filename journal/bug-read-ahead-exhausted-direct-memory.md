@@ -12,4 +12,4 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Cost.** Two atomic updates per chunk. A node with several loops reads on demand at fewer concurrent downloads.
 
-A gateway's own limits add up to seven eighths of the direct memory. The storage role has further ones, so a node with both roles can still exceed it if all are reached at once.
+A node that also has the storage role uses [smaller shares](bug-two-roles-exceeded-direct-memory.md).
