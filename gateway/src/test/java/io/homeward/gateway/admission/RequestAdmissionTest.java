@@ -6,6 +6,7 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.objectapi.RequestKind;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -104,6 +105,25 @@ class RequestAdmissionTest {
     }
 
     assertThat(uploader.refusedCount + viewer.refusedCount).isZero();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "refused listings")
+  void refusesNoNewListingsBesideUploadsOnHostWithJitter() {
+    capacity = 20 * CAPACITY;
+    new Client("key", RequestKind.WRITE, 200).loopCount = 1;
+    runFor(20);
+    var lister = new Client("key", RequestKind.LISTING, 60);
+    lister.loopCount = 1;
+    for (int i = 0; i < 400; i++) {
+      if (i % 20 == 0) {
+        stallServer(Duration.ofMillis(300));
+      }
+      fixedDelayNanos = (long) (20e6 * random.nextExponential());
+      scheduler.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(lister.refusedCount).as("refused listings").isZero();
   }
 
   @Test
