@@ -18,6 +18,7 @@ record HostContext(
     ReadThreads readThreads,
     CompletableFuture<NodeDisk> disk,
     SpaceMonitor spaceMonitor,
+    DeviceProbe deviceProbe,
     MeterRegistry meters,
     Consumer<Throwable> onFatalError) {
 

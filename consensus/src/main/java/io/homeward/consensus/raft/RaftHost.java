@@ -30,6 +30,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   private final HostContext context;
   private final Map<Integer, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> spaceMonitoring;
+  private final CompletableFuture<Void> deviceProbing;
   private boolean isClosed;
 
   /**
@@ -56,6 +57,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             new ReadThreads(),
             disk,
             new SpaceMonitor(),
+            new DeviceProbe(directory),
             meters,
             onFatalError);
     context
@@ -72,6 +74,10 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             });
     spaceMonitoring =
         disk.thenAcceptAsync(context.spaceMonitor()::run, context.runtime().getBlockingExecutor());
+    deviceProbing =
+        settings.logDirectory().isPresent()
+            ? context.runBlocking(context.deviceProbe()::run)
+            : CompletableFuture.completedFuture(null);
     registerHandlers(rpcServer, rpcClient.getScheduler());
   }
 
@@ -148,12 +154,13 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     }
     isClosed = true;
     context.spaceMonitor().stop();
+    context.deviceProbe().stop();
     List<CompletableFuture<Void>> closings =
         groups.values().stream()
             .map(group -> Futures.startOn(group.getScheduler(), group::close))
             .toList();
     Futures.collectAll(closings).join();
-    spaceMonitoring.exceptionally(_ -> null).join();
+    CompletableFuture.allOf(spaceMonitoring, deviceProbing).exceptionally(_ -> null).join();
     context.disk().thenAccept(NodeDisk::close).exceptionally(_ -> null).join();
   }
 

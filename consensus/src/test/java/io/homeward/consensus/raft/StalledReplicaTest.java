@@ -2,20 +2,15 @@ package io.homeward.consensus.raft;
 
 import static io.homeward.consensus.raft.RaftTestCluster.FIVE_NODES;
 import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,12 +48,7 @@ class StalledReplicaTest {
       awaitOtherLeader();
       cluster.writeValues(10);
     } finally {
-      for (Path fifo : fifos) {
-        // A reader ends the blocked open.
-        try (var _ = FileChannel.open(fifo, READ, WRITE)) {
-          Files.deleteIfExists(fifo);
-        }
-      }
+      Fifos.deleteFifos(fifos);
     }
 
     cluster.awaitVoters(FIVE_NODES);
@@ -88,9 +78,7 @@ class StalledReplicaTest {
             .map(cluster.getDirectory(leader)::resolve)
             .takeWhile(Files::notExists)
             .toList();
-    List<String> command =
-        Stream.concat(Stream.of("mkfifo"), fifos.stream().map(Path::toString)).toList();
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    Fifos.createFifos(fifos);
     return fifos;
   }
 
