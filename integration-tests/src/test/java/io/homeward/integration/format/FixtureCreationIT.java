@@ -4,6 +4,7 @@ import static io.homeward.integration.format.FixtureObjects.createContent;
 import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.integration.harness.TestCluster;
 import java.nio.file.Path;
@@ -48,11 +49,41 @@ class FixtureCreationIT {
     CLUSTER.waitForDrain();
     Path snapshots = CLUSTER.getDataDirectory("sin-1").resolve("consensus/group-1/snapshots");
     TestCluster.waitUntil("a snapshot", () -> assertThat(snapshots).isNotEmptyDirectory());
+    recordResumeAndRevocation();
     CLUSTER.setBandwidth("usw", "sin", "1Mbps");
     FixtureObjects.PENDING_SIZES.forEach(writer::putObject);
     assertThat(CLUSTER.locate("pending/video").get("state").asText()).isEqualTo("PENDING");
+    keepOnlyInterimReplicas("pending/video");
 
     writer.archiveCluster(FixtureObjects.getArchivePath(FeatureVersion.LATEST));
+  }
+
+  private static void recordResumeAndRevocation() {
+    CLUSTER.killAll();
+    CLUSTER.startAll();
+    JsonNode key = CLUSTER.run("key", "create", "--admin", "--json").parseJson();
+    CLUSTER.run("key", "revoke", key.required("access_key").asText()).assertSuccess();
+  }
+
+  /** Wipes the three nodes of the extent of {@code key}, after its repair in a partition. */
+  private static void keepOnlyInterimReplicas(String key) {
+    JsonNode extent = CLUSTER.locate(key).requiredAt("/extents/0");
+    List<String> holderNames =
+        extent.required("nodes").valueStream().map(JsonNode::asText).toList();
+    String namePattern =
+        "regex:.*/replica-%x-7[0-9a-f]{15}-.*"
+            .formatted(Long.parseLong(extent.required("id").asText(), 16));
+    CLUSTER.partition("sin", "usw");
+    holderNames.subList(0, 2).forEach(CLUSTER::wipe);
+    for (String name : CLUSTER.listNodeNames("usw")) {
+      if (!holderNames.contains(name)) {
+        Path directory = CLUSTER.getDataDirectory(name).resolve("extents");
+        TestCluster.waitUntil(
+            "an interim replica on " + name,
+            () -> assertThat(directory).isDirectoryContaining(namePattern));
+      }
+    }
+    CLUSTER.wipe(holderNames.getLast());
   }
 
   private static void putInParts(S3Client client, String key) {

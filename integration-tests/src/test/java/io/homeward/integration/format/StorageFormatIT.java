@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestCluster;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.replication.interim.PendingPlacements;
+import io.homeward.replication.placement.FilePlacementStore;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.PemCredentials;
 import java.io.IOException;
@@ -48,6 +52,28 @@ class StorageFormatIT {
     }
   }
 
+  /** The only replicas of pending/video are interim ones, which its shard has yet to adopt. */
+  @Nested
+  class Format3 extends FormatTest {
+    Format3() {
+      super(3);
+    }
+
+    @Override
+    void checkUnpackedFiles(Path directory) throws IOException {
+      assertPlacementRecords(directory, FilePlacementStore.DIRECTORY_NAME);
+      assertPlacementRecords(directory, PendingPlacements.DIRECTORY_NAME);
+    }
+
+    @Override
+    void waitForRecovery() {
+      TestCluster.waitUntil(
+          "the adoption",
+          () ->
+              FixtureObjects.PENDING_SIZES.keySet().forEach(key -> cluster.getObject("usw", key)));
+    }
+  }
+
   abstract static class FormatTest {
     @RegisterExtension final TestCluster cluster;
     private final Map<String, Integer> sizes;
@@ -67,12 +93,20 @@ class StorageFormatIT {
             protected void prepareDirectory(Path directory)
                 throws IOException, InterruptedException {
               unpackFixture(archivePath, directory);
+              checkUnpackedFiles(directory);
             }
           };
     }
 
+    /** Runs before the nodes start. */
+    void checkUnpackedFiles(Path directory) throws IOException {}
+
+    /** Runs before the first read. */
+    void waitForRecovery() {}
+
     @Test
     void readsEveryObjectAndResumesTheBacklog() {
+      waitForRecovery();
       assertAllObjects(cluster.getClient("usw"), sizes);
 
       cluster.waitForDrain();
@@ -102,6 +136,24 @@ class StorageFormatIT {
                 .replaceAll("/.*/nodes/", Matcher.quoteReplacement(directory + "/nodes/")));
       }
     }
+  }
+
+  /** A node ignores a record that it cannot read, so no request shows an incompatible one. */
+  private static void assertPlacementRecords(Path directory, String directoryName)
+      throws IOException {
+    int recordCount = 0;
+    try (Stream<Path> paths = Files.find(directory, 3, (path, _) -> path.endsWith(directoryName))) {
+      for (Path path : paths.toList()) {
+        var store = new FilePlacementStore(() -> path);
+        for (ReplicaKey key : store.listNextKeys(Integer.MAX_VALUE).join()) {
+          ExtentLocation location = store.findRecord(key).join().orElseThrow().getLocation();
+          assertThat(location.getExtentId()).isEqualTo(key.getExtentId());
+          assertThat(location.getPlacement().getReplicasCount()).isGreaterThanOrEqualTo(3);
+          recordCount++;
+        }
+      }
+    }
+    assertThat(recordCount).as("records in %s", directoryName).isPositive();
   }
 
   private static void assertAllObjects(S3Client client, Map<String, Integer> sizes) {
