@@ -1,51 +1,54 @@
-# A healed link was used late (partly open)
+# A healed link was used late (open under extreme jitter)
 
 Found by an independent tester, a model that wrote none of the code.
 
 **Symptom.** When a link returned from 20 Mbps to 1 Gbps, a backlog of 3 GB drained at 42 to 59% of
-it on average. Release 0.1.0 reached 94%.
+it on average. Release 0.1.0 reached 94%. On a machine with 35% CPU steal, another tester saw a download
+stay below 10 Mbps for five minutes after a partition. That run was not traced, but the model shows the same.
 
-**Causes.** Only a probe finds a faster link.
+Only a probe finds a faster link.
 
-1. Any delay above 1 ms ended a probe, so under jitter a small probe never grew.
-2. Jitter counted as the probe's queue. Above 5.5 ms that makes probes rarer, up to 19 s apart, and smaller.
-3. On a slow link, the same bytes make a longer queue, so a degraded link was probed least.
+| Cause | Fix |
+|---|---|
+| Any delay above 1 ms ended a probe, and counted as its queue | A delay that ends before the lower rate could have had an effect is jitter. It ends no probe, and its mean peak is subtracted from a probe's queue. |
+| Jitter still moved the plateau up to the current rate, which reset the gain to 0.8% | The plateau is restored |
+| A probe's queue above 5.5 ms made probes up to 19 s apart, and slowed their growth | The backoff only shrinks the first steps, to 0.33%. It is off below 80% of the highest known capacity. |
+| Long delay spikes ended probes before they could grow | Jitter with a mean peak above 8 ms raises the gain |
+| The allowance for noise was at most 8 ms, so stronger jitter passed for a standing queue | It follows lasting jitter, up to 60 ms |
 
-**Fix.** A delay that ends before the lower rate could have had an effect is jitter. It ends no probe,
-and its mean peak is subtracted from a probe's queue. Probes are not backed off while the capacity is
-below 80% of the highest that was measured, or of the 50 Mbps assumed for an unknown link.
+More frequent probes also met the overbooking that follows a sender's pause more often, which raised the
+p99 of `PAUSES` from 12 to 14 ms. So a shortfall above 15% no longer raises the overbooking faster.
 
-**Tried.** A cap of 1.2 s on the interval alone left 4 to 12 s under jitter, because of the first cause.
+**Result and cost,** in the model. "Before" has only the first fix and the 80% rule. The loss is the unused link
+time in the 25 s after a rise from 100 Mbps to 1 Gbps, as the median and the worst of eight seeds. The queue is
+what a commit meets at p99 on a full, unchanged link, as the mean of twelve.
 
-**Result and cost,** in the model. The time is the median and the worst of ten seeds until 85% of the
-link is used, measured up to 30 s. The queue is what a commit meets at p99 on the slow link, as the mean
-of eight seeds.
+| Link | Seconds lost before | After | Queue before, ms | After |
+|---|---|---|---|---|
+| `STEADY` | 3.5, 3.8 | 3.4, 3.6 | 3.8 | 3.7 |
+| `JITTER` | 4.5, 7.8 | 4.1, 4.4 | 7.1 | 7.5 |
+| `TOKEN_BUCKET` | 22.5, 22.5 | 4.9, 5.4 | 6.9 | 6.6 |
+| `AVERAGED_SHARES` | 16.0, 22.6 | 3.9, 5.0 | 7.1 | 9.8 |
+| `DELAY_SPIKES` | 22.3, 22.4 | 5.0, 10.3 | 3.6 | 4.8 |
+| `PAUSES` | 8.2, 22.5 | 4.1, 4.7 | 12.6 | 11.0 |
+| `SATURATED_CPUS` | 22.4, 22.6 | 5.7, 6.9 | 31.4 | 39.9 |
 
-| Link | Change | Seconds before | After | Queue before, ms | After |
-|---|---|---|---|---|---|
-| `STEADY` | 20 Mbps to 1 Gbps | 6, 8.5 | 6, 6.5 | 6.1 | 6.5 |
-| `JITTER` | the same | 27, over 30 | 6, 6.5 | 6.5 | 9.7 |
-| `SHARES` | the same | 9, over 30 | 5.5, 6 | 8.4 | 10.5 |
-| `TOKEN_BUCKET` | the same | over 30 | 6, 7 | 4.6 | 11.6 |
-| `JITTER` | 1 Gbps to 200 Mbps and back | 11, over 30 | 4, 5.5 | 5.4 | 7.5 |
-| `TOKEN_BUCKET` | the same | 14, over 30 | 4, 5 | 4.3 | 10.3 |
-| `AVERAGED_SHARES` | a fifth and back | 26, over 30 | 3.5, 4.5 | 5.5 | 10.5 |
+Against 0.2.0, "before" had already cost up to 1.7 ms at the full rate, and up to 7 ms while a link is degraded.
+With stalls and spikes of 30 to 80 ms, a rise from 4 to 300 Mbps took over 90 s in 19 of 32 runs, and now takes 7 to 14 s.
+From 1 or 2 Mbps, even a quiet link loses 11 to 14 s, because its probes are rarer.
 
-So commits wait up to 7 ms longer at p99 while a link is degraded. At the full rate they wait up to
-1.7 ms longer in the scenarios with jitter, and no longer in the others.
+**Tried.** A cap of 1.2 s on the interval alone left 4 to 12 s under jitter. With a backoff of at most 4 it gave
+`TOKEN_BUCKET` a queue of 8.7 ms. A gain of 100% far above the plateau saved only 0.7 s, for a larger overshoot.
+Raising the gain from 4 ms of jitter on doubled the queue of `DELAY_SPIKES`, and so did a fixed allowance of 60 ms.
 
-**On a local cluster** the tester's case still misses its 85%. On a machine with several runnable threads
-per core, three runs drained at 36, 47 and 69%, against 50% in one run before the fix. The last run was
-traced: the rate rose from 20 to 900 Mbps within 8 s, and then stayed near 836. Whether the link simulator
-lacked CPU or stalls backed the probes off is not known. It has not been run on an idle machine.
+**Open.** With 20 ms of jitter on every message and processes that are stalled for 30% of the time, that rise takes
+14 to over 90 s. Delay then says little about the link.
 
-**Open.** Behind a token bucket or averaged shares, a link above 40 Mbps that becomes faster than
-its coordinator has ever seen it still takes 10 to over 30 s.
+**Seeds.** `PacerModelTest` depended on its seed for two reasons. Jitter stopped a probe at random, which is this
+bug. And a score of one short run is a small sample: a p99 over 30 s is one event of 300 ms, and the random
+workloads spread the utilization by about one point. The tests with such scores now apply their unchanged bounds
+to the mean of five seeds.
 
-**Seeds.** `PacerModelTest` depended on its seed for two reasons. The first cause struck at random: with
-seed 6, `ONE_SLOW_MACHINE` stayed at 82% for 35 s and then overshot. Now 40 seeds reach at least 98.6%.
-And the bounds of the `CHANGING_*` scenarios lie within the spread of their random workloads, about one
-point of utilization, so other seeds can still miss them. One seed always gives the same run.
-
-**Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`
-and `continuesAProbeThroughJitter`. `findsANewHighestRateBehindATokenBucket` is expected to fail.
+**Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`,
+`continuesAProbeThroughJitter`, `findsANewHighestRate*` and `recoversFromALowRateUnderLastingJitter`.
+`recoversQuicklyFromALowRateOnStarvedMachines` is expected to fail.

@@ -1,14 +1,18 @@
 package io.homeward.linksimulator;
 
+import static java.util.stream.Collectors.averagingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
 import io.homeward.testkit.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the production pacers in virtual time, so the bounds hold on any machine. */
 class PacerModelTest {
   private static final long SEED = 7;
+  private static final int SEED_COUNT = 5;
   private static final int SENDER_COUNT = 5;
 
   @ParameterizedTest
@@ -52,7 +57,8 @@ class PacerModelTest {
     "PAUSES,0.95,16"
   })
   void fillsAnUnsteadyLink(PacerScenario scenario, double minUtilization, double maxQueueMillis) {
-    assertFull(scenario.run(SEED).steady(), minUtilization, maxQueueMillis);
+    assertFull(
+        computeMeanScore(seed -> scenario.run(seed).steady()), minUtilization, maxQueueMillis);
   }
 
   @ParameterizedTest
@@ -76,7 +82,8 @@ class PacerModelTest {
   @CsvSource({"AVERAGED_SHARES,0.95,12", "CHANGING_AVERAGED_SHARES_10_GBPS,0.95,16"})
   void fillsALinkWhoseSharesFollowLate(
       PacerScenario scenario, double minUtilization, double maxQueueMillis) {
-    assertFull(scenario.run(SEED).steady(), minUtilization, maxQueueMillis);
+    assertFull(
+        computeMeanScore(seed -> scenario.run(seed).steady()), minUtilization, maxQueueMillis);
   }
 
   @ParameterizedTest
@@ -118,13 +125,19 @@ class PacerModelTest {
 
   @Test
   void returnsQuicklyToItsRateAfterSevereJitter() {
-    ModelCluster cluster = startSteadyCluster();
-    cluster.jitterMillis = 300;
-    cluster.runFor(10);
-    cluster.jitterMillis = 0.1;
-    cluster.runFor(4);
+    Score score =
+        computeMeanScore(
+            seed -> {
+              ModelCluster cluster = PacerScenario.STEADY.start(seed);
+              cluster.runFor(10);
+              cluster.jitterMillis = 300;
+              cluster.runFor(10);
+              cluster.jitterMillis = 0.1;
+              cluster.runFor(4);
+              return cluster.runFor(3);
+            });
 
-    assertThat(cluster.runFor(3).utilization()).isGreaterThan(0.85);
+    assertThat(score.utilization()).isGreaterThan(0.85);
   }
 
   @Test
@@ -203,23 +216,98 @@ class PacerModelTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "utilization above the highest known rate")
   void findsANewHighestRateBehindATokenBucket() {
-    ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(SEED);
-    cluster.link.bytesPerSecond = 12.5e6;
-    cluster.runFor(30);
-    cluster.link.bytesPerSecond = 125e6;
-    cluster.runFor(6);
+    Score score =
+        computeMeanScore(
+            seed -> {
+              ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(seed);
+              cluster.link.bytesPerSecond = 12.5e6;
+              cluster.runFor(30);
+              cluster.link.bytesPerSecond = 125e6;
+              cluster.runFor(6);
+              return cluster.runFor(4);
+            });
 
-    assertThat(cluster.runFor(4).utilization())
+    assertThat(score.utilization())
         .as("utilization above the highest known rate")
         .isGreaterThan(0.85);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AVERAGED_SHARES", "DELAY_SPIKES", "SATURATED_CPUS"})
+  void findsANewHighestRateWithinTwelveSeconds(PacerScenario scenario) {
+    assertThat(measureAfterTenfoldRise(scenario.start(SEED)).utilization()).isGreaterThan(0.8);
+  }
+
+  /** The stalls alone leave part of the link unused. */
+  @Test
+  void findsANewHighestRateUnderJitterThatExceedsAProbesQueue() {
+    ModelCluster cluster = PacerScenario.SATURATED_CPUS.start(SEED);
+    cluster.jitterMillis = 5;
+    cluster.commonDelayMillis = 80;
+    cluster.threadStalls = new Stalls(15, 0.5);
+
+    assertThat(measureAfterTenfoldRise(cluster).utilization()).isGreaterThan(0.6);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ONE_SENDER", "STEADY"})
+  void recoversFromALowRateUnderLastingJitter(PacerScenario scenario) {
+    ModelCluster cluster = healLinkUnderJitter(scenario, SEED, Stalls.NONE);
+    cluster.runFor(40);
+
+    assertThat(cluster.runFor(10).utilization()).isGreaterThan(0.5);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "utilization on starved machines")
+  void recoversQuicklyFromALowRateOnStarvedMachines() {
+    Score score =
+        computeMeanScore(
+            seed -> {
+              var cluster = healLinkUnderJitter(PacerScenario.STEADY, seed, new Stalls(100, 0.3));
+              cluster.runFor(15);
+              return cluster.runFor(5);
+            });
+
+    assertThat(score.utilization()).as("utilization on starved machines").isGreaterThan(0.3);
   }
 
   /** With this seed, jitter meets an early probe at 82% of the capacity. */
   @Test
   void continuesAProbeThroughJitter() {
     assertFull(PacerScenario.ONE_SLOW_MACHINE.run(/* seed= */ 6).steady(), 0.97, 8);
+  }
+
+  /** In one short run, a single random pause or the phase of a probe can decide the score. */
+  private static Score computeMeanScore(LongFunction<Score> runWithSeed) {
+    List<Score> scores =
+        LongStream.range(SEED, SEED + SEED_COUNT).parallel().mapToObj(runWithSeed).toList();
+    return new Score(
+        scores.stream().collect(averagingDouble(Score::utilization)),
+        scores.stream().collect(averagingDouble(Score::p99QueueMillis)),
+        scores.stream().collect(averagingDouble(Score::dropFraction)));
+  }
+
+  private static ModelCluster healLinkUnderJitter(
+      PacerScenario scenario, long seed, Stalls processStalls) {
+    ModelCluster cluster = scenario.start(seed);
+    cluster.runFor(6);
+    cluster.jitterMillis = 20;
+    cluster.threadStalls = new Stalls(20, 0.4);
+    cluster.processStalls = processStalls;
+    cluster.link.bytesPerSecond = 0.5e6;
+    cluster.runFor(25);
+    cluster.link.bytesPerSecond = 125e6;
+    return cluster;
+  }
+
+  private static Score measureAfterTenfoldRise(ModelCluster cluster) {
+    cluster.link.bytesPerSecond = 12.5e6;
+    cluster.runFor(30);
+    cluster.link.bytesPerSecond = 125e6;
+    cluster.runFor(12);
+    return cluster.runFor(5);
   }
 
   private static ModelCluster startSteadyCluster() {

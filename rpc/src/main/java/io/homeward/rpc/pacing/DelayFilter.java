@@ -19,7 +19,12 @@ final class DelayFilter {
   /** The noise is the mean gap between a window's two lowest delays. */
   private static final double NOISE_GAIN = 0.01;
 
-  private static final double MAX_NOISE_NANOS = 4e6;
+  // A gap counts up to a multiple of the noise, within these bounds. So rare spikes add little, but
+  // lasting jitter does not pass for a queue.
+  private static final double GAP_LIMIT_FACTOR = 4;
+  private static final double MIN_GAP_LIMIT_NANOS = 4e6;
+  private static final double MAX_GAP_LIMIT_NANOS = 30e6;
+
   private static final double NOISE_ALLOWANCE_FACTOR = 2;
 
   /** An outage ages the path's delay only by this much, because a full queue follows it. */
@@ -78,7 +83,9 @@ final class DelayFilter {
         window.stream().sorted(Comparator.comparingLong(Sample::delayNanos)).toList();
     Sample lowest = ascending.getFirst();
     double gapNanos = (double) (ascending.get(1).delayNanos() - lowest.delayNanos());
-    noiseNanos += NOISE_GAIN * (Math.min(gapNanos, MAX_NOISE_NANOS) - noiseNanos);
+    double gapLimitNanos =
+        Math.clamp(GAP_LIMIT_FACTOR * noiseNanos, MIN_GAP_LIMIT_NANOS, MAX_GAP_LIMIT_NANOS);
+    noiseNanos += NOISE_GAIN * (Math.min(gapNanos, gapLimitNanos) - noiseNanos);
     boolean isWandering = recentDelay.getMinimum() - pathDelay.getMinimum() < MAX_WANDER_NANOS;
     long excessNanos =
         lowest.delayNanos() - (long) (isWandering ? recentDelay : pathDelay).getMinimum();

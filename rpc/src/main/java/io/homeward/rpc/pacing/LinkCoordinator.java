@@ -27,6 +27,9 @@ final class LinkCoordinator {
 
   private static final double MIN_OVERBOOKING = 0.9;
 
+  /** A larger shortfall is mostly a pause. Overbooking for it would add to a probe's queue. */
+  private static final double MAX_SHORTFALL = 0.15;
+
   /** A link that limits each machine expects it to send this much more than it has. */
   private static final double DEMAND_MARGIN = 1.1;
 
@@ -116,6 +119,9 @@ final class LinkCoordinator {
     boolean isBacklogged = demand > bytesPerSecond * overbooking && bytesPerSecond > 0;
     double shortfall =
         isBacklogged ? (grantedRate / overbooking - sentRate) / bytesPerSecond : 1 - overbooking;
+    if (fixedBitsPerSecond.isEmpty()) {
+      shortfall = Math.min(shortfall, MAX_SHORTFALL);
+    }
     double seconds = Math.min(nowNanos - updatedNanos, REPORT_DELAY_NANOS) / 1e9;
     overbooking = Math.clamp(overbooking + shortfall * seconds, MIN_OVERBOOKING, MAX_OVERBOOKING);
     history.recordAllowance(bytesPerSecond, demand, updatedNanos, nowNanos);

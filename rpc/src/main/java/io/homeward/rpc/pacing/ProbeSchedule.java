@@ -7,7 +7,8 @@ package io.homeward.rpc.pacing;
  * <p>Between probes the rate stays below it. During a probe, as in CUBIC, the gain is small near
  * the rate at which the last queues formed, and grows with the distance from it. So an unchanged
  * link is probed by 1%, and a faster one is found within seconds. Where even that causes a long
- * queue, as behind a token bucket or under shares per machine, the probes become rarer and smaller.
+ * queue, as behind a token bucket or under shares per machine, the first steps become smaller.
+ * Where jitter would hide their queue, they become larger.
  */
 final class ProbeSchedule {
   /** The unused fraction of the capacity between probes. It absorbs the senders' bursts. */
@@ -26,7 +27,21 @@ final class ProbeSchedule {
   /** A probe that causes a longer queue raises the backoff. */
   private static final double MAX_PROBE_QUEUE_SECONDS = 0.0055;
 
-  private static final double MAX_BACKOFF = 32;
+  private static final double MAX_BACKOFF = 6;
+
+  /** Jitter with a higher mean peak ends most probes of {@link #MIN_GAIN} before they can grow. */
+  private static final double MAX_TOLERATED_JITTER_SECONDS = 0.008;
+
+  /** What each second of jitter beyond that adds to the gain. */
+  private static final double GAIN_PER_JITTER_SECOND = 20;
+
+  /** Keeps one long stall from raising the gain. */
+  private static final double MAX_JITTER_SAMPLE_SECONDS = 0.03;
+
+  private static final double JITTER_WEIGHT = 0.25;
+
+  /** The time constant with which past jitter is forgotten. */
+  private static final double JITTER_DECAY_SECONDS = 10;
 
   /** Below this fraction of its expected rate a link is degraded, and may recover at any time. */
   private static final double DEGRADED_FRACTION = 0.8;
@@ -39,6 +54,12 @@ final class ProbeSchedule {
 
   /** The highest capacity that a queue has confirmed, or the rate assumed for an unknown link. */
   private double expectedRate;
+
+  /** The plateau before the last delay, which is restored if that delay was jitter. */
+  private double previousPlateauRate;
+
+  /** The mean peak of the delays that jitter causes. It does not count against a probe. */
+  private double jitterSeconds;
 
   private double backoff = 1;
   private double secondsSinceProbe = Double.POSITIVE_INFINITY;
@@ -72,13 +93,15 @@ final class ProbeSchedule {
       return -HEADROOM;
     }
     double curve = MAX_GAIN * Math.pow((capacity / plateauRate - 1) / PLATEAU_WIDTH, 2);
-    double scale = 1 / Math.sqrt(backoff);
     // From below, each round trip covers half of the distance to the plateau's headroom.
     double growth =
         capacity < plateauRate
             ? Math.max(0, plateauRate * (1 - HEADROOM) / capacity - 1) / 2
-            : curve * scale;
-    return Math.min(MAX_GAIN, (isRough ? HEADROOM : MIN_GAIN * scale) + growth);
+            : curve;
+    double minGain = isRough ? HEADROOM : MIN_GAIN / Math.sqrt(backoff);
+    double jitterGain =
+        GAIN_PER_JITTER_SECOND * Math.max(0, jitterSeconds - MAX_TOLERATED_JITTER_SECONDS);
+    return Math.min(MAX_GAIN, minGain + jitterGain + growth);
   }
 
   double getOnsetCapacity() {
@@ -91,19 +114,28 @@ final class ProbeSchedule {
 
   void recordEmptyQueue(double capacity, double seconds) {
     secondsSinceProbe += seconds;
+    jitterSeconds *= Math.exp(-seconds / JITTER_DECAY_SECONDS);
     if (!isProbing) {
       plateauRate = Math.max(plateauRate, capacity);
-      // A capacity below the plateau may have been lowered by mistake.
-      boolean isSettled = capacity > plateauRate * (1 - HEADROOM);
-      isProbing = secondsSinceProbe > MIN_INTERVAL_SECONDS * (isSettled ? backoff : 1);
+      isProbing = secondsSinceProbe > MIN_INTERVAL_SECONDS;
     }
   }
 
   void recordQueueStart(double capacity) {
+    previousPlateauRate = plateauRate;
     onsetCapacity = capacity;
     onsetRatio = capacity / plateauRate;
     hasChanged = onsetRatio > 1 + MAX_GAIN;
     plateauRate = Math.max(plateauRate, capacity);
+  }
+
+  /** Ends a delay that was no queue, so that a probe continues with the gain that it had. */
+  void recordJitter(double peakSeconds) {
+    jitterSeconds +=
+        JITTER_WEIGHT * (Math.min(peakSeconds, MAX_JITTER_SAMPLE_SECONDS) - jitterSeconds);
+    if (isProbing && previousPlateauRate > 0) {
+      plateauRate = Math.min(plateauRate, previousPlateauRate);
+    }
   }
 
   void recordOverload(double capacity) {
@@ -122,7 +154,7 @@ final class ProbeSchedule {
       plateauRate = Math.min(plateauRate, onsetCapacity * (1 + HEADROOM / 2));
     } else {
       plateauRate = (plateauRate + onsetCapacity) / 2;
-      double factor = peakQueueSeconds > MAX_PROBE_QUEUE_SECONDS ? 4 : 0.5;
+      double factor = peakQueueSeconds - jitterSeconds > MAX_PROBE_QUEUE_SECONDS ? 4 : 0.5;
       backoff = Math.clamp(backoff * factor, 1, MAX_BACKOFF);
     }
     raiseExpectedRate(capacity);

@@ -38,18 +38,12 @@ final class RateController {
    */
   private static final double OVERSHOOT_FLOOR = 0.9;
 
-  private static final double JITTER_WEIGHT = 0.25;
-
   private final TrafficHistory history;
   private final ProbeSchedule probes = new ProbeSchedule();
   private final ArrayDeque<QueueSample> samples = new ArrayDeque<>();
   private double capacity;
   private double peakQueueSeconds;
   private double peakTailSeconds;
-
-  /** The mean peak of the delays that jitter causes. It does not count against a probe. */
-  private double jitterTailSeconds;
-
   private double peakDeliveredRate;
   private double overshootFloor;
   private QueueSample onset = new QueueSample(0, 0);
@@ -163,9 +157,9 @@ final class RateController {
       isCongested = isLossy || queueSeconds > SHORT_QUEUE_SECONDS;
       if (!isCongested && sample.sentNanos() - reactionNanos <= 0) {
         // The delay ended before the rate dropped, so it was jitter, and a probe goes on.
-        jitterTailSeconds += JITTER_WEIGHT * (peakTailSeconds - jitterTailSeconds);
+        probes.recordJitter(peakTailSeconds);
       } else if (!isCongested && isConfirmed) {
-        probes.recordQueueEnd(capacity, peakTailSeconds - jitterTailSeconds);
+        probes.recordQueueEnd(capacity, peakTailSeconds);
       }
       return;
     }
