@@ -136,6 +136,19 @@ class LostCommitsTest {
   }
 
   @Test
+  void refusesMapsWithADeletedBucketAlthoughTheLeadersCopyIsStale() {
+    scheduler.runFor(Duration.ofSeconds(1));
+    Map<Integer, Integer> commitCounts = countCommits(List.of(1));
+    cluster.view.updateOnRefresh(map -> map.clearBuckets());
+
+    resumeShards(commitCounts, true);
+
+    cluster.assertStatus(
+        cluster.new Client(GATEWAY_NODE_ID).startLookup(findKey(1)),
+        IndexStatus.INDEX_STATUS_STALE_MAP);
+  }
+
+  @Test
   void releaseOfAnotherExtentWithTheSameIdHasNoEffect() {
     Client client = cluster.new Client(GATEWAY_NODE_ID);
     long nonce = locateExtent(client).getNonce();

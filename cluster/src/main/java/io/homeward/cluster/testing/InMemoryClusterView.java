@@ -6,13 +6,16 @@ import io.homeward.cluster.Listeners;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** A view that a test changes directly. Several simulated nodes may share one. */
 public final class InMemoryClusterView implements ClusterView {
   private final Listeners<ClusterSnapshot> listeners = new Listeners<>();
   private volatile ClusterSnapshot snapshot;
+  private final Queue<Consumer<ClusterMap.Builder>> unseenChanges = new ConcurrentLinkedQueue<>();
 
   public InMemoryClusterView(ClusterMap map) {
     snapshot = new ClusterSnapshot(map);
@@ -24,6 +27,11 @@ public final class InMemoryClusterView implements ClusterView {
     change.accept(map);
     snapshot = new ClusterSnapshot(map.build());
     listeners.publish(snapshot);
+  }
+
+  /** Like {@link #update}, for a committed change that this copy lacks until its next refresh. */
+  public void updateOnRefresh(Consumer<ClusterMap.Builder> change) {
+    unseenChanges.add(change);
   }
 
   @Override
@@ -38,6 +46,9 @@ public final class InMemoryClusterView implements ClusterView {
 
   @Override
   public CompletableFuture<ClusterSnapshot> refresh() {
+    for (Consumer<ClusterMap.Builder> change; (change = unseenChanges.poll()) != null; ) {
+      update(change);
+    }
     return CompletableFuture.completedFuture(snapshot);
   }
 }

@@ -122,11 +122,16 @@ final class ResumeRecovery implements Cancellable {
             })
         .thenCompose(_ -> reopenBuckets())
         // The lost commits may include a revocation, or the closing of a deleted bucket.
-        .thenCompose(
-            _ ->
-                propose(Command.newBuilder().setMinimumMapVersion(view.getSnapshot().getVersion())))
+        .thenCompose(_ -> fetchNewestMap())
+        .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
         .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
         .thenApply(_ -> true);
+  }
+
+  /** Falls back to this node's copy, because a home must resume without the map's region. */
+  private CompletableFuture<ClusterSnapshot> fetchNewestMap() {
+    return Futures.completeOn(loop.router().getScheduler(), view.refresh())
+        .exceptionally(_ -> view.getSnapshot());
   }
 
   /** Repeats the lost reopening of buckets whose deletion attempt has failed. */
