@@ -68,6 +68,15 @@ public final class ClusterMethods {
           FeatureRequest.parser(),
           FeatureResponse.parser());
 
+  /** Since feature version 3. Delivers a newer map to a node that does not know the caller. */
+  public static final RpcMethod<ClusterMap, Empty> OFFER_MAP =
+      new RpcMethod<>(
+          205,
+          "cluster.offerMap",
+          Callers.CERTIFICATE_HOLDERS,
+          ClusterMap.parser(),
+          Empty.parser());
+
   public static final RpcMethod<HistoryRequest, HistoryResponse> GET_HISTORY =
       new RpcMethod<>(
           210,

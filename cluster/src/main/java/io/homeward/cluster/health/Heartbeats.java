@@ -206,6 +206,10 @@ public final class Heartbeats {
                   .acceptFetchedReport(sourceNodeId, response.getOwnRegion(), elapsedMicros)
                   .ifPresent(board::publishReport);
               gossip.observeVersion(sourceNodeId, response.getMapVersion());
+              if (response.getIsCallerUnknown()
+                  && response.getMapVersion() < request.getMapVersion()) {
+                gossip.offerMap(response.getOwnRegion().getRegion());
+              }
             })
         .exceptionally(
             failure -> {
@@ -238,6 +242,7 @@ public final class Heartbeats {
             .setOwnRegion(shorten.apply(table.createReport()));
     if (copy.getSnapshot().featureVersion() >= FeatureVersion.V3) {
       response.setSavedMapVersion(copy.getSavedVersion());
+      response.setIsCallerUnknown(copy.getSnapshot().findNode(sourceNodeId).isEmpty());
     }
     if (request.getIncludesRemoteRegions()) {
       remoteRegions

@@ -2,9 +2,11 @@ package io.homeward.cluster.map;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Empty;
 import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
@@ -13,11 +15,15 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.rpc.Refusal;
+import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException;
 import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -30,8 +36,13 @@ import org.slf4j.LoggerFactory;
 public final class MapGossip {
   private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(2);
+  private static final int OFFER_TARGET_COUNT = 3;
+  private static final CallOptions OFFER_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(10));
 
   private final Node self;
+  private final RpcClient client;
+  private final Set<Integer> offeredNodeIds = new HashSet<>();
   private final MapCopy copy;
   private final MapTransfers transfers;
   private final NodeEnvironment environment;
@@ -54,12 +65,42 @@ public final class MapGossip {
     this.health = health;
     this.transfers = transfers;
     this.self = self;
+    this.client = client;
     trust = new MapTrust(environment);
     server.register(
         ClusterMethods.GET_MAP_COPY,
         client.getScheduler(),
         (sourceNodeId, _) ->
             completedFuture(MapAccess.getReadableMap(copy.getSnapshot(), sourceNodeId)));
+    server.register(
+        ClusterMethods.OFFER_MAP,
+        client.getScheduler(),
+        (sourceNodeId, map) -> {
+          installIfAuthentic(map, sourceNodeId);
+          return completedFuture(Empty.getDefaultInstance());
+        });
+  }
+
+  /**
+   * Sends the map to the first index nodes of {@code region}, where a node has answered that it
+   * does not know this one. After a restore of old disks, nobody there has an address to fetch it
+   * from.
+   */
+  public void offerMap(String region) {
+    ClusterSnapshot snapshot = copy.getSnapshot();
+    if (snapshot.featureVersion() < FeatureVersion.V3 || !snapshot.getMap().hasSignature()) {
+      return;
+    }
+    snapshot.getIndexNodes().stream()
+        .filter(node -> node.getRegion().equals(region))
+        .limit(OFFER_TARGET_COUNT)
+        .map(Node::getId)
+        .filter(offeredNodeIds::add)
+        .forEach(
+            nodeId ->
+                client
+                    .call(nodeId, ClusterMethods.OFFER_MAP, snapshot.getMap(), OFFER_OPTIONS)
+                    .whenComplete((_, _) -> offeredNodeIds.remove(nodeId)));
   }
 
   /** Fetches the map from {@code nodeId} if its {@code version} is newer than this node's. */

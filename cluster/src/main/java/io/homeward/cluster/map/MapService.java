@@ -9,6 +9,7 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.GroupRegistry;
 import io.homeward.cluster.InitialMap;
+import io.homeward.cluster.LaterRegions;
 import io.homeward.cluster.ReplicaRetention;
 import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
@@ -121,7 +122,10 @@ public final class MapService {
               GroupRegistry.createOptions(MAP_GROUP_ID, placement), scheduler, stateMachine);
       replica = new Replica(group, stateMachine, registry.register(MAP_GROUP_ID, scheduler, group));
       Replica opened = replica;
-      group.setCommitWitness(this::askWitnesses);
+      group.setCommitWitness(
+          () ->
+              LaterRegions.awaitSnapshot(copy::getSnapshot, scheduler)
+                  .thenCompose(this::askWitnesses));
       group.addLeadershipListener(_ -> recoverFromResume(opened));
     } else if (!isHost && replica != null) {
       Replica former = replica;
@@ -168,8 +172,7 @@ public final class MapService {
   }
 
   /** A witness has a whole copy of the map, which restores the lost commits that it has seen. */
-  private CompletableFuture<WitnessReport> askWitnesses() {
-    ClusterSnapshot snapshot = copy.getSnapshot();
+  private CompletableFuture<WitnessReport> askWitnesses(ClusterSnapshot snapshot) {
     String region = snapshot.getNode(nodeId).getRegion();
     return survey
         .installNewestCopy()

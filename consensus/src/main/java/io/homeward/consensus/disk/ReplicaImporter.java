@@ -21,6 +21,11 @@ public final class ReplicaImporter {
   private static final String STAGING_NAME = "importing";
   private static final String INTERRUPTION_CAUSE = "The import of the replica was interrupted";
 
+  static {
+    // JRaft's log entries were generated before protobuf 22, and no JraftRuntime exists here.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
   private final NodeDisk target;
   private final SortedMap<Integer, LogId> lastIdsByGroupId = new TreeMap<>();
   private final SortedMap<Integer, Path> sourcesByGroupId = new TreeMap<>();

@@ -2,6 +2,7 @@ package io.homeward.index.client;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.LaterRegions;
 import io.homeward.common.Futures;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.WitnessReport;
@@ -37,7 +38,11 @@ public final class WitnessSurvey {
 
   /** Asks each witness once. Never fails. */
   public CompletableFuture<WitnessReport> askWitnesses() {
-    ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
+    return LaterRegions.awaitSnapshot(router.getClusterView()::getSnapshot, router.getScheduler())
+        .thenCompose(this::askWitnesses);
+  }
+
+  private CompletableFuture<WitnessReport> askWitnesses(ClusterSnapshot snapshot) {
     return Futures.collectAll(
             snapshot.getRegionNames().stream()
                 .flatMap(
