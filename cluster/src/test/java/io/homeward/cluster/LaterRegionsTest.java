@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,16 @@ class LaterRegionsTest {
 
   @Test
   void aRestoredHomeLearnsOfARegionWhoseAddressesItLacks() {
+    assertRestoredHomeLearnsOfRegion(/* isPartitioned= */ false);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "regions of the witnesses")
+  void aRestoredHomeAwaitsALaterRegionThatIsUnreachable() {
+    assertRestoredHomeLearnsOfRegion(/* isPartitioned= */ true);
+  }
+
+  private static void assertRestoredHomeLearnsOfRegion(boolean isPartitioned) {
     var cluster = new SimulatedCluster(TestMaps.createMap(5, 2, "sin"), 1);
     cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
     ClusterMap backup = cluster.getSnapshot(1).getMap();
@@ -33,6 +44,9 @@ class LaterRegionsTest {
                     .getSnapshot(message.sourceNodeId())
                     .findNode(message.targetNodeId())
                     .isEmpty());
+    if (isPartitioned) {
+      cluster.isolateRegion("usw");
+    }
 
     HOME_NODE_IDS.forEach(nodeId -> cluster.restartNodeWithMap(nodeId, backup));
 
@@ -44,7 +58,9 @@ class LaterRegionsTest {
                         () -> cluster.getSnapshot(nodeId), cluster.scheduler))
             .toList();
     for (var snapshot : snapshots) {
-      assertThat(cluster.scheduler.await(snapshot).getRegionNames()).contains("usw");
+      assertThat(cluster.scheduler.await(snapshot).getRegionNames())
+          .as("regions of the witnesses")
+          .contains("usw");
     }
   }
 }

@@ -12,6 +12,7 @@ import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,6 +138,17 @@ class LostCommitsTest {
 
   @Test
   void refusesMapsWithADeletedBucketAlthoughTheLeadersCopyIsStale() {
+    assertResumeFencesADeletedBucket();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "INDEX_STATUS_NO_SUCH_KEY")
+  void refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader() {
+    cluster.view.setMapAvailable(false);
+    assertResumeFencesADeletedBucket();
+  }
+
+  private void assertResumeFencesADeletedBucket() {
     scheduler.runFor(Duration.ofSeconds(1));
     Map<Integer, Integer> commitCounts = countCommits(List.of(1));
     cluster.view.updateOnRefresh(map -> map.clearBuckets());

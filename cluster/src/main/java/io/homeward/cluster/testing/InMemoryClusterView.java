@@ -1,5 +1,6 @@
 package io.homeward.cluster.testing;
 
+import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.Listeners;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 public final class InMemoryClusterView implements ClusterView {
   private final Listeners<ClusterSnapshot> listeners = new Listeners<>();
   private volatile ClusterSnapshot snapshot;
+  private volatile boolean isMapAvailable = true;
   private final Queue<Consumer<ClusterMap.Builder>> unseenChanges = new ConcurrentLinkedQueue<>();
 
   public InMemoryClusterView(ClusterMap map) {
@@ -27,6 +29,10 @@ public final class InMemoryClusterView implements ClusterView {
     change.accept(map);
     snapshot = new ClusterSnapshot(map.build());
     listeners.publish(snapshot);
+  }
+
+  public void setMapAvailable(boolean isAvailable) {
+    isMapAvailable = isAvailable;
   }
 
   /** Like {@link #update}, for a committed change that this copy lacks until its next refresh. */
@@ -46,6 +52,10 @@ public final class InMemoryClusterView implements ClusterView {
 
   @Override
   public CompletableFuture<ClusterSnapshot> refresh() {
+    if (!isMapAvailable) {
+      return CompletableFuture.failedFuture(
+          new ClusterException(ClusterException.Reason.UNAVAILABLE, "The map has no leader"));
+    }
     for (Consumer<ClusterMap.Builder> change; (change = unseenChanges.poll()) != null; ) {
       update(change);
     }
