@@ -1,5 +1,7 @@
 package io.homeward.operations.status;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
@@ -97,12 +99,28 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
         .toList();
   }
 
-  /** Returns the nodes whose logs of a leaderless group a forced resume would erase. */
+  /** Returns the nodes whose logs of a leaderless group have another history than the best. */
   List<String> listDivergedNodeNames(int groupId) {
     return findAwaitingReplica(groupId).stream()
         .flatMap(replica -> replica.getValue().getDivergedNodeIdsList().stream())
         .map(nodeId -> snapshot.findNode(nodeId).map(Node::getName).orElse("node_id=" + nodeId))
         .toList();
+  }
+
+  /**
+   * Fails while any of {@code groupIds} has running replicas from both sides of a rollback. Each
+   * group would keep its own best log, and shards from different sides refer to extents that the
+   * others lack.
+   */
+  public void requireSingleHistory(List<Integer> groupIds) {
+    for (int groupId : groupIds) {
+      List<String> nodeNames = listDivergedNodeNames(groupId);
+      checkArgument(
+          nodeNames.isEmpty() || describeGroup(groupId).leader() != null,
+          "shard=%s has disks from both sides of a rollback. First stop the side to discard: either nodes=%s or the other voters",
+          groupId,
+          nodeNames);
+    }
   }
 
   /** Returns a replica that has found that its group cannot elect a leader. */

@@ -125,8 +125,8 @@ final class Warnings {
   private static String describeDivergedGroup(GroupStatus group, List<String> nodeNames) {
     return """
         Group %d has disks from both sides of a rollback, and each side may hold acknowledged \
-        writes that the other lacks. `homeward shard force-resume --accept-data-loss` erases the \
-        replicas on %s. To keep their side instead, first take the other side's disks out.\
+        writes that the other lacks. One side is on %s. Stop the nodes of the side to discard, \
+        and then run `homeward shard force-resume --accept-data-loss`.\
         """
         .formatted(group.id(), nodeNames);
   }

@@ -1,6 +1,8 @@
 package io.homeward.operations.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class DivergedGroupWarningTest {
   @Test
-  void namesTheReplicasThatAForcedResumeErases() {
+  void namesOneSideAndRefusesAForcedResumeWhileBothRun() {
     GroupState.Builder group =
         GroupState.newBuilder().setGroupId(1).setState("AWAITING_CONSENT").addDivergedNodeIds(5);
     var survey =
@@ -27,6 +29,10 @@ class DivergedGroupWarningTest {
     assertThat(warnings)
         .singleElement()
         .asString()
-        .contains("both sides of a rollback", "erases the replicas on [sin-5]");
+        .contains("both sides of a rollback", "One side is on [sin-5]");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> survey.requireSingleHistory(List.of(0, 1)))
+        .withMessageContaining("nodes=[sin-5]");
+    assertThatNoException().isThrownBy(() -> survey.requireSingleHistory(List.of(0)));
   }
 }
