@@ -15,7 +15,9 @@ terms and indexes for equal entries. It noticed about a second later, and could 
 term: that id, and the id and last entry of each earlier segment of the best log. A joiner takes its leader's.
 
 - A survey that finds a voter's last entry outside the best log's lineage waits in `AWAITING_CONSENT`, and
-  `status` names the replicas that a forced resume would erase.
+  `status` names one side.
+- `force-resume` refuses until one side is stopped. At first it took each group's best log, and an independent
+  tester, a model that wrote none of the code, saw groups choose different sides, which kept the objects of neither.
 - A resume erases such a replica before it starts, and a leader has it erased before it admits it.
 
 **Rejected.** The resume ids in the rows: rows have no write-ahead log, so after a power cut they lack the latest

@@ -13,4 +13,5 @@ older than its leader's copy, but that copy lacked the deletion too.
 **Test.** `LostCommitsTest.refusesMapsWithADeletedBucketAlthoughTheLeadersCopyIsStale`.
 
 **Cost and limit.** After a resume, writes wait up to 4 s for the map's leader. Without one, the shard uses its own
-copy, because a home must resume while the map's region is unreachable.
+copy, because a home must resume while the map's region is unreachable. That case stays open; its expected failure is
+`refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader`.
