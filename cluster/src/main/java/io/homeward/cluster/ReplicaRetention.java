@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaRetention {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRetention.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration LISTING_RETRY_DELAY = Duration.ofSeconds(5);
 
   private final int nodeId;
   private final Supplier<ClusterSnapshot> getSnapshot;
@@ -47,13 +48,18 @@ public final class ReplicaRetention {
     this.onChange = onChange;
   }
 
-  /** Finds the replicas that an earlier process has left in {@code host}. */
+  /**
+   * Finds the replicas that an earlier process has left in {@code host}. Retries after a failure.
+   */
   public void start(GroupHost host) {
     Futures.completeOn(scheduler, host.listStoredGroupIds())
         .whenComplete(
             (groupIds, failure) -> {
               if (failure != null) {
-                LOG.warn("Cannot list the stored replicas", failure);
+                LOG.warn("Cannot list the stored replicas: {}", failure.toString());
+                if (!isStopped) {
+                  scheduler.schedule(LISTING_RETRY_DELAY, () -> start(host));
+                }
               } else if (!isStopped && storedGroupIds.addAll(groupIds)) {
                 onChange.run();
               }

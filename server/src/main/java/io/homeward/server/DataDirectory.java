@@ -3,6 +3,7 @@ package io.homeward.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.FileMapStore;
@@ -22,6 +23,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -91,6 +93,19 @@ public final class DataDirectory implements Closeable {
   }
 
   /**
+   * Returns the subdirectory of the index, even after a disk error. The replicas then report the
+   * error, and retry until they can read or create the directory.
+   */
+  Path prepareConsensusDirectory() {
+    try {
+      return createSubdirectory(CONSENSUS_NAME);
+    } catch (IOException e) {
+      LOG.error("Cannot open the index of data_directory={}: {}", path, e.toString());
+      return path.resolve(CONSENSUS_NAME);
+    }
+  }
+
+  /**
    * Returns {@code configured}, but with the Raft log in this directory for as long as release
    * 0.1.0 may return to it. That release looks nowhere else.
    */
@@ -142,18 +157,29 @@ public final class DataDirectory implements Closeable {
    */
   private static void restrictToOwner(Path path) throws IOException {
     UserPrincipal owner = Files.getOwner(path.resolve(IDENTITY_FILE_NAME));
-    // A private directory protects the object bytes below it, so those many files are not visited.
-    try (Stream<Path> topLevel = Files.walk(path, 1, FileVisitOption.FOLLOW_LINKS);
-        Stream<Path> index =
-            Files.isDirectory(path.resolve(CONSENSUS_NAME))
-                ? Files.walk(path.resolve(CONSENSUS_NAME), FileVisitOption.FOLLOW_LINKS)
-                : Stream.empty()) {
-      for (Path entry : Stream.concat(topLevel, index).toList()) {
-        // A mount point and its lost+found may belong to root.
-        if (Files.getOwner(entry).equals(owner)) {
-          PrivateFiles.restrictToOwner(entry);
-        }
+    restrictIfOwned(path, owner);
+    for (Path child : MoreFiles.listFiles(path)) {
+      // A private directory protects the object bytes below it, so those files are not visited.
+      restrictEntry(child, owner, /* isRecursive= */ child.endsWith(CONSENSUS_NAME));
+    }
+  }
+
+  /** Only logs a disk error: the role that uses {@code entry} handles it, and the others run. */
+  private static void restrictEntry(Path entry, UserPrincipal owner, boolean isRecursive) {
+    int maxDepth = isRecursive ? Integer.MAX_VALUE : 0;
+    try (Stream<Path> paths = Files.walk(entry, maxDepth, FileVisitOption.FOLLOW_LINKS)) {
+      for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
+        restrictIfOwned(iterator.next(), owner);
       }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot restrict path={} to its owner: {}", entry, e.toString());
+    }
+  }
+
+  /** A mount point and its lost+found may belong to root. */
+  private static void restrictIfOwned(Path path, UserPrincipal owner) throws IOException {
+    if (Files.getOwner(path).equals(owner)) {
+      PrivateFiles.restrictToOwner(path);
     }
   }
 

@@ -222,7 +222,7 @@ public final class NodeRuntime implements AutoCloseable {
                 "consensus",
                 new RaftHost(
                     nodeId,
-                    directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
+                    directory.prepareConsensusDirectory(),
                     directory.restrictSettings(config.consensus()),
                     rpc.getClient(consensusLoop),
                     rpc,

@@ -55,6 +55,7 @@ public final class StorageDirectories implements Closeable {
   private final Map<Object, StorageDirectory> directoriesByFileKey = new ConcurrentHashMap<>();
   private final Map<StorageDirectory, List<Path>> pathsByDirectory = new LinkedHashMap<>();
   private final List<DiskSet.Member> absentMembers = new ArrayList<>();
+  private @Nullable Object indexDeviceId;
 
   StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
@@ -77,9 +78,15 @@ public final class StorageDirectories implements Closeable {
    */
   void openDirectories(long historyId) throws IOException {
     Path dataPath = normalize(dataDirectory.getPath());
-    var first = StorageDirectory.openDirectory(dataDirectory, scheduler);
-    directoriesByFileKey.put(readFileKey(dataPath), first);
-    pathsByDirectory.put(first, new ArrayList<>(List.of(dataPath)));
+    try {
+      var first = StorageDirectory.openDirectory(dataDirectory, scheduler);
+      directoriesByFileKey.put(readFileKey(dataPath), first);
+      pathsByDirectory.put(first, new ArrayList<>(List.of(dataPath)));
+      indexDeviceId = first.deviceId();
+    } catch (FileSystemException e) {
+      addAbsentMember(dataPath, e);
+      indexDeviceId = Files.getAttribute(dataPath, "unix:dev");
+    }
 
     List<Path> knownPaths = readPaths(LIST_FILE_NAME);
     List<Path> knownMounts = readPaths(MOUNTS_FILE_NAME);
@@ -98,14 +105,20 @@ public final class StorageDirectories implements Closeable {
             && (!(e instanceof FileSystemException) || e instanceof AccessDeniedException)) {
           throw e;
         }
-        LOG.error("Starting without the storage directory={}: {}", path, e.toString());
-        absentMembers.add(createMember(List.of(path), null, String.valueOf(e.getMessage())));
+        addAbsentMember(path, e);
       }
     }
-    if (Collections.disjoint(knownPaths, replicaPaths) && listReplicaDeviceIds().isEmpty()) {
+    if (!replicaPaths.contains(dataPath)
+        && Collections.disjoint(knownPaths, replicaPaths)
+        && listReplicaDeviceIds().isEmpty()) {
       throw new IOException("None of storage.directories=" + replicaPaths + " is usable");
     }
     recordDirectories();
+  }
+
+  private void addAbsentMember(Path path, IOException cause) {
+    LOG.error("Starting without the storage directory={}: {}", path, cause.toString());
+    absentMembers.add(createMember(List.of(path), null, String.valueOf(cause.getMessage())));
   }
 
   /** Returns nothing for a directory that has left both the configuration and its path. */
@@ -122,6 +135,11 @@ public final class StorageDirectories implements Closeable {
     StorageDirectory directory =
         Files.exists(path) ? directoriesByFileKey.get(readFileKey(path)) : null;
     if (directory == null) {
+      // Closing a second channel to the lock file would release the data directory's lock.
+      if (Files.exists(path) && Files.isSameFile(path, dataDirectory.getPath())) {
+        throw new FileSystemException(
+            path.toString(), null, "It is the data directory, whose extents are unreadable");
+      }
       DataDirectory sibling = dataDirectory.openSibling(path);
       try {
         directory = StorageDirectory.openDirectory(sibling, scheduler);
@@ -212,7 +230,9 @@ public final class StorageDirectories implements Closeable {
   }
 
   private List<StorageDirectory> listSiblings() {
-    return pathsByDirectory.keySet().stream().skip(1).toList();
+    return pathsByDirectory.keySet().stream()
+        .filter(open -> !open.directory().equals(dataDirectory))
+        .toList();
   }
 
   /** Returns whether a directory besides the data directory held data at the start. */
@@ -230,7 +250,6 @@ public final class StorageDirectories implements Closeable {
   /** Returns all directories as one disk, which leaves {@code indexBytes} on the index's device. */
   Disk openDisk(LongSupplier indexBytes) {
     List<Object> replicaDeviceIds = listReplicaDeviceIds();
-    Object indexDeviceId = pathsByDirectory.keySet().iterator().next().deviceId();
     List<DiskSet.Member> members = new ArrayList<>();
     pathsByDirectory.forEach(
         (open, paths) -> {

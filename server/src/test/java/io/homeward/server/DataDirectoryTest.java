@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir Path directory;
@@ -88,6 +90,22 @@ class DataDirectoryTest {
     }
 
     assertThat(identityFile).content().containsPattern("format_version: \\W?2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"consensus", "consensus/group-1"})
+  void opensWithAnUnreadableIndexAndLeavesItUnchanged(String name) throws IOException {
+    DataDirectory.open(directory, "cluster-a", 7).close();
+    Path unreadable = directory.resolve(name);
+    Files.createDirectories(unreadable.getParent());
+    // Each stat fails with ELOOP.
+    Files.createSymbolicLink(unreadable, unreadable);
+
+    try (var opened = DataDirectory.open(directory, "cluster-a", 7)) {
+      assertThat(opened.prepareConsensusDirectory()).isEqualTo(directory.resolve("consensus"));
+    }
+
+    assertThat(unreadable).isSymbolicLink();
   }
 
   @Test

@@ -67,6 +67,32 @@ class StorageDirectoriesTest {
   }
 
   @Test
+  void readsADirectoryWhoseProbeFileCannotBeDeleted() throws IOException {
+    listFiles(Map.of());
+    Files.createFile(root.resolve("data/extents/replica-1-1-0"));
+    Files.createDirectories(root.resolve("data/extents/direct-io-probe/child"));
+
+    assertThat(listFiles(Map.of())).contains("replica-1-1-0");
+  }
+
+  @Test
+  void startsWithoutTheUnreadableExtentsOfTheDataDirectory() throws IOException {
+    DataDirectory.open(root.resolve("data"), "cluster", 1).close();
+    // Each stat fails with ELOOP.
+    Files.createSymbolicLink(root.resolve("data/extents"), root.resolve("data/extents"));
+    Files.createSymbolicLink(root.resolve("alias"), root.resolve("data"));
+
+    assertThat(listFiles(Map.of())).isEmpty();
+    assertThat(faults).singleElement().asString().contains("data/extents");
+
+    Map<String, String> settings = Map.of("directories", "data,alias,a");
+    listFiles(settings);
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+    assertThat(holdsData).isTrue();
+  }
+
+  @Test
   void refusesTheDirectoryOfAnotherNode() throws IOException {
     DataDirectory.open(root.resolve("a"), "cluster", 2).close();
 

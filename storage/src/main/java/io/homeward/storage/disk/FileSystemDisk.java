@@ -95,8 +95,8 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private boolean supportsDirectIo() throws IOException {
-    Path probe = directory.resolve("direct-io-probe");
+  private boolean supportsDirectIo() {
+    Path probe = directory.resolve(PROBE_FILE_NAME);
     try {
       FileChannel.open(probe, CREATE, WRITE, DIRECT).close();
       return ALIGNMENT % Files.getFileStore(directory).getBlockSize() == 0;
@@ -104,7 +104,12 @@ public final class FileSystemDisk implements Disk {
       LOG.info("Using buffered I/O in directory={}: {}", directory, e.toString());
       return false;
     } finally {
-      Files.deleteIfExists(probe);
+      try {
+        Files.deleteIfExists(probe);
+      } catch (IOException e) {
+        // A read-only file system still serves reads, and probeDevice reports its fault.
+        LOG.warn("Cannot delete file={}: {}", probe, e.toString());
+      }
     }
   }
 
