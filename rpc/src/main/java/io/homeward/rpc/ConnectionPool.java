@@ -5,6 +5,7 @@ import io.homeward.rpc.auth.PeerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class ConnectionPool {
   private long reconnectNanos;
   private int unusedCheckCount;
   private boolean isKeptConnected;
+  private boolean usesFallbackAddress;
 
   ConnectionPool(
       RpcNode node, EventLoopScheduler scheduler, int nodeId, TrafficClass trafficClass) {
@@ -141,13 +143,17 @@ final class ConnectionPool {
   }
 
   private @Nullable OutboundConnection openConnection() {
-    Peer peer = node.getPeers().findPeer(nodeId).orElse(null);
+    Optional<Peer> fallback =
+        usesFallbackAddress ? node.getPeers().findFallbackPeer(nodeId) : Optional.empty();
+    Peer peer = fallback.or(() -> node.getPeers().findPeer(nodeId)).orElse(null);
     if (peer == null || scheduler.getNanoTime() - reconnectNanos < 0 || !isAuthorized()) {
       return null;
     }
     boolean isDistant = !peer.region().equals(node.getOptions().region());
     maxConnectionCount = trafficClass.mayReorder() && isDistant ? MAX_DISTANT_CONNECTIONS : 1;
-    var connection = new OutboundConnection(node, peer, trafficClass, this::removeConnection);
+    var connection =
+        new OutboundConnection(
+            node, peer, trafficClass, closed -> removeConnection(closed, fallback.isPresent()));
     connections.add(connection);
     connection.connect(scheduler.eventLoop());
     return connection;
@@ -158,10 +164,11 @@ final class ConnectionPool {
     return node.getAuthorizer().permitsPeer(new PeerIdentity(nodeId, Long.MAX_VALUE));
   }
 
-  private void removeConnection(OutboundConnection connection) {
+  private void removeConnection(OutboundConnection connection, boolean usedFallbackAddress) {
     connections.remove(connection);
     if (!connection.isReady()) {
       reconnectNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
+      usesFallbackAddress = !usedFallbackAddress;
     }
   }
 }

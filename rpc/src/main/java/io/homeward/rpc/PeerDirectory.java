@@ -8,6 +8,11 @@ import java.util.Optional;
 public interface PeerDirectory {
   Optional<Peer> findPeer(int nodeId);
 
+  /** Returns another address to try after a connection to that of {@link #findPeer} has failed. */
+  default Optional<Peer> findFallbackPeer(int nodeId) {
+    return Optional.empty();
+  }
+
   /**
    * Returns the nodes of {@code region}, from which the coordinator of its paced traffic is chosen.
    * With an empty list each node paces its own traffic.

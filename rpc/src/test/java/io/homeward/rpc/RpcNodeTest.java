@@ -37,6 +37,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,7 @@ class RpcNodeTest {
   private final EventLoops eventLoops = new EventLoops("test", 2);
   private final EventLoops servingLoops = new EventLoops("serving", 1);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, Peer> fallbackPeers = new ConcurrentHashMap<>();
   private final List<Integer> handledValues = new CopyOnWriteArrayList<>();
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private final List<RpcNode> nodes = new ArrayList<>();
@@ -85,6 +87,25 @@ class RpcNodeTest {
         response.payload().release();
       }
     }
+  }
+
+  @Test
+  void alternatesBetweenBothAddressesOfANodeThatMoves() {
+    RpcClient client = getClient(startNode(1, "sin"));
+    startNode(3, "sin");
+    RpcNode unmovedNode = startNode(2, "sin");
+    fallbackPeers.put(2, peers.get(2));
+    peers.put(2, new Peer(2, "sin", "127.0.0.1", peers.get(3).port()));
+    ThrowingRunnable assertReachable =
+        () -> assertThat(call(client, 2, ECHO, TIMEOUT)).succeedsWithin(TIMEOUT);
+
+    await().atMost(TIMEOUT).untilAsserted(assertReachable);
+
+    startNode(2, "sin");
+    nodes.remove(unmovedNode);
+    unmovedNode.close();
+
+    await().atMost(TIMEOUT).untilAsserted(assertReachable);
   }
 
   @Test
@@ -321,7 +342,17 @@ class RpcNodeTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Optional.empty(),
                 new NodeTls(AUTHORITY.getCredentials().certificate(), credentials)),
-            id -> Optional.ofNullable(peers.get(id)),
+            new PeerDirectory() {
+              @Override
+              public Optional<Peer> findPeer(int id) {
+                return Optional.ofNullable(peers.get(id));
+              }
+
+              @Override
+              public Optional<Peer> findFallbackPeer(int id) {
+                return Optional.ofNullable(fallbackPeers.get(id));
+              }
+            },
             eventLoops,
             meters);
     node.registerWithPayload(

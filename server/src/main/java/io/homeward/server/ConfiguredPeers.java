@@ -9,7 +9,8 @@ import java.util.Optional;
 
 /**
  * Prefers the addresses in the peers file to those in the cluster map. Otherwise a cluster whose
- * index nodes have all moved could never form the quorum that updates the map.
+ * index nodes have all moved could never form the quorum that updates the map. The map is the
+ * fallback, because during an address change the file is either outdated or ahead of the move.
  */
 final class ConfiguredPeers implements PeerDirectory {
   private final ImmutableMap<Integer, Peer> configuredPeers;
@@ -23,6 +24,11 @@ final class ConfiguredPeers implements PeerDirectory {
   @Override
   public Optional<Peer> findPeer(int nodeId) {
     return Optional.ofNullable(configuredPeers.get(nodeId)).or(() -> clusterMap.findPeer(nodeId));
+  }
+
+  @Override
+  public Optional<Peer> findFallbackPeer(int nodeId) {
+    return clusterMap.findPeer(nodeId);
   }
 
   @Override
