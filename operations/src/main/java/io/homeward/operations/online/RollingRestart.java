@@ -29,6 +29,12 @@ public final class RollingRestart {
   /** The checkpoint of a run that has seen its last node restart. */
   private static final long ALL_RESTARTED = -1;
 
+  /**
+   * The {@code restart_boot_id} of the last node, from its restart until the cluster is healthy, so
+   * that another run resumes that wait. Earlier releases take it for a boot that has ended.
+   */
+  private static final long AWAITING_HEALTH_BOOT_ID = -1;
+
   private final OperationsContext context;
 
   public RollingRestart(OperationsContext context) {
@@ -75,6 +81,15 @@ public final class RollingRestart {
         pending.stream().filter(Node::getIsRestartImminent).findAny().orElse(pending.getFirst());
     String prefix = "%s (%d left): ".formatted(node.getName(), pending.size());
     long version = step.checkpoint() == 0 ? survey.snapshot().getVersion() : step.checkpoint();
+    if (pending.size() == 1 && node.getRestartBootId() == AWAITING_HEALTH_BOOT_ID) {
+      // An outdated copy of the map may still have the mark of a run that has completed.
+      return context.cluster().getView().refresh().join().getNode(node.getId()).equals(node)
+          ? finishWhenHealthy(
+              survey,
+              version,
+              "The unfinished rolling restart is complete. Its nodes had all restarted before; run the command again for a new one.")
+          : Progress.createRunning("Waiting for the cluster map.", step.checkpoint());
+    }
     Optional<NodeStateResponse> state = survey.findState(node.getId());
     if (state.isPresent() && state.get().getBootId() != node.getRestartBootId()) {
       if (!node.getIsRestartImminent()
@@ -84,7 +99,8 @@ public final class RollingRestart {
             prefix + "It has rebooted before the command ran.",
             changeNode(node, entry -> entry.setRestartBootId(state.get().getBootId())));
       }
-      version = changeNode(node, RollingRestart::clearMarks);
+      long bootId = pending.size() == 1 ? AWAITING_HEALTH_BOOT_ID : 0;
+      version = changeNode(node, entry -> clearMarks(entry).setRestartBootId(bootId));
       return Progress.createRunning(
           prefix + "Restarted.", pending.size() == 1 ? ALL_RESTARTED : version);
     }
@@ -111,13 +127,22 @@ public final class RollingRestart {
     checkArgument(
         step.checkpoint() == ALL_RESTARTED || !recordsScope,
         "The rolling restart has ended before this command saw its last node restart; it may have been cancelled");
-    return findObstacle(survey)
-        .map(obstacle -> Progress.createRunning(obstacle, ALL_RESTARTED))
-        .orElse(
-            Progress.createDone(
-                recordsScope || !step.name().isEmpty()
-                    ? "The rolling restart is complete."
-                    : "No node awaits a restart. If this run resumed one with --region, it covered only that region."));
+    return finishWhenHealthy(
+        survey,
+        ALL_RESTARTED,
+        recordsScope || !step.name().isEmpty()
+            ? "The rolling restart is complete."
+            : "No node awaits a restart. If this run resumed one with --region, it covered only that region.");
+  }
+
+  private Progress finishWhenHealthy(NodeSurvey survey, long checkpoint, String doneMessage) {
+    Optional<String> obstacle = findObstacle(survey);
+    if (obstacle.isPresent()) {
+      return Progress.createRunning(obstacle.get(), checkpoint);
+    }
+    changeNodes(
+        node -> node.getRestartBootId() == AWAITING_HEALTH_BOOT_ID ? clearMarks(node) : node);
+    return Progress.createDone(doneMessage);
   }
 
   private Progress beginRestart(NodeSurvey survey, String region) {
