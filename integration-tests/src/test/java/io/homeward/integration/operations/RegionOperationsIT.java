@@ -85,7 +85,11 @@ class RegionOperationsIT {
     CLUSTER
         .run("dev", "add", "syd", "--count", "5", "--roles", "gateway,storage,index")
         .assertSuccess();
-    operator.runOperation("region", "add", "syd", "--shards", "2");
+    CLUSTER.run("dev", "add", "syd", "--count", "1", "--roles", "gateway").assertSuccess();
+    CLUSTER.kill("syd-6");
+    assertThat(operator.runOperation("region", "add", "syd", "--shards", "2"))
+        .contains("Region syd accepts uploads. These gateways are down:", "syd-6");
+    CLUSTER.start("syd-6");
     var mismatch = CLUSTER.run("region", "add", "syd", "--shards", "3");
     assertThat(mismatch.exitCode()).isEqualTo(1);
     assertThat(mismatch.errors()).contains("region=syd already has 2 shards");

@@ -55,19 +55,30 @@ public final class RegionOperations {
         shardCount,
         request.shardCount());
     List<Node> gateways = snapshot.getActiveNodes(name, Role.ROLE_GATEWAY);
+    List<String> downGatewayNames =
+        gateways.stream()
+            .filter(node -> survey.findState(node.getId()).isEmpty())
+            .filter(node -> context.cluster().getHealth().isDown(node.getId()))
+            .map(Node::getName)
+            .toList();
+    String downNotice =
+        downGatewayNames.isEmpty()
+            ? ""
+            : " These gateways are down: %s.".formatted(String.join(", ", downGatewayNames));
     long readyCount =
         survey.getStates(name).stream().filter(NodeStateResponse::getIsReadyForUploads).count();
     int storageCount = snapshot.getActiveNodes(name, Role.ROLE_STORAGE).size();
-    if (readyCount < Math.max(1, gateways.size())
+    if (readyCount < Math.max(1, gateways.size() - downGatewayNames.size())
         || storageCount < Topology.MIN_STORAGE_NODE_COUNT) {
       return Progress.createRunning(
-          "Region %s has %d of at least %d storage nodes; %d of its %d gateways accept uploads."
+          "Region %s has %d of at least %d storage nodes; %d of its %d gateways accept uploads.%s"
               .formatted(
                   name,
                   storageCount,
                   Topology.MIN_STORAGE_NODE_COUNT,
                   readyCount,
-                  gateways.size()));
+                  gateways.size(),
+                  downNotice));
     }
     if (request.shardCount() != 0 && shardCount == 0) {
       topology.addHomeRegion(name, request.shardCount()).join();
@@ -78,8 +89,9 @@ public final class RegionOperations {
             .allMatch(
                 shard -> survey.describeGroup(shard.getId()).state().equals(GroupStatus.HEALTHY));
     return areShardsHealthy
-        ? Progress.createDone("Region %s accepts uploads.".formatted(name))
-        : Progress.createRunning("Waiting for the shards of region %s.".formatted(name));
+        ? Progress.createDone("Region %s accepts uploads.%s".formatted(name, downNotice))
+        : Progress.createRunning(
+            "Waiting for the shards of region %s.%s".formatted(name, downNotice));
   }
 
   /** The checkpoint is a map version in which the region is draining. */
