@@ -47,7 +47,8 @@ public final class ShardCommands {
 
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
-      return client.call(AdminMethods.MOVE_VOTER, new VoterMove(groupId, source, target));
+      return client.call(
+          AdminMethods.MOVE_VOTER, new VoterMove(groupId, source, target, checkpoint));
     }
   }
 

@@ -3,11 +3,16 @@ package io.homeward.integration.operations;
 import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cli.ClusterFile;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.integration.harness.TestFiles;
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.RestartStep;
+import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -82,6 +87,35 @@ class NodeOperationsIT {
     assertThat(runRestart("usw", restartingFirstNode)).contains("--command failed for node=usw-2");
     int nodeCount = operator.getStatus().nodes().size();
     assertThat(runFailingRestart("")).contains("(%d left)".formatted(nodeCount));
+    operator.runOperation("rolling-restart", "--cancel");
+  }
+
+  @Test
+  @Order(2)
+  void resumesTheFinalHealthWaitWithoutRestartingANode() {
+    ClusterFile file = CLUSTER.readClusterFile();
+    var client =
+        new AdminClient(
+            file.listAdminEndpoints(),
+            file.accessKey(),
+            file.secretKey(),
+            Optional.of(CLUSTER.getDirectory().resolve(ClusterFile.CA_CERTIFICATE_NAME)));
+    String lastName = CLUSTER.listNodeNames("usw").getLast();
+    String failingAfterLastNode =
+        "%s && [ \"$HOMEWARD_NODE\" != %s ]".formatted(formatRestartCommand(), lastName);
+    assertThat(runRestart("usw", failingAfterLastNode))
+        .contains("--command failed for node=" + lastName);
+    // The last step that a run takes if its timeout expires in the final health wait.
+    var step = new RestartStep("usw", 0, false, 0);
+    waitUntil(
+        "the last restart to be recorded",
+        () ->
+            assertThat(client.call(AdminMethods.ROLLING_RESTART, step).message())
+                .endsWith("(1 left): Restarted."));
+
+    assertThat(runFailingRestart("usw")).contains("The unfinished rolling restart is complete");
+
+    assertThat(runFailingRestart("usw")).contains("--command failed for node=usw-1");
     operator.runOperation("rolling-restart", "--cancel");
   }
 
@@ -177,6 +211,10 @@ class NodeOperationsIT {
     assertThat(operator.getStatus().groups().getLast().voters())
         .contains(target)
         .doesNotContain(source);
+
+    assertThat(operator.runOperation("shard", "move", shardId, target, source))
+        .contains("Shard %s is on %s instead of %s.".formatted(shardId, source, target));
+    operator.runOperation("shard", "move", shardId, source, target);
   }
 
   @Test

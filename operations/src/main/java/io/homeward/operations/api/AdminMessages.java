@@ -52,7 +52,7 @@ public final class AdminMessages {
   public record GroupId(int groupId) {}
 
   /** Moves one voter of a group between two nodes. */
-  public record VoterMove(int groupId, String from, String to) {}
+  public record VoterMove(int groupId, String from, String to, long checkpoint) {}
 
   /** One step of an operation on the node or region {@code name}. See {@link Progress}. */
   public record Step(String name, long checkpoint) {}

@@ -38,6 +38,9 @@ public final class GroupOperations {
   /** A node with less than this fraction of its share is reported as unbalanced. */
   private static final double MIN_SHARE_RATIO = 0.9;
 
+  /** The checkpoint of a run that has seen its move in progress. */
+  private static final long MOVE_STARTED = 1;
+
   private final OperationsContext context;
 
   public GroupOperations(OperationsContext context) {
@@ -115,12 +118,17 @@ public final class GroupOperations {
     int sourceNodeId = context.getNode(move.from()).getId();
     int targetNodeId = context.getNode(move.to()).getId();
     List<Integer> voters = getPlacement(move.groupId()).getVoterNodeIdsList();
+    Progress moved =
+        Progress.createDone(
+            "Shard %d is on %s instead of %s.".formatted(move.groupId(), move.to(), move.from()));
     if (voters.contains(targetNodeId)
         && !ClusterSnapshot.getHostNodeIds(getPlacement(move.groupId())).contains(sourceNodeId)) {
-      // The last step of a move cannot be told from a request whose source never was a voter.
-      return Progress.createDone(
-          "Nothing is left to move: %s is a voter of shard %d, and %s is not."
-              .formatted(move.to(), move.groupId(), move.from()));
+      // Only the checkpoint tells a move's last step from a request whose source never was a voter.
+      return move.checkpoint() == MOVE_STARTED
+          ? moved
+          : Progress.createDone(
+              "Nothing is left to move: %s is a voter of shard %d, and %s is not."
+                  .formatted(move.to(), move.groupId(), move.from()));
     }
     if (voters.contains(sourceNodeId) || !voters.contains(targetNodeId)) {
       List<Integer> movedVoters =
@@ -134,9 +142,9 @@ public final class GroupOperations {
       context.cluster().getTopology().moveVoter(move.groupId(), sourceNodeId, targetNodeId).join();
     }
     return getPlacement(move.groupId()).getLeavingNodeIdsList().contains(sourceNodeId)
-        ? Progress.createRunning("Copying shard %d to %s.".formatted(move.groupId(), move.to()))
-        : Progress.createDone(
-            "Shard %d is on %s instead of %s.".formatted(move.groupId(), move.to(), move.from()));
+        ? Progress.createRunning(
+            "Copying shard %d to %s.".formatted(move.groupId(), move.to()), MOVE_STARTED)
+        : moved;
   }
 
   /** Resumes every group that can be resumed before it refuses for one that cannot. */
