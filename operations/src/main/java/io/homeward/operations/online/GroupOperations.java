@@ -151,6 +151,7 @@ public final class GroupOperations {
   private Progress forceResume(List<Integer> groupIds) {
     groupIds.forEach(this::getPlacement);
     NodeSurvey survey = NodeSurvey.collect(context);
+    survey.requireSingleHistory(groupIds);
     Futures.collectAll(groupIds.stream().map(id -> acceptLoss(survey, id)).toList()).join();
     List<GroupStatus> groups = groupIds.stream().map(survey::describeGroup).toList();
     List<GroupStatus> leaderless = groups.stream().filter(each -> each.leader() == null).toList();
