@@ -1,4 +1,4 @@
-# A healed link was used late (open under extreme jitter)
+# A healed link was used late (partly open)
 
 Found by an independent tester, a model that wrote none of the code.
 
@@ -40,6 +40,9 @@ From 1 or 2 Mbps, even a quiet link loses 11 to 14 s, because its probes are rar
 **Tried.** A cap of 1.2 s on the interval alone left 4 to 12 s under jitter. With a backoff of at most 4 it gave
 `TOKEN_BUCKET` a queue of 8.7 ms. A gain of 100% far above the plateau saved only 0.7 s, for a larger overshoot.
 Raising the gain from 4 ms of jitter on doubled the queue of `DELAY_SPIKES`, and so did a fixed allowance of 60 ms.
+
+**On a local cluster** the tester's case still misses its 85%. One run on four cores that also ran a build and other
+loads drained at 73%, against 36 to 69% before under other loads. It has not been run on an idle machine.
 
 **Open.** With 20 ms of jitter on every message and processes that are stalled for 30% of the time, that rise takes
 14 to over 90 s. Delay then says little about the link.
