@@ -6,6 +6,7 @@ import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,14 @@ class SurveyDivergenceTest {
     assertThat(createSurvey(resumeLog(ORIGINAL, 1), longer).listDivergedNodeIds())
         .containsExactly(5);
     assertThat(createSurvey(forceResume(ORIGINAL, 1), longer).mayResumeUnaided()).isTrue();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "resumes despite an uncommitted entry")
+  void uncommittedEntriesOfADiskThatMissedAResumeNeedNoConsent() {
+    assertThat(createSurvey(resumeLog(ORIGINAL, 1), appendEntry(ORIGINAL)).mayResumeUnaided())
+        .as("resumes despite an uncommitted entry")
+        .isTrue();
   }
 
   @Test
