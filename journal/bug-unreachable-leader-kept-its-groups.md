@@ -15,6 +15,6 @@ Watching for the absence of inbound calls was rejected: only health hubs receive
 caller that gets through would hide the others.
 
 **Cost.** Two small calls per second between a leader and each of its voters, from feature version 3 on.
-A leader that its voters can call, but gateways cannot, still keeps its groups.
+A leader that its voters can call, but gateways cannot, keeps its groups and is [reached through its followers](bug-unreachable-leader-stopped-all-uploads.md).
 
 **Test.** `LeaderBalancerTest`.

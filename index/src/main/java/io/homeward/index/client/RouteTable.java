@@ -7,9 +7,13 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.GetLeadersRequest;
 import io.homeward.protocol.index.GetLeadersResponse;
+import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardLeader;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
@@ -29,6 +33,13 @@ final class RouteTable implements Cancellable {
   private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(2);
   private static final CallOptions POLL_OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500), /* isRedundant= */ true);
+
+  /** Reads no row, but its response carries the leader's clock like any other. */
+  private static final Query EMPTY_QUERY =
+      Query.newBuilder()
+          .setCatalog(
+              CatalogRequest.newBuilder().setLocateExtents(ExtentIdList.getDefaultInstance()))
+          .build();
 
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
@@ -104,7 +115,42 @@ final class RouteTable implements Cancellable {
       if (!route.getClock().hasSampleSince(oldestNanos)) {
         pollNode(route.getPreferredNodeId());
       }
+      if (!route.getClock().hasSampleSince(oldestNanos - TICK_INTERVAL.toNanos())) {
+        pollThroughFollower(route);
+      }
     }
+  }
+
+  /**
+   * Samples the clock of a leader whose poll is overdue. Followers forward a query, unlike a poll,
+   * so it also reaches a leader that this node cannot call.
+   */
+  private void pollThroughFollower(ShardRoute route) {
+    int shardId = route.getShardId();
+    boolean isHomeReachable =
+        clusterView
+            .getSnapshot()
+            .findShard(shardId)
+            .filter(shard -> health.isRegionReachable(shard.getHomeRegion()))
+            .isPresent();
+    if (!isHomeReachable) {
+      return;
+    }
+    ShardRequest request =
+        ShardRequest.newBuilder()
+            .setShardId(shardId)
+            .setQuery(EMPTY_QUERY)
+            .setTimeoutMillis((int) POLL_OPTIONS.timeout().toMillis())
+            .build();
+    long sentNanos = scheduler.getNanoTime();
+    rpcClient
+        .call(route.selectRelayNodeId(), IndexMethods.CALL_SHARD, request, POLL_OPTIONS)
+        .thenAccept(
+            response -> {
+              if (response.getLeader().hasTime()) {
+                route.observeLeader(response.getLeader(), sentNanos, scheduler.getNanoTime());
+              }
+            });
   }
 
   private void followMap() {

@@ -35,6 +35,9 @@ final class ShardRoute {
   private int leaderNodeId;
   private @Nullable LogPosition lastCommit;
 
+  /** The replica that was last asked to forward a poll, or 0 if the leader has answered since. */
+  private int relayNodeId;
+
   ShardRoute(Shard shard, ClusterHealth health, QueueDelays queueDelays) {
     this.queueDelays = queueDelays;
     this.health = health;
@@ -81,6 +84,12 @@ final class ShardRoute {
     return hostNodeIds.get((index + 1) % hostNodeIds.size());
   }
 
+  /** Returns the next replica to forward a poll. The first is the one after the presumed leader. */
+  int selectRelayNodeId() {
+    relayNodeId = getNodeIdAfter(relayNodeId == 0 ? leaderNodeId : relayNodeId);
+    return relayNodeId;
+  }
+
   void observeLeader(ShardLeader leader, long sentNanos, long receivedNanos) {
     if (leader.getNodeId() != 0) {
       leaderNodeId = leader.getNodeId();
@@ -90,6 +99,7 @@ final class ShardRoute {
     }
     if (leader.hasTime()) {
       clock.addSample(leader.getTime(), sentNanos, receivedNanos);
+      relayNodeId = 0;
     }
   }
 
