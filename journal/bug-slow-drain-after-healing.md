@@ -47,10 +47,15 @@ loads drained at 73%, against 36 to 69% before under other loads. It has not bee
 **Open.** With 20 ms of jitter on every message and processes that are stalled for 30% of the time, that rise takes
 14 to over 90 s. Delay then says little about the link.
 
+**Caused by the fix, and open.** A third tester slowed a link from 100 to 20 Mbps on starved cores. In three of four
+runs, small uploads then took 120 to 160 ms beyond their round trip for 20 s or more. In the model, the larger
+allowance for noise leaves the queue full at 40 ms of jitter. It stays, because the smaller one can all but stop
+the drain. `emptiesTheQueueOfASlowedLinkUnderLastingJitter` is expected to fail.
+
 **Seeds.** `PacerModelTest` depended on its seed for two reasons. Jitter stopped a probe at random, which is this
 bug. And a score of one short run is a small sample: a p99 over 30 s is one event of 300 ms, and the random
-workloads spread the utilization by about one point. The tests with such scores now apply their unchanged bounds
-to the mean of five seeds.
+workloads spread the utilization by about one point. So other seeds can miss the bounds: 2 of 24 in
+`givesReadsASixthOfAContendedLink`. Bounds on the mean of five seeds were undone as less strict.
 
 **Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`,
 `continuesAProbeThroughJitter`, `findsANewHighestRate*` and `recoversFromALowRateUnderLastingJitter`.

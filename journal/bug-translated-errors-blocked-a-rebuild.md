@@ -12,4 +12,4 @@ launcher was rejected, because `LC_ALL` overrides it.
 
 **Test.** `TranslatedErrorTest`, which builds that locale and needs glibc's locale sources.
 
-**Cost.** A node's system errors are in English.
+**Cost.** A node's system errors are in English, except those early in its start.

@@ -57,8 +57,7 @@ class PacerModelTest {
     "PAUSES,0.95,16"
   })
   void fillsAnUnsteadyLink(PacerScenario scenario, double minUtilization, double maxQueueMillis) {
-    assertFull(
-        computeMeanScore(seed -> scenario.run(seed).steady()), minUtilization, maxQueueMillis);
+    assertFull(scenario.run(SEED).steady(), minUtilization, maxQueueMillis);
   }
 
   @ParameterizedTest
@@ -82,8 +81,7 @@ class PacerModelTest {
   @CsvSource({"AVERAGED_SHARES,0.95,12", "CHANGING_AVERAGED_SHARES_10_GBPS,0.95,16"})
   void fillsALinkWhoseSharesFollowLate(
       PacerScenario scenario, double minUtilization, double maxQueueMillis) {
-    assertFull(
-        computeMeanScore(seed -> scenario.run(seed).steady()), minUtilization, maxQueueMillis);
+    assertFull(scenario.run(SEED).steady(), minUtilization, maxQueueMillis);
   }
 
   @ParameterizedTest
@@ -125,19 +123,13 @@ class PacerModelTest {
 
   @Test
   void returnsQuicklyToItsRateAfterSevereJitter() {
-    Score score =
-        computeMeanScore(
-            seed -> {
-              ModelCluster cluster = PacerScenario.STEADY.start(seed);
-              cluster.runFor(10);
-              cluster.jitterMillis = 300;
-              cluster.runFor(10);
-              cluster.jitterMillis = 0.1;
-              cluster.runFor(4);
-              return cluster.runFor(3);
-            });
+    ModelCluster cluster = startSteadyCluster();
+    cluster.jitterMillis = 300;
+    cluster.runFor(10);
+    cluster.jitterMillis = 0.1;
+    cluster.runFor(4);
 
-    assertThat(score.utilization()).isGreaterThan(0.85);
+    assertThat(cluster.runFor(3).utilization()).isGreaterThan(0.85);
   }
 
   @Test
@@ -217,18 +209,13 @@ class PacerModelTest {
 
   @Test
   void findsANewHighestRateBehindATokenBucket() {
-    Score score =
-        computeMeanScore(
-            seed -> {
-              ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(seed);
-              cluster.link.bytesPerSecond = 12.5e6;
-              cluster.runFor(30);
-              cluster.link.bytesPerSecond = 125e6;
-              cluster.runFor(6);
-              return cluster.runFor(4);
-            });
+    ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(SEED);
+    cluster.link.bytesPerSecond = 12.5e6;
+    cluster.runFor(30);
+    cluster.link.bytesPerSecond = 125e6;
+    cluster.runFor(6);
 
-    assertThat(score.utilization())
+    assertThat(cluster.runFor(4).utilization())
         .as("utilization above the highest known rate")
         .isGreaterThan(0.85);
   }
@@ -271,6 +258,19 @@ class PacerModelTest {
             });
 
     assertThat(score.utilization()).as("utilization on starved machines").isGreaterThan(0.3);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "queue of a slowed link")
+  void emptiesTheQueueOfASlowedLinkUnderLastingJitter() {
+    ModelCluster cluster = PacerScenario.STEADY.start(SEED);
+    cluster.jitterMillis = 40;
+    cluster.link.bytesPerSecond = 12.5e6;
+    cluster.runFor(30);
+    cluster.link.bytesPerSecond = 2.5e6;
+    cluster.runFor(10);
+
+    assertThat(cluster.runFor(10).p99QueueMillis()).as("queue of a slowed link").isLessThan(60);
   }
 
   /** With this seed, jitter meets an early probe at 82% of the capacity. */

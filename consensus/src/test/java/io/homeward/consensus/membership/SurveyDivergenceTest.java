@@ -55,6 +55,7 @@ class SurveyDivergenceTest {
     assertThat(createSurvey(forceResume(ORIGINAL, 1), longer).mayResumeUnaided()).isTrue();
   }
 
+  /** Reports lack a commit index, so this input equals that of a committed entry above. */
   @Test
   @KnownBug(failureMessage = "resumes despite an uncommitted entry")
   void uncommittedEntriesOfADiskThatMissedAResumeNeedNoConsent() {
