@@ -35,7 +35,12 @@ what a commit meets at p99 on a full, unchanged link, as the mean of twelve.
 
 Against 0.2.0, "before" had already cost up to 1.7 ms at the full rate, and up to 7 ms while a link is degraded.
 With stalls and spikes of 30 to 80 ms, a rise from 4 to 300 Mbps took over 90 s in 19 of 32 runs, and now takes 7 to 14 s.
-From 1 or 2 Mbps, even a quiet link loses 11 to 14 s, because its probes are rarer.
+
+**Very slow links.** The browser check once waited over 180 s for a link that had healed from 2 Mbps, and traced
+clusters stayed near 1.2 Mbps for over a minute. A step of 0.8% is then so few bytes that noise ends the probe first.
+A step is now at least 160 kbps, which changes only links below 50 Mbps. In 32 runs of the model, the time to reach
+20 Mbps fell from 5 to over 120 s to 3 to 7 s. The queue at p99 on the 2 Mbps link rose from about 20 ms to 30 to
+100 ms. The test is `recoversFromTwoMbpsWithinTwentySeconds`.
 
 **Tried.** A cap of 1.2 s on the interval alone left 4 to 12 s under jitter. With a backoff of at most 4 it gave
 `TOKEN_BUCKET` a queue of 8.7 ms. A gain of 100% far above the plateau saved only 0.7 s, for a larger overshoot.

@@ -30,7 +30,20 @@ at 3,000 uploads/s rose by 14% in the median, although the ranges overlap.
 
 The host was busy, and less so with each run, so these latencies compare nothing. No upload failed in either table.
 
+## Up to 8932a11: all fixes but the one for very slow links
+
+`benchmarks/operations.sh writes` with five repetitions, the clip reads of `benchmarks/distant-read.sh`, and a backlog
+of 3 GB on a link that returns from 20 Mbps to 1 Gbps.
+
+| Figure | 0.2.0 | With the fixes |
+|---|---|---|
+| CopyObject of 20 MB nearby, p50, ms | 511, 485, 483 | 503, 509, 495 |
+| The same at home | 678, 645, 664 | 675, 665, 672 |
+| First remote read of 20 MB, s | 0.80, 0.81, 0.77 | 0.79, 0.83, 0.90 |
+| Drain after a ramp of 3 s, % of the link | 54, 65, 53 | 86, 66, 84 |
+
+The host withheld much CPU time from the first run of each, and from the second with the fixes.
+
 ## Not measured
 
-The later commits, among them the shared memory limits and the refusal of a saturated gateway; CopyObject; the
-drain's rate; and any load near the full size of [performance](../docs/performance.md).
+Uploads after 066ac5a, whose benchmark exceeded the 90 s that it was given with both releases; and any load near the full size of [performance](../docs/performance.md).

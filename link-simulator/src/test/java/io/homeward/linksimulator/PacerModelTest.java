@@ -273,6 +273,19 @@ class PacerModelTest {
     assertThat(cluster.runFor(10).p99QueueMillis()).as("queue of a slowed link").isLessThan(60);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 10})
+  void recoversFromTwoMbpsWithinTwentySeconds(double jitterMillis) {
+    ModelCluster cluster = PacerScenario.STEADY.start(SEED);
+    cluster.jitterMillis = jitterMillis;
+    cluster.link.bytesPerSecond = 0.25e6;
+    cluster.runFor(35);
+    cluster.link.bytesPerSecond = 125e6;
+    cluster.runFor(20);
+
+    assertThat(cluster.runFor(3).utilization()).isGreaterThan(0.5);
+  }
+
   /** With this seed, jitter meets an early probe at 82% of the capacity. */
   @Test
   void continuesAProbeThroughJitter() {

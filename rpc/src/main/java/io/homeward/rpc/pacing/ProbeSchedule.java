@@ -29,6 +29,9 @@ final class ProbeSchedule {
 
   private static final double MAX_BACKOFF = 6;
 
+  /** {@link #MIN_GAIN} of 20 Mbps. On a slower link, noise ends smaller probes before they grow. */
+  private static final double MIN_STEP_BYTES_PER_SECOND = 20_000;
+
   /** Jitter with a higher mean peak ends most probes of {@link #MIN_GAIN} before they can grow. */
   private static final double MAX_TOLERATED_JITTER_SECONDS = 0.008;
 
@@ -98,7 +101,10 @@ final class ProbeSchedule {
         capacity < plateauRate
             ? Math.max(0, plateauRate * (1 - HEADROOM) / capacity - 1) / 2
             : curve;
-    double minGain = isRough ? HEADROOM : MIN_GAIN / Math.sqrt(backoff);
+    double minGain =
+        Math.max(
+            isRough ? HEADROOM : MIN_GAIN / Math.sqrt(backoff),
+            MIN_STEP_BYTES_PER_SECOND / capacity);
     double jitterGain =
         GAIN_PER_JITTER_SECOND * Math.max(0, jitterSeconds - MAX_TOLERATED_JITTER_SECONDS);
     return Math.min(MAX_GAIN, minGain + jitterGain + growth);
