@@ -19,6 +19,6 @@ sets `homeward_link_bbr_refused`, and `status` names it.
 
 ## Test
 
-`SocketTuningTest` asks the real kernel for an algorithm that does not exist. By hand, a cluster whose
+`SocketTuningTest` asks the real kernel for an algorithm that does not exist. A local cluster whose
 `setsockopt` was made to refuse `bbr` showed the warning, and none without that. The unit passed
 `systemd-analyze verify`, but has not run under systemd.

@@ -7,7 +7,7 @@ Commit, lookup and listing p99 at 100 million objects should be within 5 ms of t
 
 ## Method
 
-The steps of `benchmarks/index.sh`, run by hand: one process, four shards with **one voter each**
+The steps of `benchmarks/index.sh`, run one at a time: one process, four shards with **one voter each**
 (five copies did not fit the disk), fsync on, a 256 MiB block cache, 60-byte keys. Objects are loaded
 in key order, at 103,000/s. Each round evicts the index from the page cache, runs each operation for
 10 s as a warm-up and then for 10 s measured, at uniformly random keys. The warm-up refills part of
