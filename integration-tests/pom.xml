@@ -52,7 +52,8 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
-            <HOMEWARD_NODE_JAVA_OPTIONS>-Dio.netty.leakDetection.level=simple -Dio.netty.leakDetection.samplingInterval=8</HOMEWARD_NODE_JAVA_OPTIONS>
+            <!-- The nodes live too briefly to gain from C2, which took a third of their CPU time. -->
+            <HOMEWARD_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Dio.netty.leakDetection.level=simple -Dio.netty.leakDetection.samplingInterval=8</HOMEWARD_NODE_JAVA_OPTIONS>
           </environmentVariables>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>${integration.timeout}</junit.jupiter.execution.timeout.default>
