@@ -19,7 +19,7 @@ public final class Deadlines {
   /** The silence after which a gateway accepts no more uploads for a home region. */
   public static final Duration UNREACHABLE_SILENCE = getShare(120);
 
-  /** The timeout of an index request, which leaves room for an election. */
+  /** The timeout of an index call that has no request's deadline. It covers an election. */
   public static final Duration INDEX_REQUEST = getShare(70);
 
   /** How long a request waits for something to start with: a leader or a session. */

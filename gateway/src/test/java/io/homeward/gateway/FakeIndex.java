@@ -1,6 +1,5 @@
 package io.homeward.gateway;
 
-import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.gateway.read.FragmentCursor;
@@ -135,10 +134,7 @@ final class FakeIndex implements IndexClient {
 
   private CompletableFuture<Void> waitForAnswer(BucketRef bucket) {
     long nowNanos = scheduler.getNanoTime();
-    var timeout =
-        Duration.ofNanos(
-            Math.max(
-                0, bucket.limitDeadline(nowNanos + Deadlines.INDEX_REQUEST.toNanos()) - nowNanos));
+    var timeout = Duration.ofNanos(Math.max(0, bucket.getCallDeadlineNanos(nowNanos) - nowNanos));
     Duration latency =
         nextLatencies.isEmpty() ? FakeCatalog.ROUND_TRIP_TIME : nextLatencies.remove();
     return latency.compareTo(timeout) < 0

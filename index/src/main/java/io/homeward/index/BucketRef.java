@@ -1,5 +1,6 @@
 package io.homeward.index;
 
+import io.homeward.common.Deadlines;
 import java.util.OptionalLong;
 
 /**
@@ -7,7 +8,7 @@ import java.util.OptionalLong;
  *
  * @param mapVersion the version of the cluster map with which the request was authorized
  * @param principalId what authorized the request, or 0 to subject it to every withdrawal of access
- * @param deadlineNanos when the client's request must have ended, if that limits the index call
+ * @param deadlineNanos when the client's request must have ended, if the call serves one
  */
 public record BucketRef(
     long bucketId,
@@ -19,9 +20,10 @@ public record BucketRef(
     this(bucketId, homeRegion, mapVersion, 0, OptionalLong.empty());
   }
 
-  /** Returns the earlier of the request's deadline and {@code callDeadlineNanos}. */
-  public long limitDeadline(long callDeadlineNanos) {
-    return callDeadlineNanos
-        + Math.min(0, deadlineNanos.orElse(callDeadlineNanos) - callDeadlineNanos);
+  /**
+   * Returns the deadline of a call that starts at {@code nowNanos}: that of its request, if any.
+   */
+  public long getCallDeadlineNanos(long nowNanos) {
+    return deadlineNanos.orElse(nowNanos + Deadlines.INDEX_REQUEST.toNanos());
   }
 }

@@ -13,9 +13,11 @@ import static io.homeward.protocol.index.IndexStatus.INDEX_STATUS_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ShardControl;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
@@ -30,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times here are virtual, so they count round trips and do not depend on the machine. */
 class CommitProtocolTest {
@@ -155,6 +158,48 @@ class CommitProtocolTest {
 
     assertThat(scheduler.await(delayed.resolution())).isEqualTo(Resolution.REJECTED);
     assertThat(other.getMd5("key")).isEqualTo(hash("new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3300, 3600, 3900, 4200})
+  void servesRequestsAfterPauseOfHomeThatEndsWithinTheirDeadline(int pauseMillis) {
+    client.put("other", "value");
+    HOME_NODE_IDS.forEach(id -> cluster.processes.get(id).pause(Duration.ofMillis(pauseMillis)));
+    BucketRef bucket = createBucketWithDeadline();
+    var put =
+        client
+            .createPut("key", "value")
+            .setCondition(WriteCondition.newBuilder().setIfAbsent(true));
+
+    var write = client.index.putObject(client.sessionId, bucket, put.build());
+    var lookup =
+        client.index.lookUpObject(bucket, LookupRequest.newBuilder().setKey("other").build());
+
+    assertThat(scheduler.await(write.answer()).getMd5()).isEqualTo(hash("value"));
+    assertThat(scheduler.await(lookup).message().getInfo().getMd5()).isEqualTo(hash("value"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4300, 4750, 6000})
+  void neverAppliesWriteAfterRefusalAtTheDeadlineOfItsRequest(int delayMillis) {
+    cluster.network.setDelay(
+        (source, _) -> Duration.ofMillis(source == client.nodeId ? delayMillis : 1));
+    var write =
+        client.index.putObject(
+            client.sessionId, createBucketWithDeadline(), client.createPut("key", "x").build());
+
+    scheduler.runFor(Deadlines.GIVE_UP);
+
+    assertThat(write.answer()).isCompletedExceptionally();
+    cluster.network.setDelay((_, _) -> Duration.ofMillis(1));
+    scheduler.runFor(Duration.ofSeconds(10));
+    cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_NO_SUCH_KEY);
+  }
+
+  private BucketRef createBucketWithDeadline() {
+    long deadlineNanos = client.router.getScheduler().getNanoTime() + Deadlines.GIVE_UP.toNanos();
+    return new BucketRef(
+        BUCKET.bucketId(), BUCKET.homeRegion(), 1, 0, OptionalLong.of(deadlineNanos));
   }
 
   @Test

@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 final class ShardWriter {
   private static final int MAX_SLOT_COUNT = 16_384;
   private static final int MAX_CONCURRENT_ABORT_COUNT = 256;
-  private static final long MIN_RETRY_TIME_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MIN_RETRY_TIME_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration ABORT_RETRY_DELAY = Duration.ofMillis(100);
 
   private record ActiveWrite(
@@ -69,7 +69,7 @@ final class ShardWriter {
                   "%d writes wait for index shard %d".formatted(MAX_SLOT_COUNT, shardId)));
     } else {
       usedSlots.set(slot);
-      long deadlineNanos = bucket.limitDeadline(createDeadlineNanos(elapsed));
+      long deadlineNanos = createDeadlineNanos(bucket, elapsed);
       sendWrite(new ActiveWrite(write.setRequestSlot(slot), deadlineNanos, outcome));
     }
     return outcome;
@@ -83,12 +83,12 @@ final class ShardWriter {
   }
 
   /** The time that the client has already waited counts only as far as the shard was silent. */
-  private long createDeadlineNanos(Duration elapsed) {
+  private long createDeadlineNanos(BucketRef bucket, Duration elapsed) {
     long nowNanos = router.getScheduler().getNanoTime();
     long silenceNanos =
         router.findClock(shardId).map(clock -> clock.getSilenceNanos(nowNanos)).orElse(0L);
     long remainingNanos = Deadlines.GIVE_UP.toNanos() - Math.min(elapsed.toNanos(), silenceNanos);
-    return nowNanos + Math.min(Deadlines.INDEX_REQUEST.toNanos(), remainingNanos);
+    return nowNanos + Math.min(bucket.getCallDeadlineNanos(nowNanos) - nowNanos, remainingNanos);
   }
 
   private void sendWrite(ActiveWrite active) {
@@ -123,7 +123,8 @@ final class ShardWriter {
     long remainingNanos = active.deadlineNanos() - router.getScheduler().getNanoTime();
     if (result.getStatus() == IndexStatus.INDEX_STATUS_EXPIRED
         && remainingNanos > MIN_RETRY_TIME_NANOS) {
-      // The leader changed. The logged refusal is final for this sequence, so another is safe.
+      // The leader changed, or the write was late for the conservative deadline on its clock. The
+      // logged refusal is final for this sequence, so another is safe.
       sendWrite(active);
       return;
     }

@@ -271,7 +271,7 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   private long createDeadlineNanos(BucketRef bucket) {
-    return bucket.limitDeadline(router.createDeadlineNanos());
+    return bucket.getCallDeadlineNanos(router.getScheduler().getNanoTime());
   }
 
   private ClusterSnapshot getSnapshot() {
