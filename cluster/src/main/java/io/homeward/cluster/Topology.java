@@ -304,11 +304,14 @@ public final class Topology {
         "node=%s is no voter of group=%d".formatted(source.getName(), move.groupId()));
     require(
         snapshot.getActiveNodes(source.getRegion(), Role.ROLE_INDEX).contains(target)
-            && health.getHealth(target.getId()).isAlive()
             && !voters.contains(target.getId()),
         Reason.INVALID_ARGUMENT,
-        "node=%s must be a live index node of region=%s that is no voter of group=%d"
+        "node=%s must be an active index node of region=%s that is no voter of group=%d"
             .formatted(target.getName(), source.getRegion(), move.groupId()));
+    require(
+        health.getHealth(target.getId()).isAlive(),
+        Reason.UNAVAILABLE,
+        "node=%s does not answer".formatted(target.getName()));
     require(
         new VoterPlanner(snapshot, health).mayLeave(placement, source.getId()),
         Reason.UNAVAILABLE,

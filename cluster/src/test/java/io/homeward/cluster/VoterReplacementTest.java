@@ -50,6 +50,20 @@ class VoterReplacementTest {
     awaitPlacementWithout(destroyedNodeIds);
   }
 
+  @Test
+  void moveToSilentSpareIsRetryable() {
+    cluster = new SimulatedCluster(TestMaps.createMap(6, 1, "sin"), 1);
+    observerNodeId = cluster.consensus.getLeaderNodeId(0);
+    List<Integer> voters = getPlacement().getVoterNodeIdsList();
+    int spareNodeId =
+        IntStream.rangeClosed(1, 6).filter(id -> !voters.contains(id)).findFirst().orElseThrow();
+    cluster.killNode(spareNodeId);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.awaitFailure(getTopology().moveVoter(0, observerNodeId, spareNodeId)))
+        .isEqualTo(ClusterException.Reason.UNAVAILABLE);
+  }
+
   /** The spares die just before they are chosen, so they still count as alive but never join. */
   private List<Integer> decommissionAndDestroySpares(int nodeCount, int destroyedSpareCount) {
     cluster = new SimulatedCluster(TestMaps.createMap(nodeCount, 1, "sin"), 1);

@@ -161,19 +161,26 @@ public final class GroupOperations {
               .map(group -> "Shard %d is led by %s.".formatted(group.id(), group.leader()))
               .collect(joining(" ")));
     }
+    List<Integer> resumableIds = listResumableGroupIds(survey, leaderless);
+    Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(survey, id)).toList())
+        .join();
+    return Progress.createRunning("Waiting for a leader of the shards %s.".formatted(resumableIds));
+  }
+
+  /** Fails if there is none. That is retryable, since a busy node can miss a survey. */
+  static List<Integer> listResumableGroupIds(NodeSurvey survey, List<GroupStatus> leaderless) {
     List<Integer> resumableIds =
         leaderless.stream()
             .filter(group -> survey.getReplicas(group.id()).size() > group.voters().size() / 2)
             .map(GroupStatus::id)
             .toList();
-    checkArgument(
-        !resumableIds.isEmpty(),
-        "A majority of the voters of shard=%s must run, but %s are unreachable",
-        leaderless.getFirst().id(),
-        leaderless.getFirst().unavailableVoters());
-    Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(survey, id)).toList())
-        .join();
-    return Progress.createRunning("Waiting for a leader of the shards %s.".formatted(resumableIds));
+    if (resumableIds.isEmpty()) {
+      throw new AdminException(
+          AdminException.UNAVAILABLE,
+          "A majority of the voters of shard=%d must run, but %s do not answer"
+              .formatted(leaderless.getFirst().id(), leaderless.getFirst().unavailableVoters()));
+    }
+    return resumableIds;
   }
 
   private CompletableFuture<List<ForceResumeResponse>> acceptLoss(NodeSurvey survey, int groupId) {
