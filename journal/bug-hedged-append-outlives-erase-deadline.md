@@ -15,5 +15,7 @@ otherwise after half of `erase_deadline`. Failed and cancelled appends take the 
 
 **Tests.** `DiscardedTailTest` and `SpaceManagementTest.erasesDiscardedTailOfHomeExtent`.
 
-**Cost.** One more rewrite of each such extent, and a field that needs feature version 3. A tail that
-was sealed before that version stays until its extent is rewritten for another reason.
+**Cost.** One more rewrite of each such extent, and a field that needs feature version 3.
+
+**Still open.** A tail that was sealed before that version stays until its extent is rewritten for another reason,
+because its row does not record it. `SpaceManagementTest.erasesDiscardedTailFromBeforeFeatureVersion3` is the expected failure.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.RegionState;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,6 +86,18 @@ class NewShardTest {
     assertThat(cluster.awaitFailure(topology.removeNode(8))).isEqualTo(Reason.INVALID_ARGUMENT);
     assertThat(cluster.awaitFailure(topology.moveVoter(SHARD_ID, 8, 13)))
         .isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "refusal to remove a destroyed home")
+  void removesADestroyedSecondHome() {
+    createLeaderlessShard(5);
+    IntStream.rangeClosed(6, 10).forEach(cluster::killNode);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.awaitFailure(topology.setRegionState("fra", RegionState.REGION_STATE_LOST)))
+        .as("refusal to remove a destroyed home")
+        .isNull();
   }
 
   private void startRegion(int nodeCount) {

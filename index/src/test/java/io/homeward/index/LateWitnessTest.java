@@ -7,6 +7,8 @@ import io.homeward.cluster.FeatureVersion;
 import io.homeward.index.client.CommitWitness;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.LossDetector;
+import io.homeward.index.client.WitnessSurvey;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,6 +93,23 @@ class LateWitnessTest {
 
     assertThat(directory.resolve(LossDetector.FILE_NAME)).doesNotExist();
     assertThat(detector.listLostShardIds()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "resumes without the only witness of a commit")
+  void awaitsTheOnlyWitnessOfACommit(@TempDir Path emptyDirectory) throws IOException {
+    process.pause(Duration.ofMinutes(1));
+    SimulatedIndex.HOME_NODE_IDS.forEach(cluster::killIndexNode);
+    cluster.network.removeNode(8);
+    var endpoint = cluster.network.addNode(8, cluster.scheduler);
+    var router = new IndexRouter(endpoint, cluster.view, cluster.health);
+    var _ = new CommitWitness(router, endpoint, emptyDirectory);
+
+    var shard = cluster.view.getSnapshot().findShard(SHARD_ID).orElseThrow();
+    var report = cluster.scheduler.await(new WitnessSurvey(writer, shard).askWitnesses());
+
+    assertThat(report.lastCommit().getIndex()).isZero();
+    assertThat(report.isSufficient()).as("resumes without the only witness of a commit").isFalse();
   }
 
   private void restartWitness() throws IOException {

@@ -3,6 +3,7 @@ package io.homeward.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.extents.SessionIds;
@@ -111,14 +112,14 @@ final class SimulatedWriter {
   /** Appended bytes past {@code length} are reported as a discarded tail. */
   void sealExtent(long extentId, int length) {
     storage.seal(cluster.getRow(extentId).getLocation());
+    var seal = ExtentSeal.newBuilder().setExtentId(extentId).setLength(length);
+    if (cluster.view.getSnapshot().featureVersion() >= FeatureVersion.V3) {
+      seal.setDiscardedTailBytes(bytesByExtentId.get(extentId).length - length);
+    }
     var update =
         UpdateExtents.newBuilder()
             .setSessionId(sessionId)
-            .addSeals(
-                ExtentSeal.newBuilder()
-                    .setExtentId(extentId)
-                    .setLength(length)
-                    .setDiscardedTailBytes(bytesByExtentId.get(extentId).length - length))
+            .addSeals(seal)
             .addSettledExtentIds(extentId);
     await(catalog.updateExtents(SimulatedCluster.HOME, update.build()));
   }

@@ -4,10 +4,12 @@ import static io.homeward.replication.SimulatedCluster.HOME;
 import static io.homeward.replication.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -63,6 +65,20 @@ class SpaceManagementTest {
 
     assertThat(cluster.getStoredBytes(HOME)).isEqualTo(3L * length);
     writer.assertReadable(20, extentId, 0, length);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "stored bytes after the erase deadline")
+  void erasesDiscardedTailFromBeforeFeatureVersion3() {
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+    writer.sealExtent(writer.writeOpenExtent(60_000, 1, 2, 3), 20_000);
+
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
+    cluster.scheduler.runFor(SimulatedCluster.SETTINGS.eraseDeadline());
+
+    assertThat(cluster.getStoredBytes(HOME))
+        .as("stored bytes after the erase deadline")
+        .isEqualTo(3 * 20_000);
   }
 
   @Test
