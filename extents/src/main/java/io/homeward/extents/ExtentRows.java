@@ -68,6 +68,11 @@ public final class ExtentRows {
     return row.getLost() || row.getUnreadable();
   }
 
+  /** Returns whether the extent is unreadable now, but is repaired if its nodes' disks return. */
+  public static boolean mayRecover(ExtentRowOrBuilder row) {
+    return row.getUnreadable() && !row.getLost();
+  }
+
   /** Returns the offset from which bytes are known to be lost, if any are. */
   public static OptionalLong findLostOffset(ExtentRowOrBuilder row) {
     if (isLost(row)) {

@@ -5,18 +5,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FeatureVersion;
+import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ExtentTails;
+import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
-import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.FindKeysRequest;
+import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.replication.ReplicationAdmin;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Scans the index, shard by shard, for objects with bytes in lost or other given extents. A cursor
@@ -27,7 +30,8 @@ public final class LostKeyFinder {
 
   /** One pass over the objects of one shard. */
   private interface Scan {
-    CompletableFuture<FoundKeys> readNext(ByteString cursor);
+    /** Adds the next objects to {@code objects}, and returns the next cursor, empty at the end. */
+    ByteString readNext(ByteString cursor, List<LostKey> objects);
   }
 
   private final OperationsContext context;
@@ -39,10 +43,21 @@ public final class LostKeyFinder {
   /** Lists the objects in lost extents, and then those that lost commits have left dangling. */
   LostKeyPage listLostKeys(PageRequest page) {
     List<Scan> scans =
-        createExtentScans(context.callReplication(ReplicationAdmin::findLostBytes).join());
+        createExtentScans(
+            context.callReplication(ReplicationAdmin::findLostBytes).join(),
+            context
+                .callReplication(admin -> admin.findLostBytes(row -> !ExtentRows.mayRecover(row)))
+                .join());
     if (context.getSnapshot().featureVersion() >= FeatureVersion.V2) {
       for (Shard shard : context.getSnapshot().getShards()) {
-        scans.add(cursor -> context.router().findDanglingKeys(shard.getId(), cursor));
+        scans.add(
+            (cursor, objects) ->
+                addObjects(
+                    context
+                        .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
+                        .join(),
+                    _ -> false,
+                    objects));
       }
     }
     return readPage(scans, page.cursor());
@@ -50,23 +65,51 @@ public final class LostKeyFinder {
 
   /** Returns a page of the objects with bytes in {@code tails}. */
   public LostKeyPage listKeys(ExtentTails tails, String cursor) {
-    return readPage(createExtentScans(tails), cursor);
+    return readPage(createExtentScans(tails, tails), cursor);
   }
 
-  private List<Scan> createExtentScans(ExtentTails tails) {
-    var request =
-        FindKeysRequest.newBuilder()
-            .addAllExtentIds(tails.getExtentIds())
-            .putAllStartOffsets(tails.startOffsetsByExtentId());
+  /** An object in {@code tails} may recover unless it also has bytes in {@code finalTails}. */
+  private List<Scan> createExtentScans(ExtentTails tails, ExtentTails finalTails) {
     List<Scan> scans = new ArrayList<>();
     for (Shard shard : context.cluster().getView().refresh().join().getShards()) {
       scans.add(
-          cursor ->
-              tails.isEmpty()
-                  ? CompletableFuture.completedFuture(FoundKeys.getDefaultInstance())
-                  : context.router().findKeys(shard.getId(), request.setCursor(cursor).build()));
+          (cursor, objects) -> {
+            FoundKeys found = findKeys(shard, tails, cursor);
+            FoundKeys foundFinal =
+                finalTails.equals(tails) ? found : findKeys(shard, finalTails, cursor);
+            Set<FoundKey> finalKeys = Set.copyOf(foundFinal.getKeysList());
+            return addObjects(found, key -> !finalKeys.contains(key), objects);
+          });
     }
     return scans;
+  }
+
+  private FoundKeys findKeys(Shard shard, ExtentTails tails, ByteString cursor) {
+    if (tails.isEmpty()) {
+      return FoundKeys.getDefaultInstance();
+    }
+    var request =
+        FindKeysRequest.newBuilder()
+            .addAllExtentIds(tails.getExtentIds())
+            .putAllStartOffsets(tails.startOffsetsByExtentId())
+            .setCursor(cursor)
+            .build();
+    return context.startCall(() -> context.router().findKeys(shard.getId(), request)).join();
+  }
+
+  /** Returns the cursor that follows {@code found}. */
+  private ByteString addObjects(
+      FoundKeys found, Predicate<FoundKey> mayRecover, List<LostKey> objects) {
+    ClusterSnapshot snapshot = context.getSnapshot();
+    for (FoundKey key : found.getKeysList()) {
+      snapshot
+          .findBucket(key.getBucketId())
+          .map(
+              bucket ->
+                  new LostKey(bucket.getName(), key.getKey(), mayRecover.test(key) ? true : null))
+          .ifPresent(objects::add);
+    }
+    return found.getNextCursor();
   }
 
   private LostKeyPage readPage(List<Scan> scans, String cursor) {
@@ -74,16 +117,9 @@ public final class LostKeyFinder {
     int scanIndex = Integer.parseInt(cursorParts[0]);
     checkArgument(cursorParts.length == 2 && scanIndex >= 0, "cursor=%s is invalid", cursor);
     ByteString shardCursor = ByteString.fromHex(cursorParts[1]);
-    ClusterSnapshot snapshot = context.getSnapshot();
-    List<ObjectName> objects = new ArrayList<>();
+    List<LostKey> objects = new ArrayList<>();
     for (int stepCount = 0; stepCount < STEPS_PER_PAGE && scanIndex < scans.size(); stepCount++) {
-      FoundKeys found = runStep(scans.get(scanIndex), shardCursor);
-      for (var key : found.getKeysList()) {
-        snapshot
-            .findBucket(key.getBucketId())
-            .ifPresent(bucket -> objects.add(new ObjectName(bucket.getName(), key.getKey())));
-      }
-      shardCursor = found.getNextCursor();
+      shardCursor = scans.get(scanIndex).readNext(shardCursor, objects);
       if (shardCursor.isEmpty()) {
         scanIndex++;
       }
@@ -93,9 +129,5 @@ public final class LostKeyFinder {
         scanIndex < scans.size()
             ? scanIndex + ":" + HexFormat.of().formatHex(shardCursor.toByteArray())
             : null);
-  }
-
-  private FoundKeys runStep(Scan scan, ByteString cursor) {
-    return context.startCall(() -> scan.readNext(cursor)).join();
   }
 }

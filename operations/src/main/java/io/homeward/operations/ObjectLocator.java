@@ -4,6 +4,8 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentCatalogClient;
+import io.homeward.extents.ExtentIds;
+import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ExtentTails;
 import io.homeward.index.BucketRef;
 import io.homeward.index.IndexException;
@@ -11,6 +13,8 @@ import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.ObjectLocation;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -99,6 +104,9 @@ final class ObjectLocator {
     if (extents.stream().anyMatch(ObjectLocation.Extent::isLost)) {
       return ObjectLocation.LOST;
     }
+    if (extents.stream().anyMatch(extent -> Objects.equals(extent.isUnreadable(), true))) {
+      return ObjectLocation.UNREADABLE;
+    }
     return extents.stream().allMatch(extent -> extent.region().equals(homeRegion))
         ? ObjectLocation.HOME
         : ObjectLocation.PENDING;
@@ -137,7 +145,8 @@ final class ObjectLocator {
     String id = "%016x".formatted(fragments.getFirst().getExtentId());
     long bytes = fragments.stream().mapToLong(Fragment::getLength).sum();
     if (extent == null) {
-      return new ObjectLocation.Extent(id, "", List.of(), List.of(), "", bytes, /* isLost= */ true);
+      return new ObjectLocation.Extent(
+          id, "", List.of(), List.of(), "", bytes, /* isLost= */ true, /* isUnreadable= */ false);
     }
     ExtentLocation location =
         Placements.preferHomePrefix(
@@ -147,6 +156,8 @@ final class ObjectLocator {
             .map(replica -> replica.getNodeId())
             .toList();
     Layout layout = location.getPlacement().getLayout();
+    boolean lacksBytes = fragments.stream().anyMatch(lostBytes::overlaps);
+    boolean isLost = lacksBytes && isLossFinal(extent.getExtentId());
     return new ObjectLocation.Extent(
         id,
         location.getRegion(),
@@ -161,6 +172,22 @@ final class ObjectLocator {
             ? layout.getDataCount() + "+" + layout.getParityCount()
             : "copies",
         bytes,
-        fragments.stream().anyMatch(lostBytes::overlaps));
+        isLost,
+        lacksBytes && !isLost);
+  }
+
+  private boolean isLossFinal(long extentId) {
+    var request =
+        CatalogRequest.newBuilder()
+            .setListExtents(
+                ListExtents.newBuilder().setStartAfterExtentId(extentId - 1).setLimit(1))
+            .build();
+    return context
+        .startCall(() -> context.router().callCatalog(ExtentIds.getShardId(extentId), request))
+        .join()
+        .getRowsList()
+        .stream()
+        .filter(row -> ExtentRows.getId(row) == extentId)
+        .allMatch(row -> ExtentRows.findLostOffset(row).isPresent() && !ExtentRows.mayRecover(row));
   }
 }

@@ -243,7 +243,12 @@ final class ConsistencyCheck {
       return;
     }
     OptionalLong lostOffset = ExtentRows.findLostOffset(row);
-    if (lostOffset.isPresent() && !isUncovered(row)) {
+    if (ExtentRows.mayRecover(row)) {
+      missingExtentCount++;
+      addProblem(
+          "unreadable: extent %016x is repaired if its files on %s become readable again"
+              .formatted(ExtentRows.getId(row), listNodeNames(listBadReplicas(row))));
+    } else if (lostOffset.isPresent() && !isUncovered(row)) {
       missingExtentCount++;
       addProblem(
           "missing: extent %016x has lost its bytes from offset %d"
@@ -259,10 +264,7 @@ final class ConsistencyCheck {
   }
 
   private void checkReplicas(ExtentRow row) {
-    List<Replica> bad =
-        ExtentRows.getPlacement(row).getReplicasList().stream()
-            .filter(replica -> isBad(row, replica))
-            .toList();
+    List<Replica> bad = listBadReplicas(row);
     if (bad.isEmpty()) {
       return;
     }
@@ -272,15 +274,25 @@ final class ConsistencyCheck {
     } else {
       underReplicatedExtentCount++;
     }
-    List<String> nodeNames =
-        bad.stream()
-            .flatMap(replica -> snapshot.findNode(replica.getNodeId()).stream())
-            .map(Node::getName)
-            .toList();
     addProblem(
         "%s: extent %016x has no intact replica on %s"
             .formatted(
-                isMissing ? "missing" : "under-replicated", ExtentRows.getId(row), nodeNames));
+                isMissing ? "missing" : "under-replicated",
+                ExtentRows.getId(row),
+                listNodeNames(bad)));
+  }
+
+  private List<Replica> listBadReplicas(ExtentRow row) {
+    return ExtentRows.getPlacement(row).getReplicasList().stream()
+        .filter(replica -> isBad(row, replica))
+        .toList();
+  }
+
+  private List<String> listNodeNames(List<Replica> replicas) {
+    return replicas.stream()
+        .flatMap(replica -> snapshot.findNode(replica.getNodeId()).stream())
+        .map(Node::getName)
+        .toList();
   }
 
   private void checkSpread(Shard shard, ExtentRow row) {

@@ -14,6 +14,7 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogStatistics;
+import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.GetStatistics;
 import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.extents.Rebalance;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The extent side of the operator's commands, which any node can run. Call it on the scheduler of
@@ -91,10 +93,15 @@ public final class ReplicationAdmin {
   }
 
   /**
-   * Returns the live bytes that are on no node. For a lost region the list is complete once its
-   * backlog is zero. It fails if a shard is unreachable.
+   * Returns the live bytes that are lost or unreadable. For a lost region the list is complete once
+   * its backlog is zero. It fails if a shard is unreachable.
    */
   public CompletableFuture<ExtentTails> findLostBytes() {
+    return findLostBytes(_ -> true);
+  }
+
+  /** Like {@link #findLostBytes()}, for the extents whose rows match {@code filter}. */
+  public CompletableFuture<ExtentTails> findLostBytes(Predicate<ExtentRow> filter) {
     Map<Long, Long> offsets = new TreeMap<>();
     return callEach(
             view.getSnapshot().getShards(),
@@ -103,9 +110,12 @@ public final class ReplicationAdmin {
                     router,
                     shard.getId(),
                     ListExtents.Filter.FILTER_LOST,
-                    row ->
+                    row -> {
+                      if (filter.test(row)) {
                         offsets.put(
-                            ExtentRows.getId(row), ExtentRows.findLostOffset(row).orElse(0))))
+                            ExtentRows.getId(row), ExtentRows.findLostOffset(row).orElse(0));
+                      }
+                    }))
         .thenApply(_ -> new ExtentTails(offsets));
   }
 

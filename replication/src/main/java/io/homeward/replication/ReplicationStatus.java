@@ -33,7 +33,9 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
    * @param underReplicatedExtentCount extents with a damaged replica, or one on a node that is down
    * @param unavailableExtentCount those of them that cannot be read until a node returns
    * @param isSampled the first count is only an upper bound, and the second a lower bound
-   * @param lostExtentCount extents with live bytes that are on no node of the cluster
+   * @param lostExtentCount extents with live bytes that only removed nodes had
+   * @param unreadableExtentCount extents whose nodes answer without good copies; repair restores
+   *     them if the disks return
    * @param concentratedExtentCount home extents that would not survive the loss of one failure
    *     domain
    * @param replicaCountsByNodeId replicas of extents that are not lost for good; lacks the nodes
@@ -44,6 +46,7 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
       long unavailableExtentCount,
       boolean isSampled,
       long lostExtentCount,
+      long unreadableExtentCount,
       long concentratedExtentCount,
       Map<Integer, Long> replicaCountsByNodeId) {}
 }

@@ -122,12 +122,14 @@ final class ReplicationStatusCollector {
             .filter(row -> hasDownReplica(row) && getOpenLiveBytes(row) > 0)
             .count();
     long lostCount = 0;
+    long unreadableCount = 0;
     long concentratedCount = 0;
     long unavailableCount = 0;
     Map<Integer, Long> replicaCounts = new TreeMap<>();
     for (CatalogStatistics statistics : statisticsByShardId.values()) {
       underReplicatedCount += statistics.getUnderReplicatedExtentCount();
-      lostCount += statistics.getLostExtentCount();
+      lostCount += statistics.getLostExtentCount() - statistics.getUnreadableExtentCount();
+      unreadableCount += statistics.getUnreadableExtentCount();
       concentratedCount += statistics.getConcentratedExtentCount();
       unavailableCount += statistics.getUnavailableExtentCount();
       statistics
@@ -140,6 +142,7 @@ final class ReplicationStatusCollector {
             unavailableCount,
             statisticsByShardId.values().stream().anyMatch(CatalogStatistics::getIsSampled),
             lostCount,
+            unreadableCount,
             concentratedCount,
             replicaCounts));
   }

@@ -18,7 +18,7 @@ class LossReportTest {
   private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
 
   @Test
-  void reportsDeletedReplicasAsLostUntilADiskReturns() {
+  void reportsDeletedReplicasAsUnreadableUntilADiskReturns() {
     long extentId = writeHomeExtent();
     List<Integer> nodeIds = cluster.getNodeIds(extentId).subList(0, 3);
     InMemoryDisk returningDisk =
@@ -28,7 +28,9 @@ class LossReportTest {
     cluster.runForSeconds(10);
 
     assertThat(listLostExtentIds()).containsExactly(extentId);
-    assertThat(getTotals().lostExtentCount()).isOne();
+    assertThat(getTotals().lostExtentCount()).isZero();
+    assertThat(getTotals().unreadableExtentCount()).isOne();
+    assertThat(cluster.runFsck().problems()).singleElement().asString().startsWith("unreadable:");
     assertThat(getTotals().underReplicatedExtentCount()).isZero();
 
     cluster.start(nodeIds.getFirst(), returningDisk, SimulatedCluster.CAPACITY_BYTES);
@@ -178,6 +180,7 @@ class LossReportTest {
     cluster.runForSeconds(20);
 
     assertThat(getTotals().lostExtentCount()).isEqualTo(1100);
+    assertThat(getTotals().unreadableExtentCount()).isZero();
     assertThat(getTotals().underReplicatedExtentCount()).isZero();
   }
 

@@ -53,6 +53,21 @@ class UnreadableJournalTest {
   }
 
   @Test
+  void reportsTheExtentAsUnreadableAndNeverAsLost() {
+    NODE_IDS.forEach(this::restartWithUnreadableBlock);
+    writer.sealExtent(extentId, LENGTH);
+    cluster.runUntil(() -> cluster.getRow(extentId).getUnreadable(), 60);
+
+    assertThat(getTotals().lostExtentCount()).isZero();
+    assertThat(getTotals().unreadableExtentCount()).isOne();
+
+    cluster.start(11, cluster.getDisk(11), SimulatedCluster.CAPACITY_BYTES);
+    cluster.runUntil(() -> !cluster.getRow(extentId).getUnreadable(), 60);
+    assertThat(getTotals().unreadableExtentCount()).isZero();
+    writer.assertAllReadable();
+  }
+
+  @Test
   void keepsTheFileWhileHomeIsUnreachable() {
     cluster.setDropFilter(DrainTest::crossesLink);
     restartWithUnreadableBlock(11);
@@ -84,6 +99,10 @@ class UnreadableJournalTest {
     fileNamesByNodeId.put(nodeId, name);
     cluster.restartWithDiskFault(nodeId, original, disk -> disk.setUnreadablePosition(name, 0));
     assertThat(cluster.getStorage(nodeId).getDiskUsage().faults()).hasSize(1);
+  }
+
+  private ReplicationStatus.Totals getTotals() {
+    return cluster.getStatus().totals().orElseThrow();
   }
 
   private long countKeptFiles() {

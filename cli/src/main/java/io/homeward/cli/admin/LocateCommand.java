@@ -4,6 +4,7 @@ import io.homeward.common.Units;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.ObjectLocation;
 import java.io.PrintWriter;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -30,12 +31,21 @@ public final class LocateCommand extends QueryCommand<ObjectLocation> {
     for (ObjectLocation.Extent extent : location.extents()) {
       table.addRow(
           extent.id(),
-          extent.isLost() ? ObjectLocation.LOST : extent.region(),
+          describeRegion(extent),
           extent.layout(),
           extent.bytes(),
           extent.nodes(),
           extent.unreachableNodes());
     }
     table.print(output);
+  }
+
+  private static String describeRegion(ObjectLocation.Extent extent) {
+    if (extent.isLost()) {
+      return ObjectLocation.LOST;
+    }
+    return Objects.equals(extent.isUnreadable(), true)
+        ? ObjectLocation.UNREADABLE
+        : extent.region();
   }
 }

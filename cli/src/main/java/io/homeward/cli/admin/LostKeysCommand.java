@@ -2,8 +2,8 @@ package io.homeward.cli.admin;
 
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminJson;
+import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
-import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMethods;
 import java.io.IOException;
@@ -14,7 +14,10 @@ import picocli.CommandLine.Command;
 /** Lists the objects that must be uploaded again. */
 @Command(
     name = "lost-keys",
-    description = "List the objects whose bytes are lost, one JSON object per line.")
+    description = {
+      "List the objects whose bytes are lost, one JSON object per line.",
+      "Those with may_recover are only unreadable, and return with their disks."
+    })
 public final class LostKeysCommand extends AdminCommand {
   @Override
   void run(AdminClient client, PrintWriter output) throws IOException {
@@ -32,7 +35,7 @@ public final class LostKeysCommand extends AdminCommand {
     String cursor = "";
     while (cursor != null) {
       LostKeyPage page = fetchPage.apply(cursor);
-      for (ObjectName object : page.objects()) {
+      for (LostKey object : page.objects()) {
         output.println(prefix + AdminJson.MAPPER.writeValueAsString(object));
       }
       cursor = page.nextCursor();

@@ -138,6 +138,9 @@ final class CatalogQueries {
     List<ExtentRow> lostRows =
         catalog.listFlaggedExtents(ExtentFlag.LOST).stream().filter(ExtentRows::isLost).toList();
     countDegradedExtents(catalog, lostRows, statistics);
+    if (environment.hasFeatureVersion(FeatureVersion.V3)) {
+      statistics.setUnreadableExtentCount(lostRows.stream().filter(ExtentRows::mayRecover).count());
+    }
     lostRows.stream().filter(ExtentRow::getLost).forEach(row -> subtractReplicas(statistics, row));
     long nowMillis = environment.getScheduler().getEpochMillis();
     catalog

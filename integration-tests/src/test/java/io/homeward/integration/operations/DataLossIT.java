@@ -65,15 +65,23 @@ class DataLossIT {
 
     waitUntil(
         "the loss to be listed",
-        () -> assertThat(listLostKeys()).containsExactly(KEY_LINE.formatted("erased")));
-    assertThat(CLUSTER.locate("erased").required("state").asText()).isEqualTo("LOST");
+        () ->
+            assertThat(listLostKeys())
+                .containsExactly("{\"bucket\":\"clips\",\"key\":\"erased\",\"may_recover\":true}"));
+    assertThat(CLUSTER.locate("erased").required("state").asText()).isEqualTo("UNREADABLE");
     ClusterStatus status = operator.getStatus();
-    assertThat(status.lostExtentCount()).isOne();
-    assertThat(status.warnings()).anyMatch(warning -> warning.contains("lost-keys"));
+    assertThat(status.lostExtentCount()).isZero();
+    assertThat(status.unavailableExtentCount()).isOne();
+    assertThat(status.warnings())
+        .anyMatch(
+            warning ->
+                warning.contains("1 extents are unreadable") && warning.contains("lost-keys"))
+        .noneMatch(warning -> warning.contains("are lost"));
 
     CLUSTER.putObject("sin", "erased", new byte[1]);
     waitUntil(
-        "the report to end", () -> assertThat(operator.getStatus().lostExtentCount()).isZero());
+        "the report to end",
+        () -> assertThat(operator.getStatus().unavailableExtentCount()).isZero());
   }
 
   /** It goes last, because it removes usw. */
@@ -132,6 +140,7 @@ class DataLossIT {
 
     operator.runOperation("region", "remove-lost", "usw", "--accept-data-loss");
     assertThat(CLUSTER.locate("clip").required("state").asText()).isEqualTo("LOST");
+    assertThat(listLostKeys()).containsExactly(KEY_LINE.formatted("clip"));
     assertThatThrownBy(complete::run)
         .isInstanceOfSatisfying(
             S3Exception.class,

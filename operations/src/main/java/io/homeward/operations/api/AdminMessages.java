@@ -1,5 +1,6 @@
 package io.homeward.operations.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,16 @@ public final class AdminMessages {
   /** {@code cursor} is empty for the first page. */
   public record PageRequest(String cursor) {}
 
+  /**
+   * An object with bytes that are lost, unreadable or at risk.
+   *
+   * @param mayRecover true if all those bytes are only unreadable, and otherwise absent
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record LostKey(String bucket, String key, @Nullable Boolean mayRecover) {}
+
   /** Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}. */
-  public record LostKeyPage(List<ObjectName> objects, @Nullable String nextCursor) {}
+  public record LostKeyPage(List<LostKey> objects, @Nullable String nextCursor) {}
 
   /** Adds a region. With a positive {@code shardCount} it also becomes a home region. */
   public record NewRegion(String name, int shardCount) {}

@@ -6,13 +6,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer of {@code GET /api/locate}.
  *
- * @param state LOST if any extent is lost, HOME if all are in {@code homeRegion}, and otherwise
- *     PENDING
+ * @param state LOST if any extent is lost, else UNREADABLE if any is unreadable, HOME if all are in
+ *     {@code homeRegion}, and otherwise PENDING
  */
 public record ObjectLocation(String state, long size, String homeRegion, List<Extent> extents) {
   public static final String HOME = "HOME";
   public static final String PENDING = "PENDING";
   public static final String LOST = "LOST";
+  public static final String UNREADABLE = "UNREADABLE";
 
   /**
    * One extent that holds {@code bytes} of the object.
@@ -21,6 +22,8 @@ public record ObjectLocation(String state, long size, String homeRegion, List<Ex
    *     release 0.2.0
    * @param layout "copies", or a Reed-Solomon code such as "6+2"
    * @param region empty, like {@code layout}, if the index has no record of the extent
+   * @param isUnreadable whether the bytes return only with their nodes' disks; absent in an answer
+   *     of release 0.2.0
    */
   public record Extent(
       String id,
@@ -29,5 +32,6 @@ public record ObjectLocation(String state, long size, String homeRegion, List<Ex
       @Nullable List<String> unreachableNodes,
       String layout,
       long bytes,
-      boolean isLost) {}
+      boolean isLost,
+      @Nullable Boolean isUnreadable) {}
 }

@@ -16,7 +16,10 @@ import java.util.List;
  *     write to them
  */
 record Evacuation(
-    long extentReplicaCount, int indexReplicaCount, long staleNodeCount, long lostExtentCount) {
+    long extentReplicaCount,
+    int indexReplicaCount,
+    long staleNodeCount,
+    long unreadableExtentCount) {
   /** Blocks, and fails with a 503 if a shard does not answer. */
   static Totals fetchTotals(OperationsContext context) {
     return context
@@ -41,7 +44,7 @@ record Evacuation(
             .sum(),
         nodes.stream().mapToInt(node -> snapshot.getHostedGroupIds(node.getId()).size()).sum(),
         staleNodeCount,
-        totals.lostExtentCount());
+        totals.unreadableExtentCount());
   }
 
   boolean isComplete() {
@@ -50,8 +53,8 @@ record Evacuation(
 
   /** Returns a sentence to append to the progress message, or an empty string. */
   String describeObstacle() {
-    return extentReplicaCount > 0 && lostExtentCount > 0
-        ? " An extent that is lost through damaged or absent disks moves only once they return, or once its objects in `homeward lost-keys` are deleted."
+    return extentReplicaCount > 0 && unreadableExtentCount > 0
+        ? " An extent that is unreadable through damaged or absent disks moves only once they return, or once its objects in `homeward lost-keys` are deleted."
         : "";
   }
 

@@ -64,8 +64,8 @@ public final class StatusCollector {
     Optional<Long> unavailableCount =
         replication
             .totals()
-            .filter(totals -> !totals.isSampled() || totals.unavailableExtentCount() > 0)
-            .map(Totals::unavailableExtentCount);
+            .filter(totals -> !totals.isSampled() || countUnavailableExtents(totals) > 0)
+            .map(StatusCollector::countUnavailableExtents);
     Optional<Long> lostCount = replication.totals().map(Totals::lostExtentCount);
     return new ClusterStatus(
         snapshot.getMap().getClusterId(),
@@ -85,8 +85,7 @@ public final class StatusCollector {
                     nodes,
                     groups,
                     links,
-                    unavailableCount.orElse(0L),
-                    lostCount.orElse(0L),
+                    replication.totals(),
                     snapshot.isAccessEnforced()),
                 DiskWarnings.listWarnings(survey, context.cluster().getHealth()),
                 Warnings.listSpreadWarnings(
@@ -105,6 +104,10 @@ public final class StatusCollector {
                     .toList())
             .flatMap(List::stream)
             .toList());
+  }
+
+  private static long countUnavailableExtents(Totals totals) {
+    return totals.unavailableExtentCount() + totals.unreadableExtentCount();
   }
 
   private RegionStatus describeRegion(String name) {

@@ -35,12 +35,12 @@ public final class StatusGauges {
         status.underReplicatedExtentCount());
     gauges.add(
         "unavailable.extents",
-        "Extents that cannot be read until a node returns",
+        "Extents that cannot be read until a node or a disk returns",
         Tags.empty(),
         status.unavailableExtentCount());
     gauges.add(
         "lost.extents",
-        "Extents with live bytes that no copy holds",
+        "Extents with live bytes that only removed nodes had",
         Tags.empty(),
         status.lostExtentCount());
     status

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Says in sentences what in a status needs an operator's attention. */
 final class Warnings {
@@ -23,8 +24,7 @@ final class Warnings {
       List<NodeStatus> nodes,
       List<GroupStatus> groups,
       List<LinkStatus> links,
-      long unavailableExtentCount,
-      long lostExtentCount,
+      Optional<Totals> totals,
       boolean isAccessEnforced) {
     List<String> warnings = new ArrayList<>();
     regions.forEach(
@@ -69,18 +69,34 @@ final class Warnings {
         warnings.add("Group %d has no reachable leader.".formatted(group.id()));
       }
     }
-    if (unavailableExtentCount > 0) {
-      warnings.add(
-          "%d extents cannot be read until nodes that are down return. `homeward node remove-lost NODE` lists their objects before it asks for consent."
-              .formatted(unavailableExtentCount));
-    }
-    if (lostExtentCount > 0) {
-      warnings.add(
-          "%d extents are lost. `homeward lost-keys` lists the objects to upload again."
-              .formatted(lostExtentCount));
-    }
+    totals.map(Warnings::listExtentWarnings).ifPresent(warnings::addAll);
     if (!isAccessEnforced) {
       warnings.add("A revocation or bucket change has not reached every shard yet.");
+    }
+    return warnings;
+  }
+
+  static List<String> listExtentWarnings(Totals totals) {
+    List<String> warnings = new ArrayList<>();
+    if (totals.unavailableExtentCount() > 0) {
+      warnings.add(
+          "%d extents cannot be read until nodes that are down return. `homeward node remove-lost NODE` lists their objects before it asks for consent."
+              .formatted(totals.unavailableExtentCount()));
+    }
+    if (totals.unreadableExtentCount() > 0) {
+      warnings.add(
+          """
+          %d extents are unreadable, because their files are missing or damaged or their disks \
+          fail. Repair or mount those disks and restart their nodes; `homeward fsck` names them. \
+          `homeward lost-keys` marks the objects with may_recover: delete them only if the files \
+          cannot return.\
+          """
+              .formatted(totals.unreadableExtentCount()));
+    }
+    if (totals.lostExtentCount() > 0) {
+      warnings.add(
+          "%d extents are lost. `homeward lost-keys` lists the objects to upload again."
+              .formatted(totals.lostExtentCount()));
     }
     return warnings;
   }

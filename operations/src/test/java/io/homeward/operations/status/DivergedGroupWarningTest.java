@@ -24,7 +24,7 @@ class DivergedGroupWarningTest {
 
     List<String> warnings =
         Warnings.listWarnings(
-            survey, Map.of(), List.of(), List.of(survey.describeGroup(1)), List.of(), 0, 0, true);
+            survey, Map.of(), List.of(), List.of(survey.describeGroup(1)), List.of(), java.util.Optional.empty(), true);
 
     assertThat(warnings)
         .singleElement()
