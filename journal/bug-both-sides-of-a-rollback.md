@@ -26,12 +26,8 @@ resumes. Preferring the side with more disks: either side may hold the only copy
 **Tests.** `ResumeConsentTest.disksFromBothSidesOfARollbackLoseNoWritesWithoutConsent` and
 `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `SurveyDivergenceTest`; `DivergedGroupWarningTest`.
 
-**Cost.** From feature version 3, one synced write of up to 256 positions per replica and resume. A log does not show
-which of its last entries were committed. So a disk that was swapped out for one resume with such entries, and is
-back at a later one, needs consent although nothing may be lost. The same tester showed this with a leader that
-booted once without its disk. It stays open, as `SurveyDivergenceTest.uncommittedEntriesOfADiskThatMissedAResumeNeedNoConsent`.
-Requiring an applied entry as proof of a commit was rejected: a power cut loses the applied index, so acknowledged
-writes would again be erased unasked.
+**Cost.** From feature version 3, one synced write of up to 256 positions per replica and resume. The first version also made
+[an uncommitted entry need consent](bug-uncommitted-tail-needed-consent.md), and
+[erased a disk that returned to a leader](bug-returning-disk-erased-lost-commits.md).
 
-**Limits.** Resumes below feature version 3 have no id. A disk of the lost side that returns while the group has a
-leader is erased without consent.
+**Limit.** Resumes below feature version 3 have no id.

@@ -31,11 +31,15 @@ groups:
         expr: max by (group) (homeward_cluster_group_has_lost_commits) == 1
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.group }} has lost acknowledged writes; run homeward status."}
+      - alert: HomewardDivergedReplicaKept
+        expr: homeward_consensus_diverged_copies > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} may hold writes that its shard lacks; run homeward status."}
       - alert: HomewardExtentsUnavailable
         expr: max(homeward_cluster_unavailable_extents) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Objects cannot be read until nodes return; run homeward status."}
+        annotations: {summary: "Objects cannot be read until nodes or disks return; run homeward status."}
       # A failed disk takes its free space with it, which is no trend.
       - record: node:homeward_free_bytes:predicted30m
         expr: >-

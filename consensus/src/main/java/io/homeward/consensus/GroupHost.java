@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs one node's replicas of all groups. Any thread may call it. */
 public interface GroupHost {
+  String DIVERGED_GAUGE_NAME = "homeward.consensus.diverged.copies";
+
   /**
    * Starts this node's replica of a group, and returns without waiting for disk or network. Whether
    * its disk is current, old or empty, the replica finds the group, catches up and only then

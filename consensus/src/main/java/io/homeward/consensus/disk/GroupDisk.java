@@ -427,6 +427,15 @@ public final class GroupDisk {
     }
   }
 
+  /** Returns a new copy of the stopped replica's history, which outlasts {@link #destroy}. */
+  public Path copyDivergedHistory() throws DiskException {
+    try {
+      return nodeDisk.getDivergedCopies().createCopy(getSnapshotDirectory(), log);
+    } catch (IOException e) {
+      throw DiskException.wrap(directory, e);
+    }
+  }
+
   /** Deletes everything but the term. The replica must be stopped and its rows closed. */
   public void erase() throws DiskException {
     try {

@@ -233,6 +233,15 @@ public final class GroupLog {
     }
   }
 
+  /** Copies this group's term, lineage and entries to {@code target}. */
+  void copyKeysTo(SharedLog target) {
+    sharedLog.call(
+        database -> {
+          LogSalvage.readGroupKeys(database, groupId, target::writeSynced);
+          return target;
+        });
+  }
+
   /** Writes a copy of the whole shared log, mostly of hard links, to the new {@code target}. */
   void createCheckpoint(Path target) {
     sharedLog.call(

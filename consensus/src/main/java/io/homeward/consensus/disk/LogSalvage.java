@@ -90,8 +90,16 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
 
   private void readGroup(Path logDirectory, int groupId, Consumer<WriteBatch> onBatch)
       throws DiskException {
-    try (RocksDB source = RocksDB.openReadOnly(options, logDirectory.toString());
-        var endKey = new Slice(Ints.toByteArray(groupId + 1));
+    try (RocksDB source = RocksDB.openReadOnly(options, logDirectory.toString())) {
+      readGroupKeys(source, groupId, onBatch);
+    } catch (RocksDBException e) {
+      throw DiskException.wrap(logDirectory, e);
+    }
+  }
+
+  static void readGroupKeys(RocksDB source, int groupId, Consumer<WriteBatch> onBatch)
+      throws RocksDBException {
+    try (var endKey = new Slice(Ints.toByteArray(groupId + 1));
         var readOptions = new ReadOptions();
         RocksIterator iterator = source.newIterator(readOptions.setIterateUpperBound(endKey));
         var batch = new WriteBatch()) {
@@ -104,8 +112,6 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
       }
       onBatch.accept(batch);
       iterator.status();
-    } catch (RocksDBException e) {
-      throw DiskException.wrap(logDirectory, e);
     }
   }
 

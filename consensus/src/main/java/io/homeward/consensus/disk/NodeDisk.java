@@ -186,6 +186,15 @@ public final class NodeDisk implements AutoCloseable {
     }
   }
 
+  /** Returns how many results of {@link GroupDisk#copyDivergedHistory} this node has. */
+  public int countDivergedCopies() throws IOException {
+    return getDivergedCopies().countCopies();
+  }
+
+  DivergedCopies getDivergedCopies() {
+    return new DivergedCopies(directory, resources.getLogOptions());
+  }
+
   IoErrorTimer getIoErrorTimer() {
     return ioErrorTimer;
   }

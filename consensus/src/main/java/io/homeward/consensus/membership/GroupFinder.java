@@ -14,6 +14,7 @@ import io.homeward.protocol.consensus.DepartureResponse;
 import io.homeward.protocol.consensus.JoinRequest;
 import io.homeward.protocol.consensus.JoinResponse;
 import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ReportRequest;
 import io.homeward.protocol.consensus.ResumeMark;
 import java.time.Duration;
 import java.util.List;
@@ -118,19 +119,31 @@ public final class GroupFinder {
   }
 
   public CompletableFuture<Boolean> confirmDeparture() {
-    var request = DepartureRequest.newBuilder().setGroupId(peers.groupId()).build();
     return surveyGroup()
         .thenCompose(
             survey ->
                 survey
                     .findLeader()
-                    .map(leader -> leader.getMember().getNodeId())
-                    .map(
-                        id ->
-                            peers.call(
-                                id, MembershipMethods.CONFIRM_DEPARTURE, request, CALL_TIMEOUT))
+                    .map(this::requestDeparture)
                     .orElseGet(() -> completedFuture(DepartureResponse.getDefaultInstance())))
         .thenApply(DepartureResponse::getIsConfirmed);
+  }
+
+  /** A replica that may hold lost commits stays until its next join has copied and erased it. */
+  private CompletableFuture<DepartureResponse> requestDeparture(ReplicaReport leader) {
+    var reportRequest = ReportRequest.newBuilder().setGroupId(peers.groupId()).build();
+    var request = DepartureRequest.newBuilder().setGroupId(peers.groupId()).build();
+    return peers
+        .call(nodeId, MembershipMethods.INSPECT, reportRequest, CALL_TIMEOUT)
+        .thenCompose(
+            own ->
+                Lineage.fromReport(leader).mayLackCommitsOf(own)
+                    ? completedFuture(DepartureResponse.getDefaultInstance())
+                    : peers.call(
+                        leader.getMember().getNodeId(),
+                        MembershipMethods.CONFIRM_DEPARTURE,
+                        request,
+                        CALL_TIMEOUT));
   }
 
   public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
@@ -200,7 +213,7 @@ public final class GroupFinder {
   private CompletableFuture<Duration> joinLeader(ReplicaReport leader) {
     noteLeader(leader);
     return replica
-        .prepareToJoin(leader.getLastLogTerm())
+        .prepareToJoin(leader)
         .thenCompose(
             member ->
                 replica

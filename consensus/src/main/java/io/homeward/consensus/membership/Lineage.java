@@ -42,11 +42,36 @@ public record Lineage(List<LogPosition> segmentEnds) {
   /** Returns what the replicas store when they resume from this log in {@code term}. */
   LogLineage appendSegment(long term, long resumeId) {
     return LogLineage.newBuilder()
-        .addAllSegmentEnds(
-            segmentEnds.subList(
-                Math.max(0, segmentEnds.size() + 1 - MAX_SEGMENT_COUNT), segmentEnds.size()))
+        .addAllSegmentEnds(listRetainedEnds())
         .addSegmentEnds(LogPosition.newBuilder().setTerm(term).setResumeId(resumeId))
         .build();
+  }
+
+  private List<LogPosition> listRetainedEnds() {
+    return segmentEnds.subList(
+        Math.max(0, segmentEnds.size() + 1 - MAX_SEGMENT_COUNT), segmentEnds.size());
+  }
+
+  /**
+   * Returns whether {@code report} ends in a segment of this lineage, and has applied nothing
+   * beyond that segment's end. A power cut leaves such a tail on a leader, whether or not it was
+   * committed.
+   */
+  boolean mayHaveUncommittedTail(ReplicaReportOrBuilder report) {
+    LogPosition entry = fromReport(report).getLastEntry();
+    return report.hasAppliedIndex()
+        && listRetainedEnds().stream()
+            .anyMatch(
+                end -> mayShareSegment(end, entry) && report.getAppliedIndex() <= end.getIndex());
+  }
+
+  /**
+   * Returns whether the replica of {@code report} may be the only copy of commits whose loss nobody
+   * has accepted. A learner's unapplied tail does not count, because no resume waits for a learner.
+   */
+  public boolean mayLackCommitsOf(ReplicaReportOrBuilder report) {
+    return excludesEntryWithoutConsent(fromReport(report).getLastEntry())
+        && (Survey.isVoterInOwnLog(report) || !mayHaveUncommittedTail(report));
   }
 
   /**
@@ -74,11 +99,14 @@ public record Lineage(List<LogPosition> segmentEnds) {
    * of earlier segments, but no segment of another history, which may be younger than the consent.
    */
   boolean excludesEntryWithoutConsent(LogPosition entry) {
+    if (!excludesEntry(entry)) {
+      return false;
+    }
     boolean isLossAccepted =
         Terms.getForcedResumeCount(getLastEntry().getTerm())
                 > Terms.getForcedResumeCount(entry.getTerm())
             && segmentEnds.stream().anyMatch(end -> mayShareSegment(end, entry));
-    return excludesEntry(entry) && !isLossAccepted;
+    return !isLossAccepted;
   }
 
   private static boolean mayShareSegment(LogPosition first, LogPosition second) {

@@ -23,7 +23,9 @@ public interface LocalReplica {
   /** Returns the last resume in the rows, or the default. */
   ResumeMark getLastResume();
 
-  /** Stops the replica and deletes its history and term, which belong to lost commits. */
+  /**
+   * Stops the replica, keeps a copy of its history of lost commits, and deletes that and the term.
+   */
   CompletableFuture<Void> eraseDivergedHistory();
 
   /** Returns the voters in the running replica's log, or none if it is stopped. */
@@ -33,10 +35,10 @@ public interface LocalReplica {
   boolean isVoter();
 
   /**
-   * Makes the replica run in the history that has {@code leaderTerm}, and returns its identity. A
-   * stopped replica starts under a new one. One that missed a resume is erased first.
+   * Makes the replica run in the history of {@code leader}, and returns its identity. A stopped
+   * replica starts under a new one. One that missed a resume is erased first.
    */
-  CompletableFuture<Member> prepareToJoin(long leaderTerm);
+  CompletableFuture<Member> prepareToJoin(ReplicaReport leader);
 
   /** Stores the lineage of {@code leader}, or returns false if it excludes the last entry. */
   CompletableFuture<Boolean> adoptLineage(ReplicaReport leader);

@@ -120,8 +120,12 @@ final class ResumeCoordinator {
         .thenApply(_ -> null);
   }
 
+  /** A stored lineage proves feature version 3, even if this node's copy of the map is older. */
   private LogLineage createLineage(Survey frozen) {
-    return isLineageEnabled && !frozen.isEveryLogEmpty()
+    boolean hasLineage =
+        frozen.reports().values().stream()
+            .anyMatch(report -> report.getLineage().getSegmentEndsCount() > 0);
+    return (isLineageEnabled || hasLineage) && !frozen.isEveryLogEmpty()
         ? Lineage.fromReport(frozen.getBestReport())
             .appendSegment(frozen.getNextTerm(), RANDOM.nextLong(1, Long.MAX_VALUE))
         : LogLineage.getDefaultInstance();

@@ -6,6 +6,7 @@ import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
+import io.homeward.protocol.consensus.ReplicaReportOrBuilder;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -107,22 +108,35 @@ record Survey(
    * Returns the replicas from the other side of a rollback, which may hold commits that the best
    * log lacks. One that is a voter in neither log is skipped, because resumes do not wait for a
    * learner.
+   *
+   * <p>Returns none if nothing shows that their entries were committed. Each then keeps a copy of
+   * its history, which is reported.
    */
   List<Integer> listDivergedNodeIds() {
     Lineage best = Lineage.fromReport(getBestReport());
-    return reports.values().stream()
-        .filter(
-            report -> best.excludesEntryWithoutConsent(Lineage.fromReport(report).getLastEntry()))
-        .filter(this::isVoterInEitherLog)
-        .map(report -> report.getMember().getNodeId())
-        .sorted()
-        .toList();
+    List<ReplicaReport> diverged =
+        reports.values().stream()
+            .filter(
+                report ->
+                    best.excludesEntryWithoutConsent(Lineage.fromReport(report).getLastEntry()))
+            .filter(this::isVoterInEitherLog)
+            .toList();
+    if (diverged.size() < MIN_COMMIT_DISK_COUNT
+        && diverged.stream()
+            .allMatch(
+                report -> best.mayHaveUncommittedTail(report) && best.mayLackCommitsOf(report))) {
+      return List.of();
+    }
+    return diverged.stream().map(report -> report.getMember().getNodeId()).sorted().toList();
   }
 
   private boolean isVoterInEitherLog(ReplicaReport report) {
-    int nodeId = report.getMember().getNodeId();
-    return getVoterNodeIds().contains(nodeId)
-        || report.getVotersList().stream().anyMatch(voter -> voter.getNodeId() == nodeId);
+    return getVoterNodeIds().contains(report.getMember().getNodeId()) || isVoterInOwnLog(report);
+  }
+
+  static boolean isVoterInOwnLog(ReplicaReportOrBuilder report) {
+    return report.getVotersList().stream()
+        .anyMatch(voter -> voter.getNodeId() == report.getMember().getNodeId());
   }
 
   private boolean lacksWitnessedCommit() {

@@ -71,6 +71,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private volatile boolean isClosing;
   private boolean hasFailed;
   private boolean exceedsCache;
+  private boolean isLineageEnabled;
 
   RaftGroup(
       HostContext host,
@@ -171,6 +172,9 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   private ReplicaReport completeReport(ReplicaReport.Builder report) {
+    if (!isLineageEnabled) {
+      report.clearAppliedIndex();
+    }
     return report.setMayCreate(options.mayCreate() && !supervisor.hasUnrepairedDamage()).build();
   }
 
@@ -399,6 +403,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public void enableLineage() {
+    isLineageEnabled = true;
     finder.enableLineage();
   }
 
@@ -440,8 +445,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   @Override
-  public CompletableFuture<Member> prepareToJoin(long leaderTerm) {
-    return getLifecycle().prepareToJoin(leaderTerm);
+  public CompletableFuture<Member> prepareToJoin(ReplicaReport leader) {
+    return getLifecycle().prepareToJoin(leader);
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.homeward.consensus.jraft.JraftRuntime;
 import io.homeward.consensus.membership.MembershipMethods;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,6 +75,9 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             });
     spaceMonitoring =
         disk.thenAcceptAsync(context.spaceMonitor()::run, context.runtime().getBlockingExecutor());
+    Gauge.builder(DIVERGED_GAUGE_NAME, context.spaceMonitor()::getDivergedCopyCount)
+        .description("Kept replicas that may hold commits which their groups have lost")
+        .register(meters);
     deviceProbing =
         settings.logDirectory().isPresent()
             ? context.runBlocking(context.deviceProbe()::run)

@@ -19,6 +19,7 @@ import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeRequest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -138,7 +140,12 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
           }
           return failOnError(
                   rebuildIfDamaged(disk)
-                      .thenCompose(_ -> eraseIfSuperseded(disk, request.getBestLogTerm()))
+                      .thenCompose(
+                          _ ->
+                              eraseIfSuperseded(
+                                  disk,
+                                  request.getBestLogTerm(),
+                                  new Lineage(request.getLineage().getSegmentEndsList())))
                       .thenCompose(_ -> replaceLineage(disk, request.getLineage()))
                       .thenCompose(_ -> start(disk, request.getTerm(), request.getVotersList())))
               .thenRun(
@@ -146,7 +153,8 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
         });
   }
 
-  CompletableFuture<Member> prepareToJoin(long leaderTerm) {
+  CompletableFuture<Member> prepareToJoin(ReplicaReport leader) {
+    long leaderTerm = leader.getLastLogTerm();
     return enqueue(
         disk -> {
           Incarnation<C, R> current = running;
@@ -161,7 +169,8 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
           return failOnError(
                   stopRunning()
                       .thenCompose(_ -> rebuildIfDamaged(disk))
-                      .thenCompose(_ -> eraseIfSuperseded(disk, leaderTerm))
+                      .thenCompose(
+                          _ -> eraseIfSuperseded(disk, leaderTerm, Lineage.fromReport(leader)))
                       .thenCompose(
                           _ -> {
                             member = drawMember();
@@ -198,7 +207,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
           isFrozen = false;
           return failOnError(
               stopRunning()
-                  .thenCompose(_ -> eraseHistory(disk))
+                  .thenCompose(_ -> eraseHistory(disk, own -> own.getLastLogIndex() > 0))
                   .thenCompose(_ -> runBlocking(disk.getLog()::resetTerm)));
         });
   }
@@ -295,7 +304,8 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
    * A disk that missed a resume may have applied commits that the group has lost. Each disk that
    * took part has recorded its term.
    */
-  private CompletableFuture<Void> eraseIfSuperseded(GroupDisk disk, long currentTerm) {
+  private CompletableFuture<Void> eraseIfSuperseded(
+      GroupDisk disk, long currentTerm, Lineage lineage) {
     return Futures.completeOn(scheduler, host.callBlocking(disk::readSummary))
         .thenCompose(
             summary -> {
@@ -306,7 +316,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
                 return completedFuture(null);
               }
               LOG.warn("Group {} erases its data from before a resume", context.groupId());
-              return eraseHistory(disk);
+              return eraseHistory(disk, lineage::mayLackCommitsOf);
             });
   }
 
@@ -315,19 +325,32 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     return createReport(disk)
         .thenCompose(
             own -> {
-              if (!new Lineage(lineage.getSegmentEndsList())
-                  .excludesEntry(Lineage.fromReport(own).getLastEntry())) {
+              var next = new Lineage(lineage.getSegmentEndsList());
+              if (!next.excludesEntry(Lineage.fromReport(own).getLastEntry())) {
                 return completedFuture(null);
               }
               LOG.warn(
                   "Group {} erases its data, which belongs to another history", context.groupId());
-              return eraseHistory(disk);
+              return eraseHistory(disk, next::mayLackCommitsOf);
             })
         .thenCompose(_ -> runBlocking(() -> disk.getLog().writeLineage(lineage)));
   }
 
-  private CompletableFuture<Void> eraseHistory(GroupDisk disk) {
-    return Futures.completeOn(scheduler, context.applier().closeRows())
+  private void copyDivergedHistory(GroupDisk disk) throws IOException {
+    Path copy = disk.copyDivergedHistory();
+    LOG.warn("Group {} keeps its diverged history in directory={}", context.groupId(), copy);
+  }
+
+  /** Keeps a copy first if the stopped replica's report matches {@code needsCopy}. */
+  private CompletableFuture<Void> eraseHistory(
+      GroupDisk disk, Predicate<ReplicaReport.Builder> needsCopy) {
+    return createReport(disk)
+        .thenCompose(
+            own ->
+                needsCopy.test(own)
+                    ? runBlocking(() -> copyDivergedHistory(disk))
+                    : completedFuture(null))
+        .thenCompose(_ -> Futures.completeOn(scheduler, context.applier().closeRows()))
         .thenCompose(
             _ ->
                 runBlocking(
@@ -346,6 +369,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
         ReplicaReport.newBuilder()
             .setMember(member)
             .setIsRunning(running != null)
+            .setAppliedIndex(context.applier().getAppliedState().getAppliedIndex())
             .setLeaderNodeId(leadership.leaderNodeId())
             .setIsResuming(resumeDeadlineNanos - scheduler.getNanoTime() > 0);
     return Futures.completeOn(scheduler, host.callBlocking(() -> completeReport(report, disk)));

@@ -3,21 +3,30 @@ package io.homeward.consensus.raft;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.consensus.DiskSpace;
 import io.homeward.consensus.disk.NodeDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures the space on the device of a node's replicas. Any thread may call it. */
+/**
+ * Measures the space on the device of a node's replicas, and counts their diverged copies. Any
+ * thread may call it.
+ */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile DiskSpace space = DiskSpace.NONE;
+  private volatile int divergedCopyCount;
 
   DiskSpace getSpace() {
     return space;
+  }
+
+  int getDivergedCopyCount() {
+    return divergedCopyCount;
   }
 
   /** Blocks until {@link #stop}. */
@@ -31,6 +40,11 @@ final class SpaceMonitor {
             measured.reserveBytes());
       }
       space = measured;
+      try {
+        divergedCopyCount = disk.countDivergedCopies();
+      } catch (IOException e) {
+        LOG.debug("Cannot count the copies of diverged replicas", e);
+      }
     } while (!Uninterruptibles.awaitUninterruptibly(stopped, INTERVAL));
   }
 

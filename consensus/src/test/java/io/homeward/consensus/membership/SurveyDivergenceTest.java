@@ -6,7 +6,6 @@ import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
-import io.homeward.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,13 +54,27 @@ class SurveyDivergenceTest {
     assertThat(createSurvey(forceResume(ORIGINAL, 1), longer).mayResumeUnaided()).isTrue();
   }
 
-  /** Reports lack a commit index, so this input equals that of a committed entry above. */
   @Test
-  @KnownBug(failureMessage = "resumes despite an uncommitted entry")
   void uncommittedEntriesOfADiskThatMissedAResumeNeedNoConsent() {
-    assertThat(createSurvey(resumeLog(ORIGINAL, 1), appendEntry(ORIGINAL)).mayResumeUnaided())
-        .as("resumes despite an uncommitted entry")
-        .isTrue();
+    ReplicaReport tail = appendEntry(ORIGINAL).toBuilder().setAppliedIndex(10).build();
+
+    assertThat(createSurvey(resumeLog(ORIGINAL, 1), tail).mayResumeUnaided()).isTrue();
+  }
+
+  @Test
+  void aTailThatIsAppliedOrOnAQuorumNeedsConsent() {
+    ReplicaReport resumed = resumeLog(ORIGINAL, 1);
+    ReplicaReport.Builder tail = appendEntry(ORIGINAL).toBuilder();
+
+    assertThat(createSurvey(resumed, tail.setAppliedIndex(11).build()).needsConsent()).isTrue();
+    assertThat(createSurvey(tail.setAppliedIndex(10).build(), resumed).needsConsent()).isTrue();
+  }
+
+  @Test
+  void unappliedEntriesOfAnotherResumeNeedConsent() {
+    ReplicaReport other = resumeLog(ORIGINAL, 2).toBuilder().setAppliedIndex(0).build();
+
+    assertThat(createSurvey(appendEntry(resumeLog(ORIGINAL, 1)), other).needsConsent()).isTrue();
   }
 
   @Test

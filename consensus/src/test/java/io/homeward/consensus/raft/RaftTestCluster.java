@@ -58,6 +58,7 @@ final class RaftTestCluster implements AutoCloseable {
   private volatile LogPosition witnessedCommit = LogPosition.getDefaultInstance();
   private volatile boolean isWitnessReachable = true;
   private List<Integer> placement = FIVE_NODES;
+  private boolean isLineageEnabled = true;
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -96,13 +97,20 @@ final class RaftTestCluster implements AutoCloseable {
                     () ->
                         CompletableFuture.completedFuture(
                             new WitnessReport(witnessedCommit, isWitnessReachable))));
-    process.loops().getScheduler(nodeId).execute(group::enableLineage);
+    if (isLineageEnabled) {
+      process.loops().getScheduler(nodeId).execute(group::enableLineage);
+    }
     nodes.put(nodeId, new Node(process, group));
   }
 
   /** Sets the voters in the options of the nodes that start from now on. */
   void setPlacement(List<Integer> nodeIds) {
     placement = nodeIds;
+  }
+
+  /** With false, the nodes that start from now on run as below feature version 3. */
+  void setLineageEnabled(boolean isEnabled) {
+    isLineageEnabled = isEnabled;
   }
 
   WallClock getWallClock(int nodeId) {
@@ -131,6 +139,10 @@ final class RaftTestCluster implements AutoCloseable {
 
   Path getDirectory(int nodeId) {
     return directory.resolve("node" + nodeId);
+  }
+
+  Path getDivergedDirectory(int nodeId) {
+    return getDirectory(nodeId).resolve("diverged");
   }
 
   void deleteDisk(int nodeId) throws IOException {

@@ -129,6 +129,7 @@ class ResumeConsentTest {
 
     cluster.awaitVoters(FIVE_NODES);
     cluster.assertConsistent(FIVE_NODES);
+    assertThat(cluster.getDivergedDirectory(5)).isNotEmptyDirectory();
   }
 
   @Test

@@ -26,6 +26,9 @@ final class DiskWarnings {
               if (health.getHealth(nodeId).disk().isIndexFull()) {
                 warnings.add("The index disk of %s is full.".formatted(name));
               }
+              if (state.getDivergedCopyCount() > 0) {
+                warnings.add(describeDivergedCopies(name, state.getDivergedCopyCount()));
+              }
               for (GroupState group : state.getGroupsList()) {
                 if (!group.getDiskFault().isEmpty()) {
                   warnings.add(
@@ -50,6 +53,16 @@ free space on those disks, or add index nodes.\
       }
     }
     return warnings;
+  }
+
+  private static String describeDivergedCopies(String nodeName, int copyCount) {
+    return """
+        %s has kept %d index replicas in consensus/diverged, because their groups resumed without \
+        their last entries. If other disks were restored or rolled back, those may be acknowledged \
+        writes: run `homeward lost-keys`, and repeat them. Then delete that directory to end this \
+        warning.\
+        """
+        .formatted(nodeName, copyCount);
   }
 
   /** An extent needs three nodes with room, however much room fewer nodes have. */

@@ -8,6 +8,7 @@ import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.DiskUsage;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
+import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.operations.LocalRoles;
 import io.homeward.protocol.cluster.NodeState;
@@ -64,6 +65,7 @@ public final class LocalState {
             .setFreeBytes(disk.freeBytes())
             .addAllStorageFaults(disk.faults())
             .addAllLostCommitShardIds(roles.lossDetector().listLostShardIds())
+            .setDivergedCopyCount((int) readGauge(GroupHost.DIVERGED_GAUGE_NAME))
             .setStoredBytes(disk.storedBytes())
             .setIsReadyForUploads(isReadyForUploads(/* homeSelector= */ ""))
             .setIsReadyForReads(isReadyForReads(/* homeSelector= */ ""));
@@ -93,8 +95,12 @@ public final class LocalState {
   }
 
   private boolean isGaugePositive(String name) {
+    return readGauge(name) > 0;
+  }
+
+  private double readGauge(String name) {
     Gauge gauge = meters.find(name).gauge();
-    return gauge != null && gauge.value() > 0;
+    return gauge == null ? 0 : gauge.value();
   }
 
   private boolean isStaying() {

@@ -5,14 +5,34 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DivergedGroupWarningTest {
+  @Test
+  void namesTheNodeThatKeepsDivergedCopies() {
+    var snapshot = new ClusterSnapshot(TestMaps.createMap(5, 1, "sin"));
+    var survey =
+        new NodeSurvey(
+            snapshot,
+            Map.of(
+                1,
+                NodeStateResponse.getDefaultInstance(),
+                5,
+                NodeStateResponse.newBuilder().setDivergedCopyCount(2).build()));
+
+    assertThat(DiskWarnings.listWarnings(survey, new InMemoryClusterHealth()))
+        .singleElement()
+        .asString()
+        .startsWith("sin-5 has kept 2 index replicas in consensus/diverged");
+  }
+
   @Test
   void namesOneSideAndRefusesAForcedResumeWhileBothRun() {
     GroupState.Builder group =
@@ -24,7 +44,13 @@ class DivergedGroupWarningTest {
 
     List<String> warnings =
         Warnings.listWarnings(
-            survey, Map.of(), List.of(), List.of(survey.describeGroup(1)), List.of(), java.util.Optional.empty(), true);
+            survey,
+            Map.of(),
+            List.of(),
+            List.of(survey.describeGroup(1)),
+            List.of(),
+            Optional.empty(),
+            true);
 
     assertThat(warnings)
         .singleElement()

@@ -1,0 +1,57 @@
+package io.homeward.consensus.disk;
+
+import io.homeward.common.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.rocksdb.Options;
+
+/**
+ * The copies of replicas that may hold commits which their groups have lost. Each has the layout of
+ * a data directory, so that {@link ReplicaImporter} reads it. Only an operator deletes them.
+ */
+record DivergedCopies(Path consensusDirectory, Options logOptions) {
+  private static final String DIRECTORY_NAME = "diverged";
+
+  int countCopies() throws IOException {
+    return Directories.listChildren(consensusDirectory.resolve(DIRECTORY_NAME)).size();
+  }
+
+  /** Copies the history of a stopped replica durably, and returns the copy's directory. */
+  Path createCopy(Path snapshotDirectory, GroupLog log) throws IOException {
+    Path groupDirectory = Directories.getParent(snapshotDirectory);
+    // After a crash, GroupDisk.openRows deletes it.
+    Path staging = groupDirectory.resolve("copying");
+    try {
+      Path target = staging.resolve("consensus");
+      linkFiles(
+          snapshotDirectory,
+          target.resolve(groupDirectory.getFileName()).resolve(snapshotDirectory.getFileName()));
+      try (var targetLog = new SharedLog(logOptions, target.resolve(Quarantine.CURRENT_LOG_NAME))) {
+        log.copyKeysTo(targetLog);
+      }
+      Path parent = consensusDirectory.resolve(DIRECTORY_NAME);
+      DurableFiles.createDirectories(parent);
+      Path copy =
+          Files.move(
+              staging, parent.resolve(groupDirectory.getFileName() + "-" + UUID.randomUUID()));
+      Directories.syncParent(copy);
+      return copy;
+    } finally {
+      Directories.deleteIfExists(staging);
+    }
+  }
+
+  private static void linkFiles(Path source, Path target) throws IOException {
+    DurableFiles.createDirectories(target);
+    for (Path child : Directories.listChildren(source)) {
+      if (Files.isDirectory(child)) {
+        linkFiles(child, target.resolve(child.getFileName()));
+      } else {
+        Files.createLink(target.resolve(child.getFileName()), child);
+      }
+    }
+    DurableFiles.syncPath(target);
+  }
+}
