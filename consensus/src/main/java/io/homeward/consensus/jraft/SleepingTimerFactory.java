@@ -6,9 +6,11 @@ import com.alipay.sofa.jraft.util.timer.RaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,11 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
    * to two. This many looks per timeout bring it close to one.
    */
   private static final int CHECKS_PER_ELECTION_TIMEOUT = 4;
+
+  private static final Duration POSTPONEMENT = RaftNode.HEARTBEAT_INTERVAL.multipliedBy(3);
+
+  /** A process whose timers are always late must still detect a failed leader. */
+  private static final int MAX_POSTPONEMENT_COUNT = 2;
 
   /** Election tasks wait for the disk, so they do not share a thread with the heartbeats. */
   private static final ScheduledThreadPoolExecutor ELECTIONS = createExecutor("raft-election-", 2);
@@ -78,13 +85,31 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
       var timeout = new CompletableFuture<Timeout>();
-      Future<?> future =
-          ELECTIONS.schedule(
-              () -> runningTasks.runTask(() -> runTimerTask(task, timeout.join())),
-              unit.toNanos(delay) / delayDivisor,
-              TimeUnit.NANOSECONDS);
+      var future =
+          new FutureTask<>(
+              () -> runningTasks.runTask(() -> runTimerTask(task, timeout.join())), true);
       timeout.complete(new FutureTimeout(this, task, future));
+      scheduleTask(future, unit.toNanos(delay) / delayDivisor, 0);
       return timeout.join();
+    }
+
+    /**
+     * A late timer means that this process was paused or starved, and so could neither send nor
+     * read heartbeats. Its task is postponed, because it would attribute that silence to the peers.
+     */
+    private static void scheduleTask(FutureTask<?> task, long delayNanos, int postponementCount) {
+      long dueNanos = System.nanoTime() + delayNanos;
+      ELECTIONS.schedule(
+          () -> {
+            boolean isLate = System.nanoTime() - dueNanos > RaftNode.HEARTBEAT_INTERVAL.toNanos();
+            if (isLate && postponementCount < MAX_POSTPONEMENT_COUNT) {
+              scheduleTask(task, POSTPONEMENT.toNanos(), postponementCount + 1);
+            } else {
+              task.run();
+            }
+          },
+          delayNanos,
+          TimeUnit.NANOSECONDS);
     }
 
     private static void runTimerTask(TimerTask task, Timeout timeout) {
