@@ -6,7 +6,7 @@ starvation and pauses of the index nodes give the same refusals at the same time
 
 | Cause | Fix |
 |---|---|
-| Each index call ended after 3.5 s, whatever its request had left. | A client's call uses its request's deadline. |
+| Each index call ended after 3.5 s, and a listing's merge after 3 s, whatever its request had left. | A client's call uses its request's deadline. |
 | The deadline on the leader's clock allows for a rate error of 10%, so a commit expired after about 3.1 s. It was sent again only with 1 s left, which it never had by then. | It is sent again with 100 ms left. |
 | A replica that was paused or starved attributed the missing heartbeats to its peers. Every leader stepped down, and elections and leadership transfers added up to 1.3 s to a pause of 0.9 s. | A Raft timer that is over 100 ms late waits another 300 ms, at most twice. |
 
@@ -23,7 +23,7 @@ and all index nodes twice for 2.8 s. Two runs of each build alternated.
 
 Requests still get 503 when the index needs longer than their deadline, as under lasting CPU saturation.
 
-**Test.** `CommitProtocolTest.servesRequestsAfterPauseOfHomeThatEndsWithinTheirDeadline` and
+**Test.** `CommitProtocolTest.servesRequestsAfterPauseOfHomeThatEndsWithinTheirDeadline`, its sibling for listings, and
 `SleepingTimerFactoryTest.leavesTimeForAHeartbeatAfterAPauseOfTheTimerThreads`.
 
 **Cost.** A request whose index call gets no answer is refused after 4.7 s instead of 3.5 s, and a commit

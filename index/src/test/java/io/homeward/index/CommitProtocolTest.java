@@ -196,6 +196,19 @@ class CommitProtocolTest {
     cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_NO_SUCH_KEY);
   }
 
+  @Test
+  void servesListingAfterPauseOfOtherLeadersThatEndsWithinItsDeadline() {
+    client.put("key", "value");
+    HOME_NODE_IDS.stream()
+        .skip(1)
+        .forEach(id -> cluster.processes.get(id).pause(Duration.ofMillis(3300)));
+    var query = ListQuery.newBuilder().setMaxEntryCount(10).build();
+
+    var page = client.index.listObjects(createBucketWithDeadline(), query);
+
+    assertThat(scheduler.await(page).getObjectsList()).hasSize(1);
+  }
+
   private BucketRef createBucketWithDeadline() {
     long deadlineNanos = client.router.getScheduler().getNanoTime() + Deadlines.GIVE_UP.toNanos();
     return new BucketRef(

@@ -74,8 +74,12 @@ final class LeaderRelay {
 
   /** Returns how long the caller waits for an answer, but at most {@link #TIMEOUT}. */
   static Duration getTimeout(ShardRequest request) {
+    return getTimeout(request, TIMEOUT);
+  }
+
+  static Duration getTimeout(ShardRequest request, Duration maxTimeout) {
     Duration callerTimeout = Duration.ofMillis(request.getTimeoutMillis());
-    return callerTimeout.isPositive() ? Comparators.min(callerTimeout, TIMEOUT) : TIMEOUT;
+    return callerTimeout.isPositive() ? Comparators.min(callerTimeout, maxTimeout) : maxTimeout;
   }
 
   /** Sends every waiting request to the new leader, even if the old one may still answer. */

@@ -2,6 +2,7 @@ package io.homeward.index.host;
 
 import com.google.common.primitives.Ints;
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.index.IndexException;
@@ -111,9 +112,10 @@ final class ListingService {
     ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
     String homeRegion =
         snapshot.findShard(listing.request().getShardId()).orElseThrow().getHomeRegion();
+    long timeoutNanos = LeaderRelay.getTimeout(listing.request(), Deadlines.GIVE_UP).toNanos();
     var merge =
         new ListingMerge(
-            router, listing.request().getQuery(), listing.arrivalNanos() + listing.timeoutNanos());
+            router, listing.request().getQuery(), listing.arrivalNanos() + timeoutNanos);
     return merge
         .mergeShards(snapshot.getShards(homeRegion))
         .thenApply(
