@@ -44,6 +44,14 @@ class FoundingTest {
   }
 
   @Test
+  void refusesInitWhileAStorageDirectoryHoldsData() {
+    cluster.getNode(10).getFounding().recordExistingData();
+
+    assertThat(foundCluster(1)).isEqualTo(Reason.ALREADY_EXISTS);
+    assertThat(cluster.creatableGroupIds).isEmpty();
+  }
+
+  @Test
   void waitsForEveryVoterOfTheMap() {
     cluster.killNode(4);
     assertThat(foundCluster(1)).isEqualTo(Reason.UNAVAILABLE);

@@ -62,6 +62,17 @@ class NodeAuthorizationTest {
   }
 
   @Test
+  void removedVoterErasesTheKeysFromItsMapAndLog() {
+    int voterNodeId = 5;
+
+    cluster.scheduler.await(cluster.getNode(1).getTopology().removeNode(voterNodeId));
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getSnapshot(voterNodeId).getMap().getAccessKeysList()).isEmpty();
+    assertThat(cluster.erasedLogNodeIds).containsExactly(voterNodeId);
+  }
+
+  @Test
   void everyNodeRefusesARemovedNode() {
     RpcClient removed = cluster.takeOverNode(EDGE);
     cluster.scheduler.await(cluster.getNode(1).getTopology().removeNode(EDGE));

@@ -55,6 +55,9 @@ final class SimulatedCluster {
   /** The voters with which a replica was last allowed to start each group from an empty log. */
   final Map<Integer, List<Integer>> initialVoterIdsByGroupId = new TreeMap<>();
 
+  /** The nodes that have removed deleted entries from their log's files. */
+  final Set<Integer> erasedLogNodeIds = new TreeSet<>();
+
   /** The format version of each node's data directory. */
   final Map<Integer, Integer> formatVersions = new TreeMap<>();
 
@@ -198,6 +201,12 @@ final class SimulatedCluster {
 
   private GroupHost createHost(int nodeId) {
     return new GroupHost() {
+      @Override
+      public CompletableFuture<Void> eraseDeletedEntries() {
+        erasedLogNodeIds.add(nodeId);
+        return GroupHost.super.eraseDeletedEntries();
+      }
+
       @Override
       @SuppressWarnings("unchecked") // The proxy forwards every call to the group.
       public <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(

@@ -204,7 +204,8 @@ class UploadTest {
       fixture.health.setHealth(nodeId, NodeHealth.UNKNOWN);
     }
 
-    fixture.putObject("key", thumbnail);
+    // Probes that stay unanswered for 3 s would also move the upload.
+    assertThat(fixture.putObject("key", thumbnail)).isLessThan(Duration.ofSeconds(2));
 
     assertThat(fixture.locateFirstExtent("key").getRegion()).isEqualTo("sin");
   }

@@ -28,16 +28,25 @@ class LostSwapTest {
   @ParameterizedTest(name = "length={0}, keepsLease={1}")
   @CsvSource({"10000,false", "10000,true", "1000000,false", "1000000,true"})
   void restoresACopyHome(int length, boolean keepsLease) {
-    long extentId = writer.writeOpenExtent(length, 11, 12, 13);
-    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
-    writer.sealExtent(extentId, length);
-    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, true);
-    cluster.runUntil(() -> cluster.getRow(extentId).hasLease() == keepsLease, 10);
-    Runnable rollback = cluster.prepareRollback();
-    assertThat(cluster.isAtHome(extentId)).isFalse();
-    cluster.assertHealthyAfter(10);
+    Runnable rollback = copyExtentHome(length, keepsLease);
 
     rollback.run();
+
+    cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void keepsTheTargetsOfALeaseThatExpiresBeforeTheRestore() {
+    Runnable rollback = copyExtentHome(10_000, /* keepsLease= */ true);
+    // The restore needs the answers of these nodes.
+    List<Integer> sourceNodeIds = List.of(11, 12, 13);
+    sourceNodeIds.forEach(cluster::kill);
+    rollback.run();
+    cluster.runForSeconds(60);
+
+    sourceNodeIds.forEach(
+        nodeId -> cluster.start(nodeId, cluster.getDisk(nodeId), SimulatedCluster.CAPACITY_BYTES));
 
     cluster.assertHealthyAfter(40);
     writer.assertAllReadable();
@@ -157,6 +166,19 @@ class LostSwapTest {
     writer.sealExtent(extentId, length);
     Runnable rollback = cluster.prepareRollback();
     cluster.health.setRegionReachable(SimulatedCluster.NEARBY, true);
+    cluster.assertHealthyAfter(10);
+    return rollback;
+  }
+
+  /** With {@code keepsLease}, the rollback restores a row that has the lease of the copy. */
+  private Runnable copyExtentHome(int length, boolean keepsLease) {
+    long extentId = writer.writeOpenExtent(length, 11, 12, 13);
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    writer.sealExtent(extentId, length);
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, true);
+    cluster.runUntil(() -> cluster.getRow(extentId).hasLease() == keepsLease, 10);
+    Runnable rollback = cluster.prepareRollback();
+    assertThat(cluster.isAtHome(extentId)).isFalse();
     cluster.assertHealthyAfter(10);
     return rollback;
   }

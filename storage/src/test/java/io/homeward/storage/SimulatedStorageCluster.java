@@ -17,6 +17,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.node.StorageNode;
 import io.homeward.storage.read.ClusterExtentReader;
+import io.homeward.storage.read.SharedReadState;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
@@ -202,6 +203,13 @@ public final class SimulatedStorageCluster {
 
   public StorageNode getNode(int nodeId) {
     return nodes.get(nodeId);
+  }
+
+  /** Replaces the reader of {@code clientNodeId} by one that uses {@code sharedState}. */
+  public void replaceReader(int clientNodeId, SharedReadState sharedState) {
+    RpcClient rpc = network.addNode(clientNodeId, scheduler);
+    readers.put(
+        clientNodeId, new ClusterExtentReader(rpc, createTopology(clientNodeId), sharedState));
   }
 
   public ExtentReader getReader(int clientNodeId) {
