@@ -19,3 +19,6 @@ Found by an independent tester, a model that wrote none of the code.
 **Cost.** A remote download that its lookup does not cover makes one more call within its region. For 5 s after a slow transfer, a small remote download takes two round trips instead of one. A client with many connections can get `SlowDown` on a slow link where it used to wait. Two calls, two fields and a status are new at feature version 3.
 
 **Tests.** `DownloadOverloadTest`, and `RemoteReadFailureTest.servesReadSoonAfterOverloadingClientsHaveClosed`.
+
+**Without the fix.** With a `LinkQueue` that neither queues nor refuses, 4 of 20 downloads succeed after the
+burst, and the other test's read does not end within 10 s.

@@ -13,4 +13,6 @@ and closes the connection after a 417 or 413. A request may have 100 headers.
 
 **Test.** `SingleRequestAggregatorTest`.
 
+**Without the fix.** With Netty's plain aggregator, `refusesOnceAndCloses` counts 100 answers instead of 1.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ they were opened.
 
 **Test.** `StorageDirectoriesTest.opensADirectoryOnceUnderSeveralPaths`.
 
+**Without the fix.** With paths compared as text, the test fails with `OverlappingFileLockException`.
+
 **Cost.** None.

@@ -15,4 +15,7 @@ The tester also suspected that a `VersionId` of 4 MiB is echoed. It was, twice p
 
 **Test.** `BatchDeleteTest`.
 
+**Without the fix.** Without `checkBatchFailure`, `failsIfNoKeyReachedTheIndex` gets 200 instead of 503 or
+404.
+
 **Cost.** None.

@@ -26,6 +26,9 @@ resumes. Preferring the side with more disks: either side may hold the only copy
 **Tests.** `ResumeConsentTest.disksFromBothSidesOfARollbackLoseNoWritesWithoutConsent` and
 `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `SurveyDivergenceTest`; `DivergedGroupWarningTest`.
 
+**Without the fix.** Without a lineage, both cases of `ResumeConsentTest` resume without consent; without only
+the erasure at a resume, the new voter keeps a value of the lost history.
+
 **Cost.** From feature version 3, one synced write of up to 256 positions per replica and resume. The first version also made
 [an uncommitted entry need consent](bug-uncommitted-tail-needed-consent.md), and
 [erased a disk that returned to a leader](bug-returning-disk-erased-lost-commits.md).

@@ -18,4 +18,8 @@ whose bytes arrive home within 20 s shows as "keeping up".
 **Tests.** `checkPausedNode`, `checkUnreachableHolder`, `checkCopyProgress` and `checkDrainTime` in
 `client-tests/console-check.js`, and `console-estimates.test.js`.
 
+**Without the fix.** With the former sums, `locate` and page, `checkPausedNode` sees a partial sum,
+`checkUnreachableHolder` no unreachable node and `checkDrainTime` no estimate in seconds; with the progress
+taken from the page's samples, `console-estimates.test.js` gets 82 s instead of 52 s after a reload.
+
 **Cost.** One field in the status. Below feature version 3 the time to drain is unknown.

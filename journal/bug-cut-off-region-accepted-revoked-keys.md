@@ -23,6 +23,11 @@ monitoring keys, and a repetition waits for the same nodes as the first attempt.
 `AuthorizationTest.asksAShardEvenForRequestsWithoutEffect`,
 `WithdrawalTest.failsARepeatedRevocationWhileANodeCouldAcceptTheKey`.
 
+## Without the fix
+
+Without the calls to a shard and the record of revoked keys, the first test gets 200 instead of 403, and the
+second `NOT_FOUND` instead of `UNAVAILABLE`.
+
 ## Cost
 
 Both requests take a round trip home. One field in the map, from feature version 3 on.

@@ -28,6 +28,9 @@ a crash deletes them. If the compaction fails on a node without replicas, only i
 **Tests.** `EraseDeadlineTest`, `ErasureTest`, `FormerVoterErasureTest` and
 `MultipartTest.recordOfACompletionEndsWithItsObjectBeforeTheEraseDeadline`.
 
+**Without the fix.** With the reader left open and no `ErasureCycle`, the downloaded snapshot stays, and
+`EraseDeadlineTest` finds the replaced value in the logs after 2 minutes.
+
 **Cost.** From feature version 3, each replica rewrites all its tables every 32 to 42 hours by default. The effect
 on the latency of a large index is not measured. A voter that is down for two cycles needs a snapshot.
 Each moved replica costs its former node one compaction of the shared log.

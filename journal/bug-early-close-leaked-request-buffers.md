@@ -15,4 +15,6 @@ it moves.
 **Test.** `ConnectionMoveTest.returnsAllMemoryOfClientsThatLeaveAtAnyStage` cuts ten kinds of
 request off at 50 offsets each, on four loops, and expects every budget at zero.
 
+**Without the fix.** Without the supplied event, the test ends with 3,775,160 bytes in the budgets.
+
 **Cost.** One more handler on a connection that has moved; reads and writes skip it.

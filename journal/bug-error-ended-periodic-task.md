@@ -23,6 +23,11 @@ unknown. A callback that discards its failure unread still hides one.
 
 `ErrorHandlingTest`, `MemoryExhaustionFilterTest`.
 
+## Without the fix
+
+With the former `catch` and no inspection of failures, the periodic task is not repeated, and neither test
+sees its `OutOfMemoryError` reported.
+
 ## Cost
 
 A node exits on a shortage that might have passed, and systemd starts it again.

@@ -14,5 +14,8 @@ fields also applies to the expanded values.
 
 **Test.** `FormUploadTest.expandsFileNameWithoutPathInEveryField` and `limitsSizeOfExpandedFields`.
 
+**Without the fix.** With the former expansion, the first test finds keys such as `ana//sdcard/DCIM/a.mp4` and
+`ana/my \`.
+
 **Cost.** As in S3, a policy must allow the expanded value, so a field with the variable needs
 `starts-with`.

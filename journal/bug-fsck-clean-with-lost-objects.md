@@ -13,4 +13,7 @@ compared with its committed ranges (`OpenExtentInspection`).
 **Tests.** `StreamTest.fsckReportsLostBytesAfterAnIntactPrefix`, and
 `LossReportTest.fsckReportsUnavailableOpenExtentOnlyWithCommittedBytes` and `fsckJudgesTheFilesOfAnOpenExtent`.
 
+**Without the fix.** With lost offsets and open extents ignored, each of the three tests counts 0 affected
+extents instead of 1.
+
 **Cost.** One query per shard for each open extent.

@@ -20,6 +20,10 @@ being decommissioned does not count.
 
 `FullRegionWarningTest`.
 
+## Without the fix
+
+With only the region's sum, `warnsUntilThreeNodesHaveRoom` finds no warning in two cases.
+
 ## Cost
 
 None.

@@ -15,6 +15,9 @@ otherwise after half of `erase_deadline`. Failed and cancelled appends take the 
 
 **Tests.** `DiscardedTailTest` and `SpaceManagementTest.erasesDiscardedTailOfHomeExtent`.
 
+**Without the fix.** If the tail is neither reported nor erased, `DiscardedTailTest` reads a tail of 0, and
+the other test finds 180,000 stored bytes instead of 60,000.
+
 **Cost.** One more rewrite of each such extent, and a field that needs feature version 3.
 
 **Still open.** A tail that was sealed before that version stays until its extent is rewritten for another reason,

@@ -12,4 +12,7 @@ all bytes that were not acknowledged.
 
 **Test.** `MultipleDisksTest.boundsAndReleasesTheBuffersOfAHungDisk`.
 
+**Without the fix.** If a deletion ends the accounting, the test finds 600 buffers held instead of at most
+512; if a failed write keeps its bytes, 494 instead of 0.
+
 **Cost.** None.

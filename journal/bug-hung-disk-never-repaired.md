@@ -14,6 +14,9 @@ are reported for repair, until a probe succeeds. All writes run on the disk's ow
 **Test.** `MultipleDisksTest.reportsTheReplicasOfAHungDiskUntilItRecovers`, `DiskHealthTest`, and
 `FileSystemDiskTest.neverWritesOnTheSchedulersThread`, which replaces the test of inline writes.
 
+**Without the fix.** Without the timeout in `DiskHealth`, `reportsTheReplicasOfAHungDiskUntilItRecovers` waits
+10 virtual minutes for an operation on the hung disk, and fails.
+
 **Cost.** Two more thread wake-ups per journal write on a fast device; not measured.
 From feature version 3 on, heartbeats say that a node has no working data disk, so that a region with
 fewer than three others sends its uploads to the next one (`FailedStorageTest`).

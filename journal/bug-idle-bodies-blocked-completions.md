@@ -20,4 +20,7 @@ A deadline for bodies was rejected: it fails slow phones, and a client can recon
 `evictsIncompleteDocumentsOfTheKeyThatHoldsMost`;
 `FormUploadTest.evictsIdleAnonymousFormsButNoAdmittedOne`.
 
+**Without the fix.** If declared sizes are reserved and a full budget refuses the newest request, each of the
+three tests gets `SlowDown`.
+
 **Cost.** When memory is scarce, a slow body can be refused after it has started.

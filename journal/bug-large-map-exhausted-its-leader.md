@@ -22,6 +22,10 @@ carries a map is hedged later.
 
 `LargeMapTest.transfersOneCopyForManyRefreshes`.
 
+## Without the fix
+
+If every response carries the map, the test counts 10 copies instead of 1.
+
 ## Cost
 
 Three RPC fields, from feature version 3 on. A refresh that finds a newer large map takes a second

@@ -35,5 +35,9 @@ region suffices. Waiting for every node would let any dead one block the recover
 **Tests.** `LateWitnessTest`; `ResumeConsentTest.aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`
 and `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `client-tests/alerts.test.yml`.
 
+**Without the fix.** If `LossDetector` only logs a loss, four cases of `LateWitnessTest` find no shard
+reported. Without the voter's check after a resume, `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`
+still passes, because the lineage erases that replica first.
+
 **Cost.** From feature version 3: a row of at most 256 resumes per shard, a small file per node, and 9 bytes in
 each answer of a shard that has resumed.

@@ -30,3 +30,6 @@ below feature version 3, and for a second after the rise.
 up to about half a second later.
 
 **Tests.** `WrongClockIT`, `UnconfirmedClockTest` and `ClockSurveyTest`.
+
+**Without the fix.** If `WallClock` returns the system clock, `ClockSurveyTest` reads times that are 8 days
+off, and `WrongClockIT` loses new uploads.

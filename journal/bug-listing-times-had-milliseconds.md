@@ -14,4 +14,7 @@ aws-chunked framing gives `IncompleteBody`.
 **Test.** `ListingDocumentTest.listsTheTimeOfTheLastModifiedHeader` and
 `echoesContinuationTokenOnlyIfSent`; `UploadValidationTest.refusesChunkOfWrongSize`.
 
+**Without the fix.** With the three changes undone, the tests find milliseconds, no token and
+`InvalidRequest`.
+
 **Cost.** None.

@@ -10,4 +10,7 @@ Found by an independent tester, a model that wrote none of the code. A PUT at 50
 
 **Test.** `PartitionedUploadTest`.
 
+**Without the fix.** If extents expire during a late registration and every upload counts as complete, four
+cases fail in the partition, among them the slow upload.
+
 **Cost.** Extents stay open until the partition ends, and one per event loop may reach four times its usual size. Once that one is full too, paused uploads stop advancing. A browser form without `Content-Length` counts as still sending until the gateway has read its end.

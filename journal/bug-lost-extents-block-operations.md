@@ -16,4 +16,7 @@ a sample, `status` says which bounds they are, and shows a count of 0 unavailabl
 **Tests.** `lostExtentsBeyondTheSampleAreNotUnderReplicated`, `survivingReplicasOfLostExtentNeedNoEvacuation`
 and `marksCountsFromASample` in `LossReportTest`.
 
+**Without the fix.** With lost extents counted, the first test finds 228 under-replicated extents, and the
+second finds replicas left to move on eight nodes.
+
 **Cost.** A decommission gives up the node's replicas of lost extents, with any bytes that they still served.

@@ -17,5 +17,8 @@ Replicas of an extent whose row is lost altogether are still deleted: all its ob
 
 **Test.** `LostSwapTest`.
 
+**Without the fix.** If no replica counts as older than the resume, eight cases lose their extent; without
+only the guard in `ReplicaDeleter`, `keepsTheTargetsOfALeaseThatExpiresBeforeTheRestore` does.
+
 **Cost.** From feature version 3 on, each relocation takes one more round trip within the region and one small
 synced file per target. Client requests are unaffected.

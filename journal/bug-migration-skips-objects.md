@@ -16,3 +16,6 @@ record: it compares the key lists, the metadata and a hash of the bytes.
 **Cost.** A repeated `sync` sends two HEAD requests per object.
 
 **Test.** `client-tests/run migration_recipe` runs the page's own blocks.
+
+**Without the fix.** The check fails on the omitted keys if `migrate.py` imitates any one fault of rclone:
+skipping dot segments, skipping one Unicode spelling, or ignoring metadata and multipart ETags.

@@ -27,5 +27,10 @@ sent from feature version 3 on, and always decoded.
 
 **Test.** `ListingDocumentTest`, and `client-tests/minio-check.js` with the real client.
 
+**Without the fix.** With an unconditional, literal `NextMarker`, `omitsNextMarkerWithoutDelimiter` and
+`resumesAtMarkerThatMinioReturnsUndecoded` fail on that marker. Without the gate in `Listing`,
+`decodesButDoesNotSendOpaqueMarkersBeforeFeatureVersion3` gets an opaque marker, and without the one in
+`Gateway`, `FeatureGateTest` fails at version 2.
+
 **Cost.** A proxy must forward `User-Agent`. Until the upgrade is complete, markers are literal, as in
 0.2.0.

@@ -20,6 +20,10 @@ s for the result.
 
 `RpcNodeTest.callsOtherNodesWhileANameLookupBlocks`.
 
+## Without the fix
+
+With Netty's default resolver, the test's call does not end within a minute.
+
 ## Cost
 
 One thread for each name that is being resolved.

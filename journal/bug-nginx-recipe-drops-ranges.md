@@ -21,3 +21,6 @@ found. The cached location now removes `x-amz-checksum-mode` from the request.
 nginx read the object from its start.
 
 **Test.** `client-tests/run nginx_recipe` runs the page's own block in a real nginx.
+
+**Without the fix.** With the block of release 0.2.0, the check fails at a signed GET, with
+`SignatureDoesNotMatch`.

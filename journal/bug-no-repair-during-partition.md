@@ -25,6 +25,9 @@ The repair of the home prefix is [a separate fix](bug-home-prefix-never-repaired
 **Tests.** `RepairInPartitionTest` failed without the fix. `InterimReplicaTest` covers coded and open
 extents, removed nodes, home prefixes, restarts, late offers and isolated nodes.
 
+**Without the fix.** Without the tick of `InterimRepair`, `RepairInPartitionTest` finds no bytes on the
+surviving nearby nodes.
+
 **Cost.** It needs feature version 3. Each nearby replica has a small file, written in the background,
 and the inventory's answers carry the placements of pending extents. A node that returns during a
 partition with replicas that were already retired has them copied, until home rejects the copies. The

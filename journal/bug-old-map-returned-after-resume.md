@@ -17,6 +17,9 @@ if the lost commits include another resume. After a forced resume the new versio
 **Test.** `MapResumeTest.aReturningCopyUndoesNoChangeFromAfterTheResume` and
 `shardsRefuseMapsFromBeforeAForcedResume`.
 
+**Without the fix.** Without the leader's recovery after a resume, the first test loses the new bucket, and in
+the second no shard gets a minimum version.
+
 **Cost.** The map has a new field, from feature version 3 on. After a resume it is unavailable for up to
 1.5 s longer if a node is silent, and its version takes 8 bytes in each index request instead of 1 or 2.
 Buckets and keys that only an unreachable node knew at the resume stay lost when it returns.

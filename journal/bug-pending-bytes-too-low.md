@@ -14,5 +14,8 @@ and sealed extents. The leader adds the unreadable extents to the backlog.
 **Tests.** `StreamTest.releasesWithinThePrefixDoNotReducePendingBytes` and
 `LossReportTest.unreadableNearbyExtentStaysPending`.
 
+**Without the fix.** With the former sums, the tests read 1 pending byte instead of 999,024, and 0 instead of
+300,000.
+
 **Cost.** The row's field and a flag in each command need feature version 3, so the first cause remains
 until the upgrade ends. `status` reads the rows of lost extents.

@@ -10,4 +10,6 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Test.** `RepairBesideCopyTest.repairOfOneReplicaWaitsOnlyForTheShortDelay`.
 
+**Without the fix.** With `repair_delay` restored, the test finds the dead node still in the placement.
+
 **Cost.** An outage of 5 to 30 s now also repairs these extents. At feature version 1 it restarts their copies.

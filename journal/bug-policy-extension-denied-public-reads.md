@@ -12,4 +12,7 @@ authorizes it again. For a public read, `IndexAccess` demanded the same policy t
 
 **Test.** `ReadAndCopyTest.authorizesPublicReadByCurrentPolicy`.
 
+**Without the fix.** With the comparison of the policy's text, the test's read fails with "Access was
+withdrawn".
+
 **Cost.** None.

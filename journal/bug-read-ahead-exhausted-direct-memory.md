@@ -10,6 +10,9 @@ Found by an independent tester, a model that wrote none of the code.
 
 **Test.** `ReadAheadBudgetTest` checks the limit under concurrent use. `MemoryBudgetsTest` checks that two loops share the limit for uploads. No test checks that a real node passes one instance to all loops.
 
+**Without the fix.** With a budget per reader, `readsAheadOnlyWhileOtherEventLoopsLeaveBudget` reads all 2 MiB
+ahead although the shared budget is exhausted.
+
 **Cost.** Two atomic updates per chunk. A node with several loops reads on demand at fewer concurrent downloads.
 
 A node that also has the storage role uses [smaller shares](bug-two-roles-exceeded-direct-memory.md).

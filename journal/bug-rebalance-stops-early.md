@@ -15,5 +15,8 @@ each node's bytes and share, and the final message names the nodes below 90%.
 
 **Test.** `RebalanceTest`.
 
+**Without the fix.** With a cursor that never advances and the former threshold, the new node gets 384
+replicas instead of at least 427 in one case, and none in another.
+
 **Cost.** The final cycle takes one round per 256 replicas of a source. The reported fields need feature
 version 3; until then the message says that the shares are unknown.

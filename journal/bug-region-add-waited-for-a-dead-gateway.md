@@ -10,3 +10,6 @@ Found by an independent tester, a model that wrote none of the code.
 that accepts uploads.
 
 **Test.** `RegionOperationsIT.makesANewRegionAHome`.
+
+**Without the fix.** With the former wait, the test's command times out after 5 minutes at "5 of its 6
+gateways accept uploads".

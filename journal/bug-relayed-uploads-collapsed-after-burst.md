@@ -13,3 +13,6 @@ Found by an independent tester, a model that wrote none of the code.
 **Cost.** A gateway starts with 8 MiB in flight per region, and doubles that every round trip. On a congested link, a stalled relay is left when it is reported down or its call fails, and not after 3 s.
 
 **Tests.** `RelayOverloadTest`, and `LinkSimulatorTest.keepsAConnectionWhoseRequestTakesEightSeconds`.
+
+**Without the fix.** With unconditional hedges and a `LinkQueue` that neither queues nor refuses, 0 of 20
+uploads succeed after the burst in `RelayOverloadTest`.

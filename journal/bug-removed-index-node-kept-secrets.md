@@ -11,6 +11,10 @@ log. Deleting a replica wrote only tombstones, and the log's write-ahead files a
 **Fix.** A node whose map shows it as removed erases the keys, destroys its replica of the map, compacts the
 shared log and empties the recycled files. A node that is down at its removal, or stops before this, can keep them.
 
-**Test.** `ErasureTest.entriesOfAnErasedGroupLeaveTheSharedLog`.
+**Test.** `ErasureTest.entriesOfAnErasedGroupLeaveTheSharedLog` and
+`NodeAuthorizationTest.removedVoterErasesTheKeysFromItsMapAndLog`.
+
+**Without the fix.** Without the log's erasure, the first test finds the entry in a write-ahead file; if
+`MapService` ignores the removal, the second finds the secret in the node's map.
 
 **Cost.** None for the cluster's members.

@@ -21,6 +21,11 @@ up to two other nodes.
 
 `AdminClientTest`.
 
+## Without the fix
+
+If the client accepts a removed node's probe, `skipsARemovedNode` gets that node's 503, and with one attempt
+so does `asksAnotherNodeIfTheKeyIsUnconfirmed`.
+
 ## Cost
 
 One field in error responses. While the map has no leader, a change fails after three attempts of 4

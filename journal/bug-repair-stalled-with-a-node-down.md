@@ -12,4 +12,7 @@ those.
 
 **Test.** `PipelinedExtentCopierTest.combinesDamagedReplicasWhileAnotherNodeIsDown`.
 
+**Without the fix.** If a read is split only when all its sources are damaged, the test's copy fails with
+`SOURCE_UNREACHABLE`.
+
 **Cost.** Such a copy takes longer to fail if no running node has some block.

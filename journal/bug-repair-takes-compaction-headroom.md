@@ -19,5 +19,8 @@ space in three copies as the whole did.
 
 **Test.** `FullHomeRepairTest`.
 
+**Without the fix.** If repair may use all the headroom and never yields to a compaction,
+`deletesFreeFullHomeAfterNodeLoss` ends with 280,000 pending bytes.
+
 **Cost.** A full home repairs half as many bytes before it needs deletes or another node. The shares need
 feature version 3. Headroom that an older release has filled has [its own fix](bug-filled-headroom-blocked-compaction.md).

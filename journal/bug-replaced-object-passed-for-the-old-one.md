@@ -21,6 +21,9 @@ new key.
 **Test.** `ModificationDateTest`, `LeaderClockDateTest` and
 `ReadTest.treatsAmbiguousDateAsModified`.
 
+**Without the fix.** Without the marks and the dates of deleted keys, `ReadTest` gets 304,
+`ModificationDateTest` finds no mark, and `LeaderClockDateTest` sees the date go back three minutes.
+
 **Cost.** Two fields and a table of at most 65,537 small rows per shard, from feature version 3. A
 delete reads one more row and writes up to two. A marked version never answers its own date with
 304, and refuses `If-Unmodified-Since` with it; ETag conditions are unaffected. Versions from before

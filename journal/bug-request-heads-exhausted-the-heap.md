@@ -19,4 +19,7 @@ The buffers of incomplete TLS records are bounded only by the connection limit.
 
 **Test.** `ClientMemoryTest.refusesTooManyHeaders` and `evictsOldestIncompleteHead`.
 
+**Without the fix.** Without the header limit and the reservation, the first test's request is not refused for
+its headers, and the second finds no bytes counted.
+
 **Cost.** A gateway with less than 2 GB of heap accepts fewer than 100,000 connections.

@@ -24,5 +24,8 @@ A read still gets 503 if the shards know of a change that the gateway cannot fet
 
 **Test.** `LostFirstHomeIT`, and `WithdrawalTest.neitherAcknowledgesNorReturnsCorsDocumentBeforeOlderMapsAreFenced`.
 
+**Without the fix.** Without step 1, the change in `WithdrawalTest` succeeds although a shard is unreachable,
+and without step 3 the read does.
+
 **Cost.** While a bucket's own home is down, CreateBucket of it gets 503 instead of 409, and so do reads of its
 documents and changes of its CORS rules. Such a change takes up to three more round trips.

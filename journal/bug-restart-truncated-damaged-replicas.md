@@ -18,4 +18,7 @@ The start now writes the blocks that they fill, up to 32 MiB beyond the tail's s
 **Tests.** `MultipleDisksTest.keepsTheBlocksAfterADamagedBlockOfAnOpenReplica` and
 `servesTheJournalEntriesAfterADamagedLastBlock`.
 
+**Without the fix.** With the tail cut at its first invalid block, the first test gets `MISSING` for the
+blocks after it.
+
 **Cost.** A read beyond a sealed replica's length reaches the disk.

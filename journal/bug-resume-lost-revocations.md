@@ -18,5 +18,8 @@ returning node holds its abandoned copy in memory until the leader has it, norma
 **Test.** `MapResumeTest.aKeyThatOnlyAGatewayKnowsAsRevokedIsNotConfirmed` and
 `aReturningCopyRepeatsLostWithdrawals`.
 
+**Without the fix.** If only index nodes are asked and no abandoned copy is reported, both tests find the
+revoked key still in the map.
+
 **Cost.** Ten bytes per key and bucket in the map after a resume, from feature version 3 on. While the map
 has no leader, each admin request sends a heartbeat to every node.

@@ -22,6 +22,10 @@ refuses to start, so it is `DOWN` and its replicas are repaired.
 `TopologyTest.refusesARestartWithOtherRoles`,
 `ClusterGeneratorTest.refusesToChangeTheRolesOfAnInitialOrAddedNode`.
 
+## Without the fix
+
+Without the two comparisons, both tests fail because the changed roles are accepted.
+
 ## Cost
 
 A node whose roles were changed under an earlier release starts only once they are restored. Its

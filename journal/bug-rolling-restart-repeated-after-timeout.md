@@ -12,3 +12,6 @@ finishes this wait says so. Release 0.2.0 takes the value for an ended boot and 
 feature version.
 
 **Test.** `NodeOperationsIT.resumesTheFinalHealthWaitWithoutRestartingANode`.
+
+**Without the fix.** With the last mark cleared before the wait, the test's second run prints "Started a
+rolling restart" and restarts `usw-1`.

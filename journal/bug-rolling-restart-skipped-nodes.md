@@ -28,6 +28,11 @@ could stop in that time. The run now waits for every node's first inventory.
 `runsTheCommandOnANodeThatRebootsInItsTurnOrWasRestartedForAnotherScope`, `RollingRestartTest`, and
 `LossReportTest.aStartedNodeHasUncheckedShardsUntilItsInventoryEnds`. The cancellation has no test.
 
+## Without the fix
+
+Without the checks of scope, boot id and inventory, the run for `sin` restarts `usw-1`, the rebooted node is
+skipped, and `RollingRestartTest` finds no obstacle.
+
 ## Cost
 
 Each node takes longer by its inventory, and a resumed run may restart one node again. One field in the map, from feature version 3 on. Below that version, a run without `--region` only

@@ -8,6 +8,9 @@ Found by an independent tester, a model that wrote none of the code. In a spike 
 
 **Test.** `SaturatedLoopTest` and `OverloadTest.dropsQueuedRequestWhoseClientHasClosed`. The tests that required the delay now require prompt refusals.
 
+**Without the fix.** With eight refusals per start, no bound on the wait and no check of the client, 101,880
+requests of `SaturatedLoopTest` stay unanswered, and the closed client's request runs.
+
 **Cost.** Goodput falls during a storm. [overload-queues.md](overload-queues.md) measured a third of the goodput without the delay, and less with more refusals per start.
 
 **Still open.** That spike makes up to 675,000 attempts. Answering all within 10 s of its end takes 27,000 per second, or 37 µs each, and a refusal costs about 45 µs on an idle core. On a core shared with other loads, the change raised the refusals from about 3,000 to 10,000 per second, but 236,943 attempts still timed out and recovery took 35 s, against 449,343 and 42 s before (single runs).

@@ -13,6 +13,10 @@ when it joins the other history, and leaves the directory out from its next star
 `consensus.log_directory` needed no change: each data directory has its own randomly named log
 there.
 
-**Test.** `StorageDirectoriesTest.leavesOutADirectoryWithDataOfAnotherHistory`.
+**Test.** `StorageDirectoriesTest.leavesOutADirectoryWithDataOfAnotherHistory` and
+`FoundingTest.refusesInitWhileAStorageDirectoryHoldsData`.
+
+**Without the fix.** Without `bindHistory`, the first test lists the other history's replica; without
+`recordExistingData`, `init` succeeds in the second.
 
 **Cost.** To found a cluster anew, the storage directories must be emptied too.

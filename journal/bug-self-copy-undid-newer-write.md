@@ -18,4 +18,7 @@ stores a version that was current during the request, as in S3.
 
 **Test.** `CopyRaceTest` and `ObjectOperationsTest.requiredVersionDetectsOverwriteWithSameEtag`.
 
+**Without the fix.** With a commit that requires no version, `CopyRaceTest` reads the old bytes after the
+overwrite, and a copy of the deleted key succeeds.
+
 **Cost.** One new field in a logged command. A copy that meets a conflict transfers its bytes again.

@@ -12,4 +12,6 @@ on, so neither the gateway nor recovery released their ranges.
 
 **Test.** `CommitProtocolTest.endsSessionOnlyInItsHomeRegion`.
 
+**Without the fix.** If `endSession` affects every shard, the test's commit in the other home is ended too.
+
 **Cost.** None.

@@ -8,3 +8,5 @@ Found by an independent tester, a model that wrote none of the code.
 instead of FROM."
 
 **Test.** `NodeOperationsIT.addsANodeMovesAVoterAndDecommissionsAnotherNode`.
+
+**Without the fix.** With the checkpoint ignored, the test's move ends with "Nothing is left to move".

@@ -65,3 +65,6 @@ workloads spread the utilization by about one point. So other seeds can miss the
 **Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`,
 `continuesAProbeThroughJitter`, `findsANewHighestRate*` and `recoversFromALowRateUnderLastingJitter`.
 `recoversQuicklyFromALowRateOnStarvedMachines` is expected to fail.
+
+**Without the fix.** With the former rate controller, `fillsAHealedLinkWithinFiveSeconds` uses 2% of the
+healed link instead of over 85%, and seven other cases fail too.

@@ -27,6 +27,12 @@ as long as those confirmations arrive. Independently, a gateway that hears no pe
 covers the node that is cut off, and
 `UploadTest.writesToNextRegionWhileNoPeerAnswers` its gateway.
 
+## Without the fix
+
+Without the confirmation, `declaresThePeersOfASoleSurvivorDown` fails; if the gateway trusts `UNKNOWN` nodes,
+the upload in `UploadTest` takes 4 s instead of under 2 s, until [its
+probes](bug-cut-pair-stalled-a-small-region.md) fail.
+
 ## Cost
 
 One heartbeat field, sent from feature version 3 on. These nodes are `DOWN` after about 7 s, not 3

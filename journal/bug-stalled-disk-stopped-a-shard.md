@@ -15,5 +15,8 @@ five disks into a resume, which ends every upload in progress.
 
 **Test.** `StalledReplicaTest`, which blocks the log on a FIFO.
 
+**Without the fix.** If a stalled replica keeps exchanging Raft messages, neither a leader with a blocked log
+nor one with a blocked event loop is replaced within 2 minutes.
+
 **Cost.** Two atomic updates per log write and a clock reading per Raft message. If three voters' disks stall
 together for over 4 s, the shard now also refuses reads until one recovers.

@@ -28,3 +28,6 @@ never complete, and it used HeadObject without naming the `read` action. It now 
 start.
 
 **Tests.** `client-tests/run tus_recipe phone_recipe` runs the page's own blocks.
+
+**Without the fix.** With `@tus/s3-store` in the page's block, four of the ten cases of `tus_recipe` fail: two
+confirmed uploads have no key, a late request changes the offset, and a dropped upload answers 200.

@@ -21,6 +21,10 @@ checked before any refresh.
 
 `AdminAuthenticatorTest`.
 
+## Without the fix
+
+Without the limit and with the refresh first, both cases time out instead of being refused at once.
+
 ## Cost
 
 During such a flood, a new key gets 503 on a node until the map reaches it.

@@ -39,6 +39,10 @@ client's retry learns that the bucket exists.
 `OutdatedMapSimulationTest` and `WithdrawalTest`, whose `fencesMapsWithoutNewBucketInUnreachableShard` is
 the expected failure.
 
+**Without the fix.** Without the repeated check, `refusesHostOfBucketThatAnotherGatewayHasJustCreated` gets
+200, 204 or 404 instead of 400; `OutdatedMapSimulationTest` fails if the creation raises no minimum version,
+or the request names its principal.
+
 **Cost.** A node whose `s3.domains` has a malformed entry no longer starts. A path-style endpoint whose
 name starts with a bucket's name needs an entry in `s3.domains`, unless its gateways terminate TLS with
 a certificate for exactly that name. CreateBucket takes three more round trips, and at least 8 s while any

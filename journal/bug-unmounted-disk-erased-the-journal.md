@@ -18,6 +18,9 @@ replica are deleted with it.
 `replaysAJournalThatReturns` and `deletesBothFilesOfAReplicaWhoseDiskWasAbsent`;
 `StorageDirectoriesTest`.
 
+**Without the fix.** With the entries of a missing file dropped,
+`keepsJournalEntriesWhileTheDataDisksAreUnmounted` gets `MISSING` for the acknowledged bytes.
+
 **Cost.** After replacing a disk, the operator creates its directory. There are two new kinds of
 file, `unapplied-` and `storage-mounts.yaml`. They do not wait for a feature version, since release
 0.2.0 ignores both.

@@ -16,4 +16,7 @@ recognized by the C library's own messages, not by English text, also for the in
 **Test.** `MultipleDisksTest.reportsAReplicaThatCannotBeOpenedAsCorrupt` and
 `findsAFailedDiskThatNothingReads`.
 
+**Without the fix.** With errors of `open` ignored and no probe, the first test gets `UNAVAILABLE` instead of
+`CORRUPT`, and the second finds no replica reported.
+
 **Cost.** One synced write per disk every 10 s.

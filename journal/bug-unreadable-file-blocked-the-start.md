@@ -15,4 +15,6 @@ left out if it fails or does not answer within 30 s, even if it is the only one.
 `leavesAFileThatCannotBeOpenedForTheNextStart`;
 `StorageDirectoriesTest.startsWithoutItsOnlyDiskAndDoesNotRecreateIt`.
 
+**Without the fix.** With I/O errors propagated, the start throws in each of the three tests.
+
 **Cost.** A directory that was left out is used again only after a restart.

@@ -25,6 +25,11 @@ forced resume still apply to all. The later lookups of a running download pass t
 `WithdrawalTest.sparesOtherPrincipalsUntilARegionIsFenced` and
 `refusesAMapFromBeforeAnEvictedWithdrawal`.
 
+## Without the fix
+
+If every withdrawal affects every principal, the first two tests fail because unrelated principals are
+refused.
+
 ## Cost
 
 From feature version 3 on: 10 bytes and one hash per index request, up to 5 KB in the map, and one
