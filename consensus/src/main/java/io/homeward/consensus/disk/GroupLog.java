@@ -26,9 +26,9 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 
 /**
- * One group's entries and term in the node's shared log. Every change is synced before it returns,
- * and a failure is an {@link UncheckedIOException}. One thread changes the entries; any thread may
- * read.
+ * One group's entries and term in the node's shared log. Every change but {@link #advanceTerm} is
+ * synced before it returns, and a failure is an {@link UncheckedIOException}. One thread changes
+ * the entries; any thread may read.
  *
  * <p>A key is the group id, a {@link Section} and an index, all big-endian.
  */
@@ -65,22 +65,33 @@ public final class GroupLog {
   private final AtomicReferenceArray<@Nullable LogEntry> recentEntries =
       new AtomicReferenceArray<>(RECENT_ENTRY_COUNT);
   private volatile long term;
+  private volatile long storedTerm;
 
   GroupLog(SharedLog sharedLog, int groupId) {
     this.sharedLog = sharedLog;
     this.groupId = groupId;
-    byte[] storedTerm = readValue(createKey(Section.TERM, 0));
-    term = storedTerm == null ? 0 : Longs.fromByteArray(storedTerm);
+    byte[] encodedTerm = readValue(createKey(Section.TERM, 0));
+    storedTerm = encodedTerm == null ? 0 : Longs.fromByteArray(encodedTerm);
+    term = storedTerm;
   }
 
   public long getTerm() {
     return term;
   }
 
-  /** Records {@code newTerm} if it is higher than the stored term. */
+  /** Stores {@code newTerm} if it is higher than the current term. Only for a stopped replica. */
   public synchronized void raiseTerm(long newTerm) {
     if (newTerm > term) {
-      writeSynced(batch -> batch.put(createKey(Section.TERM, 0), Longs.toByteArray(newTerm)));
+      writeWithTerm(newTerm, _ -> {});
+      term = newTerm;
+    }
+  }
+
+  /**
+   * Sets the term of a running replica without blocking. The next change of the entries stores it.
+   */
+  public void advanceTerm(long newTerm) {
+    if (newTerm > term) {
       term = newTerm;
     }
   }
@@ -88,6 +99,7 @@ public final class GroupLog {
   /** Only for an empty replica, which starts under a new identity. */
   public synchronized void resetTerm() {
     writeSynced(batch -> batch.delete(createKey(Section.TERM, 0)));
+    storedTerm = 0;
     term = 0;
   }
 
@@ -149,7 +161,8 @@ public final class GroupLog {
   }
 
   public void appendEntries(List<LogEntry> entries) {
-    writeSynced(
+    writeWithTerm(
+        term,
         batch -> {
           for (LogEntry entry : entries) {
             long index = entry.getId().getIndex();
@@ -168,7 +181,8 @@ public final class GroupLog {
     for (int slot = 0; slot < RECENT_ENTRY_COUNT; slot++) {
       recentEntries.set(slot, null);
     }
-    writeSynced(
+    writeWithTerm(
+        term,
         batch -> {
           for (Section section : List.of(Section.ENTRIES, Section.CONFIGURATIONS)) {
             batch.deleteRange(createKey(section, startIndex), createKey(section, endIndex));
@@ -256,6 +270,17 @@ public final class GroupLog {
   private boolean mayHoldGroup(LiveFileMetaData table) {
     return Arrays.compareUnsigned(table.smallestKey(), Ints.toByteArray(groupId + 1)) < 0
         && Arrays.compareUnsigned(table.largestKey(), Ints.toByteArray(groupId)) >= 0;
+  }
+
+  private void writeWithTerm(long newTerm, BatchFiller filler) {
+    writeSynced(
+        batch -> {
+          filler.fill(batch);
+          if (newTerm != storedTerm) {
+            batch.put(createKey(Section.TERM, 0), Longs.toByteArray(newTerm));
+          }
+        });
+    storedTerm = newTerm;
   }
 
   private void writeSynced(BatchFiller filler) {

@@ -142,7 +142,11 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
     }
   }
 
-  /** Stores no votes: an identity ends with its JRaft node, so it cannot vote twice in a term. */
+  /**
+   * Never waits for the disk, because JRaft calls it under the lock that the event loops need. An
+   * identity ends with its JRaft node, so it can neither vote twice in a term nor return to an
+   * earlier one, whatever a crash loses.
+   */
   private final class TermStorage implements RaftMetaStorage {
     @Override
     public boolean init(RaftMetaStorageOptions options) {
@@ -156,7 +160,8 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
 
     @Override
     public boolean setTerm(long term) {
-      return tryWrite(() -> log.raiseTerm(term));
+      log.advanceTerm(term);
+      return !hasFailed;
     }
 
     @Override

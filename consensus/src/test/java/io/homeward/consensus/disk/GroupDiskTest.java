@@ -42,6 +42,22 @@ class GroupDiskTest {
   }
 
   @Test
+  void storesAnAdvancedTermWithTheNextChangeOfTheEntries() throws IOException {
+    try (NodeDisk disk = openDisk()) {
+      GroupLog appended = disk.openGroup(1, _ -> {}).getLog();
+      appended.advanceTerm(7);
+      appended.appendEntries(List.of(createEntry(1, "a")));
+      GroupLog truncated = disk.openGroup(2, _ -> {}).getLog();
+      truncated.advanceTerm(8);
+      truncated.deleteEntries(1, Long.MAX_VALUE);
+    }
+    try (NodeDisk disk = openDisk()) {
+      assertThat(disk.openGroup(1, _ -> {}).getLog().getTerm()).isEqualTo(7);
+      assertThat(disk.openGroup(2, _ -> {}).getLog().getTerm()).isEqualTo(8);
+    }
+  }
+
+  @Test
   void erasesALogWhoseSnapshotIsMissing() throws IOException {
     try (NodeDisk disk = openDisk()) {
       disk.openGroup(1, _ -> {}).getLog().appendEntries(List.of(createEntry(8, "a")));
