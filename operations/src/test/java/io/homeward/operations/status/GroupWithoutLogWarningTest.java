@@ -1,0 +1,42 @@
+package io.homeward.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.protocol.operations.GroupState;
+import io.homeward.protocol.operations.NodeStateResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class GroupWithoutLogWarningTest {
+  @Test
+  void advisesMountingTheDisksIfAllVotersRun() {
+    NodeStateResponse state =
+        NodeStateResponse.newBuilder()
+            .addGroups(GroupState.newBuilder().setGroupId(1).setState("AWAITING_VOTERS"))
+            .build();
+    var survey =
+        new NodeSurvey(
+            new ClusterSnapshot(TestMaps.createMap(5, 1, "sin")),
+            Map.of(1, state, 2, state, 3, state, 4, state, 5, state));
+
+    List<String> warnings =
+        Warnings.listWarnings(
+            survey,
+            Map.of(),
+            List.of(),
+            List.of(survey.describeGroup(1)),
+            List.of(),
+            Optional.empty(),
+            true);
+
+    assertThat(warnings)
+        .singleElement()
+        .asString()
+        .contains("mount their data disks")
+        .doesNotContain("force-resume");
+  }
+}
