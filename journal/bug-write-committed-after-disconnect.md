@@ -46,5 +46,5 @@ within a round trip, unless safety depends on synchronized clocks (I4).
 | Have the leader ask the gateway before it logs a commit | A second round trip for every write. |
 | Ask only if the key changed since the commit may have been sent | A second round trip for quick overwrites, and tombstones for deletes. A close during that answer's flight leaves the same race. |
 
-The commit's deadline limits the second case to 3.5 s. A client that needs more uses `If-Match`, or
+The commit's deadline limits the second case to 4.7 s. A client that needs more uses `If-Match`, or
 waits for the answer, after which no write can land (I3).
