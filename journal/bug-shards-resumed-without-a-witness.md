@@ -19,7 +19,8 @@ include as many resumes.
 `aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`.
 
 **Without the fix.** If `Survey` ignores the witnesses, the first two tests fail because the group resumes
-instead of staying in `AWAITING_WITNESS`.
+instead of staying in `AWAITING_WITNESS`. If `MapService` accepts any witnesses,
+`MapResumeTest.theMapGroupNeedsAWitnessInAnotherRegion` fails in the partition.
 
 **Cost.** A home that loses power while all other regions are unreachable stays down until one returns, or until
 `force-resume`. A replica restored from before a resume is copied whole.

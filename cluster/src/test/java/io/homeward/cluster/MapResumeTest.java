@@ -47,6 +47,18 @@ class MapResumeTest {
     }
   }
 
+  @ParameterizedTest(name = "isPartitioned={0}")
+  @ValueSource(booleans = {true, false})
+  void theMapGroupNeedsAWitnessInAnotherRegion(boolean isPartitioned) {
+    if (isPartitioned) {
+      isolateEdge();
+    }
+
+    var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
+
+    assertThat(report.isSufficient()).isEqualTo(!isPartitioned);
+  }
+
   @Test
   void shardsRefuseMapsFromBeforeAForcedResume() {
     Backup backup = createBackup();

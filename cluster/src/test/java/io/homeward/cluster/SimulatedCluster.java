@@ -15,6 +15,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -33,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Production {@link ClusterNode}s in virtual time, with 180 ms between regions. */
 final class SimulatedCluster {
@@ -57,6 +59,10 @@ final class SimulatedCluster {
 
   /** The nodes that have removed deleted entries from their log's files. */
   final Set<Integer> erasedLogNodeIds = new TreeSet<>();
+
+  /** The survey of witnesses that each node's replica of the map would run before a resume. */
+  final Map<Integer, Supplier<CompletableFuture<WitnessReport>>> witnessSurveysByNodeId =
+      new TreeMap<>();
 
   /** The format version of each node's data directory. */
   final Map<Integer, Integer> formatVersions = new TreeMap<>();
@@ -219,6 +225,10 @@ final class SimulatedCluster {
             (_, method, arguments) -> {
               if (arguments != null && arguments[0] instanceof GroupOptions newOptions) {
                 recordOptions(newOptions);
+              }
+              if (method.getName().equals("setCommitWitness")) {
+                witnessSurveysByNodeId.put(
+                    nodeId, (Supplier<CompletableFuture<WitnessReport>>) arguments[0]);
               }
               return method.invoke(group, arguments);
             });
