@@ -10,8 +10,15 @@ older than its leader's copy, but that copy lacked the deletion too.
 
 **Fix.** The recovery reads the map from its leader before it sets the minimum version.
 
-**Test.** `LostCommitsTest.refusesMapsWithADeletedBucketAlthoughTheLeadersCopyIsStale`.
+A first version fell back to the node's copy whenever the map had no leader. Now the shards in the map's own region
+wait for one. Simply dropping the fallback repeated the whole recovery after each failed read, which fenced the region's
+sessions again and used up thousands of incarnations each time. So only the read is retried, also for reopening buckets.
 
-**Cost and limit.** After a resume, writes wait up to 4 s for the map's leader. Without one, the shard uses its own
-copy, because a home must resume while the map's region is unreachable. That case stays open; its expected failure is
-`refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader`.
+**Tests.** `LostCommitsTest.refusesMapsWithADeletedBucketAlthoughTheLeadersCopyIsStale` and
+`theMapsRegionAcceptsNoWriteUntilTheMapHasALeader`.
+
+**Cost.** After a resume, the first home's writes wait until the map's group has resumed too, and another home's up to 4 s.
+
+**Still open.** Another home then uses its own copy. If none of its nodes has the newer map, it is in the same state as
+after a plain power cut. Waiting would end its writes for good once the first home is destroyed, which its buckets are
+promised to survive. The expected failure is `refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader`.

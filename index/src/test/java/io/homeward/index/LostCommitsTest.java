@@ -1,6 +1,7 @@
 package io.homeward.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -8,6 +9,8 @@ import io.homeward.cluster.ShardControl;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.extents.SessionIds;
 import io.homeward.index.SimulatedIndex.Client;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -142,19 +145,65 @@ class LostCommitsTest {
   }
 
   @Test
+  void theMapsRegionAcceptsNoWriteUntilTheMapHasALeader() {
+    cluster.view.setMapAvailable(false);
+    resumeWithoutBucketDeletion();
+
+    assertThatThrownBy(() -> cluster.new Client(GATEWAY_NODE_ID).put(findKey(1), "orphan"))
+        .hasRootCauseInstanceOf(IndexException.class);
+
+    cluster.view.setMapAvailable(true);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertOldMapIsRefused();
+  }
+
+  @Test
   @KnownBug(failureMessage = "INDEX_STATUS_NO_SUCH_KEY")
   void refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader() {
+    cluster.view.update(
+        map ->
+            map.setVersion(SimulatedIndex.BUCKET.mapVersion())
+                .getMapPlacementBuilder()
+                .clearVoterNodeIds()
+                .addAllVoterNodeIds(SimulatedIndex.STORAGE_NODE_IDS));
     cluster.view.setMapAvailable(false);
     assertResumeFencesADeletedBucket();
   }
 
+  @Test
+  @KnownBug(failureMessage = "rows of a deleted bucket")
+  void removesTheRestoredRowsOfADeletedBucket() {
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    client.put(findKey(1), "deleted");
+    Map<Integer, Integer> commitCounts = countCommits(SHARD_IDS);
+    var delete = DeleteObject.newBuilder().setKey(findKey(1)).build();
+    scheduler.await(
+        client.index.deleteObjects(client.sessionId, SimulatedIndex.BUCKET, List.of(delete)));
+    cluster.view.update(map -> map.clearBuckets());
+
+    resumeShards(commitCounts, true);
+    scheduler.runFor(SimulatedIndex.MULTIPART_EXPIRY);
+
+    var request = FindKeysRequest.newBuilder().addExtentIds(client.extentId).build();
+    assertThat(scheduler.await(client.router.findKeys(1, request)).getKeysList())
+        .as("rows of a deleted bucket")
+        .isEmpty();
+  }
+
   private void assertResumeFencesADeletedBucket() {
+    resumeWithoutBucketDeletion();
+    assertOldMapIsRefused();
+  }
+
+  private void resumeWithoutBucketDeletion() {
     scheduler.runFor(Duration.ofSeconds(1));
     Map<Integer, Integer> commitCounts = countCommits(List.of(1));
     cluster.view.updateOnRefresh(map -> map.clearBuckets());
 
     resumeShards(commitCounts, true);
+  }
 
+  private void assertOldMapIsRefused() {
     cluster.assertStatus(
         cluster.new Client(GATEWAY_NODE_ID).startLookup(findKey(1)),
         IndexStatus.INDEX_STATUS_STALE_MAP);

@@ -128,10 +128,29 @@ final class ResumeRecovery implements Cancellable {
         .thenApply(_ -> true);
   }
 
-  /** Falls back to this node's copy, because a home must resume without the map's region. */
+  /**
+   * Another home falls back to this node's copy, because it must resume without the map's region.
+   */
   private CompletableFuture<ClusterSnapshot> fetchNewestMap() {
-    return Futures.completeOn(loop.router().getScheduler(), view.refresh())
-        .exceptionally(_ -> view.getSnapshot());
+    return isInMapRegion() ? awaitNewestMap() : refreshMap().exceptionally(_ -> view.getSnapshot());
+  }
+
+  /** Retries only the read, because each repetition of the earlier steps uses up incarnations. */
+  private CompletableFuture<ClusterSnapshot> awaitNewestMap() {
+    var newest = new CompletableFuture<ClusterSnapshot>();
+    repeatUntilTrue(() -> refreshMap().thenApply(newest::complete));
+    return newest;
+  }
+
+  private CompletableFuture<ClusterSnapshot> refreshMap() {
+    return Futures.completeOn(loop.router().getScheduler(), view.refresh());
+  }
+
+  private boolean isInMapRegion() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    List<Integer> voterNodeIds = snapshot.getMap().getMapPlacement().getVoterNodeIdsList();
+    return snapshot.getNodes(shard.getHomeRegion()).stream()
+        .anyMatch(node -> voterNodeIds.contains(node.getId()));
   }
 
   /** Repeats the lost reopening of buckets whose deletion attempt has failed. */
@@ -143,7 +162,7 @@ final class ResumeRecovery implements Cancellable {
     if (attempts.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return Futures.completeOn(loop.router().getScheduler(), view.refresh())
+    return awaitNewestMap()
         .thenCompose(
             snapshot ->
                 Futures.collectAll(
