@@ -21,6 +21,10 @@ refuses such a move. `SpreadScanner` finds concentrated extents, `TaskPlanner` m
 Repair may still concentrate an extent while a rack is down. The alternative, a 2+2 code on the two
 remaining racks, would rewrite every extent at twice its size during an outage.
 
+Another independent tester then decommissioned a node of racks of 3, 2 and 1, which left three voters in one rack
+without any report: only a majority that a move could spread was reported. `status` now warns of every such majority.
+`fsck` reports it from three domains on, because with two no placement avoids it.
+
 **Tests.** `FailureDomainTest` and `VoterSpreadTest`.
 
 **Cost.** Racks with fewer nodes than the parity count give a narrower code, which takes more space,

@@ -10,6 +10,9 @@ import java.util.List;
 
 /** Counts nodes by failure domain. */
 public final class FailureDomains {
+  /** With fewer domains, no placement survives the loss of each. */
+  public static final int MIN_DOMAIN_COUNT = 3;
+
   private FailureDomains() {}
 
   public static int countDomains(Collection<Node> nodes) {
@@ -44,22 +47,40 @@ public final class FailureDomains {
    */
   public static boolean hasConcentratedVoters(
       ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
-    List<Node> voters = voterNodeIds.stream().map(snapshot::getNode).toList();
-    int domainLimit = (voters.size() - 1) / 2;
-    return !listExcessNodes(voters, domainLimit).isEmpty()
-        && countUsableNodes(
-                snapshot.getActiveNodes(voters.getFirst().getRegion(), Role.ROLE_INDEX),
-                domainLimit)
-            >= voters.size();
+    return dependsOnOneDomain(snapshot, voterNodeIds)
+        && countUsableNodes(listIndexNodes(snapshot, voterNodeIds), getVoterLimit(voterNodeIds))
+            >= voterNodeIds.size();
   }
 
-  /** Returns the groups for which {@link #hasConcentratedVoters} holds. */
+  /**
+   * Returns the groups that the loss of one domain stops, whether or not a move can change that.
+   */
   public static List<Integer> listConcentratedGroupIds(ClusterSnapshot snapshot) {
     return snapshot.getGroupIds().stream()
-        .filter(
-            id ->
-                hasConcentratedVoters(
-                    snapshot, snapshot.findPlacement(id).orElseThrow().getVoterNodeIdsList()))
+        .filter(id -> dependsOnOneDomain(snapshot, getVoterNodeIds(snapshot, id)))
         .toList();
+  }
+
+  /** Counts the domains of the active index nodes in the region of {@code groupId}. */
+  public static int countIndexDomains(ClusterSnapshot snapshot, int groupId) {
+    return countDomains(listIndexNodes(snapshot, getVoterNodeIds(snapshot, groupId)));
+  }
+
+  private static boolean dependsOnOneDomain(ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
+    List<Node> voters = voterNodeIds.stream().map(snapshot::getNode).toList();
+    return !listExcessNodes(voters, getVoterLimit(voterNodeIds)).isEmpty();
+  }
+
+  private static int getVoterLimit(List<Integer> voterNodeIds) {
+    return (voterNodeIds.size() - 1) / 2;
+  }
+
+  private static List<Integer> getVoterNodeIds(ClusterSnapshot snapshot, int groupId) {
+    return snapshot.findPlacement(groupId).orElseThrow().getVoterNodeIdsList();
+  }
+
+  private static List<Node> listIndexNodes(ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
+    return snapshot.getActiveNodes(
+        snapshot.getNode(voterNodeIds.getFirst()).getRegion(), Role.ROLE_INDEX);
   }
 }

@@ -81,6 +81,10 @@ final class VoterPlanner {
     return FailureDomains.listConcentratedGroupIds(snapshot).stream()
         .filter(
             groupId ->
+                FailureDomains.hasConcentratedVoters(
+                    snapshot, getPlacement(groupId).getVoterNodeIdsList()))
+        .filter(
+            groupId ->
                 getPlacement(groupId).getVoterNodeIdsList().stream()
                     .allMatch(nodeId -> health.getHealth(nodeId).isAlive()))
         .flatMap(groupId -> listMoves(groupId).stream())

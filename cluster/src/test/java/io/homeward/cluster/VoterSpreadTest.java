@@ -34,6 +34,17 @@ class VoterSpreadTest {
     assertThat(listVoterRacks()).containsExactly("a", "b", "c", "d", "e");
   }
 
+  @Test
+  void reportsAMajorityThatNoMoveCanSpread() {
+    assertThat(listConcentratedGroupIds("aaabc")).containsExactly(0, 1);
+    assertThat(listConcentratedGroupIds("aaabb")).containsExactly(0, 1);
+    assertThat(listConcentratedGroupIds("aabbc")).isEmpty();
+  }
+
+  private static List<Integer> listConcentratedGroupIds(String racks) {
+    return FailureDomains.listConcentratedGroupIds(new ClusterSnapshot(createMap(racks)));
+  }
+
   private void startCluster(String racks) {
     cluster = new SimulatedCluster(createMap(racks), 1);
   }

@@ -1,5 +1,7 @@
 package io.homeward.extents;
 
+import static io.homeward.cluster.FailureDomains.MIN_DOMAIN_COUNT;
+
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.FailureDomains;
 import io.homeward.protocol.cluster.Node;
@@ -12,8 +14,6 @@ import java.util.List;
 
 /** The distribution of one extent's replicas over the failure domains of its region. */
 public record ReplicaSpread(ClusterSnapshot snapshot, ExtentRow row) {
-  /** With fewer failure domains than this, no code is narrowed to survive the loss of one. */
-  private static final int MIN_DOMAIN_COUNT = 3;
 
   /** Returns the most replicas that a code with {@code parityCount} may have on {@code nodes}. */
   public static int getMaxWidth(List<Node> nodes, int parityCount) {

@@ -86,7 +86,9 @@ final class ConsistencyCheck {
   }
 
   CompletableFuture<FsckReport> run() {
-    FailureDomains.listConcentratedGroupIds(snapshot)
+    FailureDomains.listConcentratedGroupIds(snapshot).stream()
+        .filter(
+            id -> FailureDomains.countIndexDomains(snapshot, id) >= FailureDomains.MIN_DOMAIN_COUNT)
         .forEach(groupId -> addConcentratedPlacement("group " + groupId));
     List<CompletableFuture<Void>> nodeChecks =
         snapshot.getNodes().stream()

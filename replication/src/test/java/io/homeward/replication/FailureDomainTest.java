@@ -46,8 +46,13 @@ class FailureDomainTest {
   @Test
   void newCodeFitsUnequalRacks() {
     assignRacks("aaaaaaaabc");
-    writeHomeExtents();
+    writeExtents();
+    cluster.runForSeconds(5);
 
+    assertThat(cluster.getStoredBytes(SimulatedCluster.NEARBY)).isZero();
+    // These racks cannot spread five voters.
+    assertThat(cluster.runFsck().problems())
+        .allMatch(line -> line.startsWith("concentrated: group"));
     assertThat(getMaxReplicasPerRack()).isEqualTo(2);
   }
 
@@ -69,6 +74,16 @@ class FailureDomainTest {
     assertThat(cluster.getStatus().totals().orElseThrow().concentratedExtentCount()).isZero();
     IntStream.of(1, 2, 3, 4).forEach(cluster::kill);
     writer.assertAllReadable();
+  }
+
+  @Test
+  void fsckReportsAVoterMajorityThatCannotMoveOnlyWithThreeRacks() {
+    assignRacks("aaaaaaaabc");
+    assertThat(cluster.runFsck().concentratedPlacementCount())
+        .isEqualTo(cluster.view.getSnapshot().getGroupIds().size());
+
+    assignRacks("aaaaaaaabb");
+    assertThat(cluster.runFsck().problems()).isEmpty();
   }
 
   @Test
@@ -97,9 +112,13 @@ class FailureDomainTest {
   }
 
   private void writeHomeExtents() {
+    writeExtents();
+    cluster.assertHealthyAfter(5);
+  }
+
+  private void writeExtents() {
     extentIds =
         IntStream.range(0, 20).mapToObj(_ -> writer.writeExtent(100_000, 11, 12, 13)).toList();
-    cluster.assertHealthyAfter(5);
   }
 
   /** Checks after every scheduled task, since a later move would hide a violation. */

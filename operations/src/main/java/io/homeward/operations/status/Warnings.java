@@ -111,7 +111,7 @@ final class Warnings {
     }
     if (!concentratedGroupIds.isEmpty()) {
       warnings.add(
-          "Groups %s have a majority of their voters in one failure domain. The voters move as soon as other domains have running index nodes."
+          "Groups %s have a majority of their voters in one failure domain. The voters move as soon as other domains have enough running index nodes."
               .formatted(concentratedGroupIds));
     }
     return warnings;
