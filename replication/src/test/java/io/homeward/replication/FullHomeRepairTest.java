@@ -60,8 +60,17 @@ class FullHomeRepairTest {
     assertCompactionsFinish(nodeCount, lostCount, keptBytes, /* extentStride= */ 1);
   }
 
-  private void assertCompactionsFinish(
-      int nodeCount, int lostCount, int keptBytes, int extentStride) {
+  @Test
+  void compactsCodedHomeThatRemovalHasLeftWithFiveNodes() {
+    List<Long> extentIds = fillHome(6).stream().filter(cluster::isAtHome).toList();
+    cluster.kill(1);
+    cluster.setState(node -> node.getId() == 1, NodeState.NODE_STATE_REMOVED);
+    cluster.runForSeconds(45);
+
+    assertCompactedAfterRelease(extentIds, 70_000);
+  }
+
+  private List<Long> fillHome(int nodeCount) {
     cluster.setState(
         node -> node.getId() > nodeCount && node.getId() <= 10, NodeState.NODE_STATE_REMOVED);
     IntStream.rangeClosed(1, nodeCount).forEach(nodeId -> cluster.startEmpty(nodeId, 3 << 20));
@@ -72,6 +81,12 @@ class FullHomeRepairTest {
           .forEach(_ -> extentIds.add(writer.writeExtent(EXTENT_BYTES, 11, 12, 13)));
       cluster.runForSeconds(8);
     }
+    return extentIds;
+  }
+
+  private void assertCompactionsFinish(
+      int nodeCount, int lostCount, int keptBytes, int extentStride) {
+    List<Long> extentIds = fillHome(nodeCount);
     for (int nodeId = 1; nodeId <= lostCount; nodeId++) {
       cluster.kill(nodeId);
       cluster.runForSeconds(45);
@@ -86,6 +101,10 @@ class FullHomeRepairTest {
             .toList();
 
     cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
+    assertCompactedAfterRelease(releasedIds, keptBytes);
+  }
+
+  private void assertCompactedAfterRelease(List<Long> releasedIds, int keptBytes) {
     releasedIds.forEach(id -> writer.release(id, keptBytes, EXTENT_BYTES - keptBytes));
 
     cluster.runForSeconds(90);

@@ -93,12 +93,15 @@ final class PlacementPolicy {
         : chooseCode(bytes, availableCount);
   }
 
-  /** Like {@link #chooseLayout}, but also codes {@code bytes} below {@code min_coded_bytes}. */
+  /**
+   * Like {@link #chooseLayout}, but also codes {@code bytes} below {@code min_coded_bytes}, and in
+   * a region without spare nodes.
+   */
   Layout chooseCode(long bytes, int availableCount) {
     List<Node> homeNodes = listHomeNodes();
     int parityCount = getParityCount();
-    int width =
-        Ints.min(homeNodes.size() - SPARE_NODE_COUNT, availableCount, countUsableNodes(homeNodes));
+    int maxWidth = Math.max(homeNodes.size() - SPARE_NODE_COUNT, MIN_DATA_COUNT + parityCount);
+    int width = Ints.min(maxWidth, availableCount, countUsableNodes(homeNodes));
     int dataCount =
         Math.min(width - parityCount, isLargeRegion() ? LARGE_REGION_DATA_COUNT : MAX_DATA_COUNT);
     return dataCount < MIN_DATA_COUNT
