@@ -1,6 +1,7 @@
 package io.homeward.operations.http;
 
 import io.homeward.common.EventLoops;
+import io.homeward.common.MemoryExhaustion;
 import io.homeward.operations.api.AdminException;
 import io.homeward.s3.http.BoundedHeadersFactory;
 import io.homeward.s3.http.ReloadingTlsContext;
@@ -223,6 +224,7 @@ public final class AdminServer implements AutoCloseable {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      MemoryExhaustion.inspectFailure(cause);
       LOG.debug("Closing an admin connection: {}", cause.getClass().getSimpleName());
       context.close();
     }

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.homeward.common.DurableFiles;
+import io.homeward.common.MemoryExhaustion;
 import io.homeward.common.Scheduler;
 import io.homeward.common.SystemError;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -222,7 +223,7 @@ public final class FileSystemDisk implements Disk {
 
   private <T> CompletableFuture<T> submit(Executor executor, Callable<@Nullable T> operation) {
     var result = new CompletableFuture<T>();
-    executor.execute(
+    Runnable task =
         () -> {
           try {
             T value = operation.call();
@@ -232,11 +233,18 @@ public final class FileSystemDisk implements Disk {
           } finally {
             AlignedBuffer.trim();
           }
-        });
+        };
+    try {
+      executor.execute(task);
+    } catch (OutOfMemoryError e) {
+      MemoryExhaustion.inspectFailure(e);
+      throw e;
+    }
     return result;
   }
 
   private Throwable classifyFailure(Throwable failure) {
+    MemoryExhaustion.inspectFailure(failure);
     if (SPACE_ERRORS.stream().anyMatch(error -> error.isReportedBy(failure))) {
       return new DiskFullException(directory.toString());
     }
