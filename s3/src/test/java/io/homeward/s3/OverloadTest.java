@@ -1,11 +1,15 @@
 package io.homeward.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.objectapi.RequestKind;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,10 +60,36 @@ class OverloadTest {
   @Test
   void closesStalledViewersWhenEvenTheirPiecesFillTheBuffers() throws IOException {
     server.store.putObject("large", CONTENT);
-    startStalledViewers(800);
+    startStalledViewers(1100);
 
     TestServer.waitUntil(
         () -> server.createRequest("GET", "/clips/large").send().assertStatus(200));
+  }
+
+  @Test
+  void keepsSlowViewersAndRefusesNewOnesWhenTheirPiecesFillTheBuffers() throws Exception {
+    int maxBufferedBytes = 1 << 20;
+    List<Socket> viewers = new ArrayList<>();
+    try (var strict =
+        new TestServer(
+            new S3Settings(List.of(), 2000, maxBufferedBytes, LONG_TIMEOUT, LONG_TIMEOUT))) {
+      strict.store.putObject("large", CONTENT);
+
+      for (int refusalCount = 0; refusalCount < 70; refusalCount++) {
+        while (tryStartSlowViewer(strict, viewers)) {
+          readFromViewers(viewers, 200);
+        }
+        readFromViewers(viewers, 1000);
+        Thread.sleep(100);
+      }
+
+      assertThat(viewers).isNotEmpty();
+      assertThat(strict.store.openReaderCount).hasValue(viewers.size());
+    } finally {
+      for (Socket viewer : viewers) {
+        viewer.close();
+      }
+    }
   }
 
   @Test
@@ -152,6 +182,30 @@ class OverloadTest {
 
       assertThat(firstCount.get(1, TimeUnit.MINUTES)).isGreaterThan(50);
       sampler.cancel(false);
+    }
+  }
+
+  /** Adds a download to {@code viewers}, or returns false if it gets a 503. */
+  private static boolean tryStartSlowViewer(TestServer target, List<Socket> viewers)
+      throws IOException {
+    var socket = new Socket();
+    viewers.add(socket);
+    socket.setReceiveBufferSize(2048);
+    socket.setSoTimeout(60_000);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), target.port));
+    socket.getOutputStream().write(target.createRequest("GET", "/clips/large").encode());
+    var statusLine = new String(socket.getInputStream().readNBytes(12), ISO_8859_1);
+    if (statusLine.equals("HTTP/1.1 200")) {
+      return true;
+    }
+    viewers.removeLast().close();
+    assertThat(statusLine).isEqualTo("HTTP/1.1 503");
+    return false;
+  }
+
+  private static void readFromViewers(List<Socket> viewers, int byteCount) throws IOException {
+    for (Socket viewer : viewers) {
+      viewer.getInputStream().skipNBytes(byteCount);
     }
   }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,8 @@ final class Exchange implements RequestBody {
   /** Above this share of the response budget, stalled downloads are closed to admit new ones. */
   private static final double EVICTION_RATIO = 0.625;
 
-  private static final int MIN_EVICTION_SECONDS = 1;
+  /** A slow client's receive window stays closed for seconds, although it keeps reading. */
+  private static final long EVICTION_TIMEOUT_SECONDS = 15;
 
   private final Channel channel;
   private final HttpConnection connection;
@@ -188,11 +190,11 @@ final class Exchange implements RequestBody {
     } else if (sender != null) {
       waitedSeconds = sender.pollIsStalled() ? waitedSeconds + 1 : 0;
       boolean isMemoryScarce = group.getResponseBudget().getUsedRatio() > EVICTION_RATIO;
+      long timeoutSeconds =
+          isMemoryScarce ? Math.min(EVICTION_TIMEOUT_SECONDS, stallSeconds) : stallSeconds;
       // Netty sees progress only after half of the socket's unsent bytes have left.
-      if (isMemoryScarce
-          ? waitedSeconds > MIN_EVICTION_SECONDS
-          : waitedSeconds > stallSeconds
-              && !TcpState.hasDeliveredWithin(channel, group.getLimits().stallTimeout())) {
+      if (waitedSeconds > timeoutSeconds
+          && !TcpState.hasDeliveredWithin(channel, Duration.ofSeconds(timeoutSeconds))) {
         connection.close();
       }
     } else if (consumer != null && !isConsumerBusy && ++waitedSeconds > stallSeconds) {

@@ -34,11 +34,12 @@ final class ResponseSender {
   private static final Logger LOG = LoggerFactory.getLogger(ResponseSender.class);
   private static final long MEMORY_RETRY_MILLIS = 100;
   private static final int PIECE_BYTES = 16 << 10;
+  private static final int MIN_PIECE_BYTES = 8 << 10;
 
   /** Above this share of the budget, objects are sent in pieces, which costs a copy. */
   private static final double PIECES_RATIO = 0.25;
 
-  /** Above this share, a full socket counts as a stall at once. */
+  /** Above this share, a full socket counts as a stall at once, and pieces are smallest. */
   private static final double EAGER_SUSPENSION_RATIO = 0.5;
 
   private final Channel channel;
@@ -141,7 +142,9 @@ final class ResponseSender {
     ByteBuf piece;
     if (budget.getUsedRatio() > PIECES_RATIO) {
       // A slice would keep the whole buffer in memory.
-      int length = Math.min(PIECE_BYTES, heldBytes.readableBytes());
+      int maxLength =
+          budget.getUsedRatio() > EAGER_SUSPENSION_RATIO ? MIN_PIECE_BYTES : PIECE_BYTES;
+      int length = Math.min(maxLength, heldBytes.readableBytes());
       piece = channel.alloc().directBuffer(length).writeBytes(heldBytes, length);
       if (!heldBytes.isReadable()) {
         dropHeldBytes();
