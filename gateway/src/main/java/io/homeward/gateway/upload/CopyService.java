@@ -25,9 +25,11 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcException;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.ExtentStream;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +45,7 @@ public final class CopyService {
   /** Smaller sources are fetched, which takes about as many round trips. */
   private static final long MIN_RELAYED_BYTES = 1 << 20;
 
+  private static final int MAX_DIGEST_ATTEMPT_COUNT = 3;
   private static final Duration BASE_DIGEST_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_DIGEST_BYTES_PER_SECOND = 20 << 20;
 
@@ -140,7 +143,7 @@ public final class CopyService {
 
   private CompletableFuture<DigestResponse> copySegments(
       CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm, UploadBody body) {
-    CompletableFuture<DigestResponse> digests = getDigests(plan, lookup, algorithm).copy();
+    CompletableFuture<DigestResponse> digests = getDigests(plan, lookup, algorithm, body).copy();
     // A failure of either ends the other.
     digests.whenComplete(
         (_, failure) -> {
@@ -213,7 +216,7 @@ public final class CopyService {
    * it is one in the region with most of them.
    */
   private CompletableFuture<DigestResponse> getDigests(
-      CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm) {
+      CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm, UploadBody body) {
     long size = FragmentCursor.sumLengths(lookup.getFragmentsList());
     ObjectInfo info = lookup.getInfo();
     boolean needsChecksum = algorithm != ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE;
@@ -227,10 +230,6 @@ public final class CopyService {
               .build());
     }
     RegionStatus region = plan.findMainRegion();
-    List<NodeStatus> relays = region.getGatewayNodes();
-    if (relays.isEmpty()) {
-      return CompletableFuture.failedFuture(Failures.createSourceUnreachable());
-    }
     DigestRequest request =
         DigestRequest.newBuilder()
             .setSource(describeSource(lookup.getFragmentsList(), lookup))
@@ -240,13 +239,54 @@ public final class CopyService {
         BASE_DIGEST_TIMEOUT.plusSeconds(
             size / MIN_DIGEST_BYTES_PER_SECOND
                 + plan.countBytesOutside(region) / MIN_REMOTE_DIGEST_BYTES_PER_SECOND);
-    return context
-        .rpc()
-        .call(
-            relays.get(context.random().nextInt(relays.size())).getId(),
-            Relay.DIGEST,
-            request,
-            new CallOptions(TrafficClass.WRITE, timeout));
+    return requestDigests(trackRegion(region), request, timeout, body, new HashSet<>());
+  }
+
+  /**
+   * Calls a relay outside {@code calledRelays}, and another one if it fails or is reported down.
+   */
+  private CompletableFuture<DigestResponse> requestDigests(
+      Supplier<RegionStatus> region,
+      DigestRequest request,
+      Duration timeout,
+      UploadBody body,
+      Set<NodeStatus> calledRelays) {
+    List<NodeStatus> relays =
+        region.get().getGatewayNodes().stream()
+            .filter(node -> !calledRelays.contains(node))
+            .toList();
+    if (relays.isEmpty()
+        || calledRelays.size() == MAX_DIGEST_ATTEMPT_COUNT
+        || body.getStored().isDone()) {
+      return CompletableFuture.failedFuture(Failures.createSourceUnreachable());
+    }
+    NodeStatus relay = relays.get(context.random().nextInt(relays.size()));
+    calledRelays.add(relay);
+    CompletableFuture<DigestResponse> call =
+        context
+            .rpc()
+            .call(
+                relay.getId(), Relay.DIGEST, request, new CallOptions(TrafficClass.WRITE, timeout));
+    Futures.pollUntilDone(
+        context.getScheduler(),
+        call,
+        Deadlines.CHECK_INTERVAL,
+        () -> {
+          if (context.health().isDown(relay.getId())) {
+            call.completeExceptionally(
+                new RpcException(
+                    RpcException.Reason.CONNECTION_LOST,
+                    "nodeId=%d is down".formatted(relay.getId())));
+          }
+        });
+    return call.exceptionallyCompose(
+        failure -> {
+          if (!RpcException.isUnanswered(failure)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          body.getDeadline().checkClientConnected();
+          return requestDigests(region, request, timeout, body, calledRelays);
+        });
   }
 
   private static SourceBytes describeSource(List<Fragment> fragments, LookupResult lookup) {
