@@ -49,6 +49,7 @@ final class FakeIndex implements IndexClient {
   byte[] inlineBytes = {};
 
   int inlineReplyCount;
+  int lookupCount;
   int maxFragmentsPerLookup = 1000;
   int maxLocationsPerLookup = 1;
   CompletableFuture<Resolution> lastResolution;
@@ -101,6 +102,7 @@ final class FakeIndex implements IndexClient {
   @Override
   public CompletableFuture<Envelope<LookupResult>> lookUpObject(
       BucketRef bucket, LookupRequest request) {
+    lookupCount++;
     return waitForAnswer(bucket).thenApply(_ -> findObject(request));
   }
 

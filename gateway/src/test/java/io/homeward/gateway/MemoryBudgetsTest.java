@@ -2,10 +2,12 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.common.Futures;
 import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
+import io.homeward.gateway.read.VersionReader;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -17,12 +19,15 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.internal.PlatformDependent;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The event loops of a gateway node share its memory limits. */
 class MemoryBudgetsTest {
@@ -77,7 +82,7 @@ class MemoryBudgetsTest {
     putFragmentedObject();
     fixture.putObject("small", new byte[1000]);
 
-    ObjectReader reader = fixture.scheduler.await(openOnSecondLoop(intent));
+    ObjectReader reader = fixture.scheduler.await(openDistinctRange(intent));
     var refused =
         fixture.gateway.openObject(fixture.getAccess(), "key", new ByteSelection.All(), intent);
 
@@ -85,7 +90,7 @@ class MemoryBudgetsTest {
     assertThat(fixture.getObject("small")).hasSize(1000);
     reader.close();
     reader.close();
-    ObjectReader next = fixture.scheduler.await(openOnSecondLoop(intent));
+    ObjectReader next = fixture.scheduler.await(openDistinctRange(intent));
     assertThat(fixture.awaitFailure(openOnSecondLoop(intent))).isEqualTo(Reason.SLOW_DOWN);
     next.close();
   }
@@ -109,6 +114,43 @@ class MemoryBudgetsTest {
       assertThat(reader.getInfo().getSize()).isEqualTo(FRAGMENT_COUNT);
     }
     viewers.forEach(viewer -> viewer.thenAccept(ObjectReader::close));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FRAGMENT_COUNT, FRAGMENT_COUNT / 2})
+  void viewersOfOneVersionShareItsListAcrossLoops(int pageFragmentCount) {
+    var budget = new FragmentListBudget(2 * FRAGMENT_LIST_BYTES);
+    fixture = createFixture(budget);
+    byte[] expected = putFragmentedObject();
+    fixture.index.maxFragmentsPerLookup = pageFragmentCount;
+    List<VersionReader> viewers = new ArrayList<>();
+
+    for (int i = 0; i < 10; i++) {
+      viewers.add((VersionReader) fixture.openObject("key", new ByteSelection.All()));
+      viewers.add((VersionReader) fixture.scheduler.await(openOnSecondLoop(ReadIntent.PREFETCH)));
+    }
+    byte[] newContent = putFragmentedObject();
+
+    assertThat(fixture.getObject("key")).isEqualTo(newContent);
+    for (VersionReader viewer : viewers) {
+      assertThat(viewer.getLookup()).isSameAs(viewers.getLast().getLookup());
+      assertThat(fixture.readBytes(viewer, expected.length)).isEqualTo(expected);
+      assertThat(viewer.getLookup()).isSameAs(viewers.getFirst().getLookup());
+      viewer.close();
+    }
+    assertThat(drainBudget(budget)).isEqualTo(2 * FRAGMENT_LIST_BYTES);
+  }
+
+  @Test
+  void simultaneousViewersLookUpEachLaterPageOnce() {
+    fixture = createFixture(40 * FRAGMENT_LIST_BYTES);
+    putFragmentedObject();
+    fixture.index.maxFragmentsPerLookup = FRAGMENT_COUNT / 4;
+
+    var viewers = Stream.generate(() -> openOnSecondLoop(ReadIntent.PREFETCH)).limit(20).toList();
+    fixture.scheduler.await(Futures.collectAll(viewers)).forEach(ObjectReader::close);
+
+    assertThat(fixture.index.lookupCount).isEqualTo(20 + 3);
   }
 
   @Test
@@ -177,6 +219,12 @@ class MemoryBudgetsTest {
   private CompletableFuture<ObjectReader> openOnSecondLoop(ReadIntent intent) {
     return fixture.secondLoopGateway.openObject(
         fixture.getAccess(), "key", new ByteSelection.All(), intent);
+  }
+
+  /** Opens a range on the second loop that shares no list with reads of the whole object. */
+  private CompletableFuture<ObjectReader> openDistinctRange(ReadIntent intent) {
+    return fixture.secondLoopGateway.openObject(
+        fixture.getAccess(), "key", new ByteSelection.Range(1, Long.MAX_VALUE), intent);
   }
 
   private byte[] putFragmentedObject() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.primitives.Bytes;
+import io.homeward.cluster.NodeHealth;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewaySettings;
@@ -12,11 +14,13 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.gateway.DigestRequest;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.testkit.KnownBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
@@ -80,6 +84,49 @@ class ReadAndCopyTest {
 
       assertThat(fixture.awaitFailure(reading)).isEqualTo(Reason.UNAVAILABLE);
     }
+  }
+
+  @Test
+  @KnownBug(failureMessage = "The object changed during the read")
+  void finishesReadBeyondThePrefetchedPagesAfterOverwrite() {
+    byte[] expected = fixture.putFragmentedObject("key", 100);
+    fixture.index.maxFragmentsPerLookup = 1;
+
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      fixture.putObject("key", new byte[1]);
+      var received = new ByteArrayOutputStream();
+
+      assertThatCode(() -> received.writeBytes(fixture.readBytes(reader, expected.length)))
+          .doesNotThrowAnyException();
+      assertThat(received.toByteArray()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void repeatsPageLookupThatTimesOutWhileHomeAnswers() {
+    byte[] expected = fixture.putFragmentedObject("key", 3);
+    fixture.index.maxFragmentsPerLookup = 1;
+    fixture.index.nextLatencies.addAll(List.of(FakeCatalog.ROUND_TRIP_TIME, Duration.ofMinutes(1)));
+
+    assertThat(fixture.getObject("key")).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesReadInTimeIfHomeIsLostDuringPrefetch() {
+    fixture.putFragmentedObject("key", 3);
+    fixture.index.maxFragmentsPerLookup = 1;
+    fixture.index.nextLatencies.add(FakeCatalog.ROUND_TRIP_TIME);
+    fixture.index.nextLatencies.addAll(Collections.nCopies(10, Duration.ofMinutes(1)));
+    fixture.index.silentSinceNanos =
+        fixture.scheduler.getNanoTime() + FakeCatalog.ROUND_TRIP_TIME.toNanos();
+
+    var opening =
+        fixture.gateway.openObject(
+            fixture.getAccess(), "key", new ByteSelection.All(), ReadIntent.LOCATE);
+    fixture.scheduler.runFor(Deadlines.GIVE_UP);
+
+    assertThat(opening).isDone();
+    assertThat(fixture.awaitFailure(opening)).isEqualTo(Reason.UNAVAILABLE);
   }
 
   @Test
@@ -253,6 +300,32 @@ class ReadAndCopyTest {
     fixture.assertNoByteIsLeaked();
   }
 
+  /** A crash closes the relay's connections. After a power loss, only health reports show it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void computesDigestsOnAnotherRelayIfTheFirstFails(boolean closesConnections) {
+    putObjectAtHome();
+    var hasFailed = new AtomicBoolean();
+    fixture.network.setDropFilter(
+        message -> {
+          if (message.body() instanceof DigestRequest && !hasFailed.getAndSet(true)) {
+            fixture.scheduler.execute(() -> stopNode(message.targetNodeId(), closesConnections));
+          }
+          return false;
+        });
+    byte[] expected = Arrays.copyOfRange(content, 7, content.length);
+    long startNanos = fixture.scheduler.getNanoTime();
+
+    ObjectInfo copy = copyObject(new ByteSelection.Range(7, Long.MAX_VALUE));
+
+    assertThat(hasFailed).isTrue();
+    assertThat(Duration.ofNanos(fixture.scheduler.getNanoTime() - startNanos))
+        .as("the digest call's timeout is not awaited")
+        .isLessThan(Duration.ofSeconds(30));
+    assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(expected));
+    assertThat(fixture.getObject("copy")).isEqualTo(expected);
+  }
+
   @Test
   void abortsCopyWhoseClientHasDisconnected() {
     putObjectAtHome();
@@ -302,6 +375,19 @@ class ReadAndCopyTest {
     assertThat(readerNodeIds).isNotEmpty().noneMatch(GatewayFixture::isHome);
     assertThat(copy.getMd5()).isEqualTo(GatewayFixture.computeMd5(expected));
     assertThat(fixture.getObject("copy")).isEqualTo(expected);
+  }
+
+  private void stopNode(int nodeId, boolean closesConnections) {
+    if (closesConnections) {
+      fixture.network.removeNode(nodeId);
+    } else {
+      fixture.processes.get(nodeId).pause(Duration.ofHours(1));
+    }
+    var health =
+        new NodeHealth(
+            NodeHealth.Liveness.DOWN, 1, Duration.ZERO, fixture.health.getHealth(nodeId).disk());
+    fixture.scheduler.schedule(
+        Duration.ofSeconds(4), () -> fixture.health.setHealth(nodeId, health));
   }
 
   /** Returns the list that receives the sender of each read between the regions. */

@@ -13,6 +13,7 @@ import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,17 @@ class RefusalDeadlineTest {
     fixture.scheduler.runFor(Duration.ofMillis(phaseMillis));
     pauseOtherNodes(Duration.ofMinutes(1));
     fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime();
+
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+  }
+
+  @Test
+  @KnownBug(failureMessage = "200 ms are left for the answer to arrive")
+  void refusesWithinFiveSecondsOfTheLastByteIfHomeIsLostUnderBackpressure() {
+    pauseOtherNodes(Duration.ofMinutes(1));
+    fixture.scheduler.schedule(
+        Duration.ofSeconds(2),
+        () -> fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime());
 
     assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
   }

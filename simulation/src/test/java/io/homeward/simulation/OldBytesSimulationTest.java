@@ -198,6 +198,31 @@ class OldBytesSimulationTest {
     await(connect(SimulatedCluster.HOME_REGION).readObject(KEY, new ByteSelection.All()));
   }
 
+  /** Dropped reads stand in for a repair of more bytes than can be copied within one deadline. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void commitsASlowPutAfterALongRepairWhenOneHolderCrashes(long seed) {
+    startCluster(seed);
+    CheckedClient client = connect(SimulatedCluster.NEARBY_REGION);
+    cluster.dropRules.add(message -> message.body() instanceof ReadRequest);
+    CompletableFuture<Void> put =
+        client.putObject(
+            KEY, PART_SIZE, WriteCondition.getDefaultInstance(), Duration.ofSeconds(5));
+    runFor(Duration.ofSeconds(4));
+
+    listHolders().stream()
+        .filter(node -> !client.process().equals(node.findProcess()))
+        .findFirst()
+        .orElseThrow()
+        .crash();
+    runFor(Duration.ofSeconds(8));
+    assertThat(put).as("the commit waits for the repair").isNotDone();
+    cluster.dropRules.clear();
+
+    await(put);
+    await(connect(SimulatedCluster.HOME_REGION).readObject(KEY, new ByteSelection.All()));
+  }
+
   /** The gateways know the part's extents here, and must not vouch for replicas that are gone. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})

@@ -25,11 +25,6 @@ public final class FragmentListBudget {
     availableBytes = maxBytes;
   }
 
-  /** Reserves the memory of a read's first {@code page}, and returns whether it fits. */
-  public boolean tryReserve(String accessKeyId, LookupResult page) {
-    return tryReserveBytes(accessKeyId, countBytes(page));
-  }
-
   /** Reserves {@code heapBytes}, and returns whether they fit. */
   public boolean tryReserveBytes(String accessKeyId, long heapBytes) {
     if (heapBytes == 0) {
@@ -43,15 +38,6 @@ public final class FragmentListBudget {
       addBytes(accessKeyId, heapBytes);
       return true;
     }
-  }
-
-  /** Never fails a running read. A page with a successor is full, so the sum hardly grows. */
-  public void replacePage(String accessKeyId, LookupResult page, LookupResult nextPage) {
-    addBytes(accessKeyId, countBytes(nextPage) - countBytes(page));
-  }
-
-  public void releasePage(String accessKeyId, LookupResult page) {
-    releaseBytes(accessKeyId, countBytes(page));
   }
 
   public void releaseBytes(String accessKeyId, long heapBytes) {
@@ -68,7 +54,8 @@ public final class FragmentListBudget {
     }
   }
 
-  private static long countBytes(LookupResult page) {
+  /** Returns the memory that a read must reserve for the parsed {@code page}. */
+  public static long countBytes(LookupResult page) {
     int listBytes = page.getSerializedSize() - page.getInfo().getSerializedSize();
     return Math.max(0, listBytes * HEAP_BYTES_PER_SERIALIZED_BYTE - MAX_UNCOUNTED_BYTES);
   }

@@ -1,9 +1,14 @@
 package io.homeward.gateway.common;
 
 import io.homeward.common.DirectMemoryLimit;
+import io.homeward.gateway.read.SharedFragmentList;
 
 /** The memory limits that all event loops of one gateway node share. Thread-safe. */
-public record MemoryBudgets(BufferBudget uploadBuffers, FragmentListBudget fragmentLists) {
+public record MemoryBudgets(BufferBudget uploadBuffers, SharedFragmentList.Registry fragmentLists) {
+  public MemoryBudgets(BufferBudget uploadBuffers, FragmentListBudget fragmentListBudget) {
+    this(uploadBuffers, new SharedFragmentList.Registry(fragmentListBudget));
+  }
+
   /** Limits the budgets to shares of this process's heap and direct memory. */
   public static MemoryBudgets create(GatewaySettings settings) {
     long heapBytes = Runtime.getRuntime().maxMemory();

@@ -1,10 +1,10 @@
 package io.homeward.gateway.read;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
-import io.homeward.gateway.common.FragmentListBudget;
+import io.homeward.gateway.read.SharedFragmentList.SerializedPage;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.protocol.index.LookupResult;
 import java.util.ArrayDeque;
@@ -20,14 +20,14 @@ final class PagePrefetcher {
   /** 524,288 fragments, which last for a minute at 8,700 fragments per second. */
   private static final int MAX_PAGE_COUNT = 64;
 
-  private final FragmentListBudget budget;
-  private final String accessKeyId;
+  private final Scheduler scheduler;
+  private final SharedFragmentList list;
 
   /** Returns the fragments of a span of the read's version, or of the span's beginning. */
   private final Function<Span, CompletableFuture<LookupResult>> lookUpSpan;
 
   /** Serialized, because a parsed page takes six times the memory. */
-  private final Queue<ByteString> pages = new ArrayDeque<>(0);
+  private final Queue<SerializedPage> pages = new ArrayDeque<>(0);
 
   private CompletableFuture<Void> runningFetch = CompletableFuture.completedFuture(null);
   private Span unfetchedSpan;
@@ -40,15 +40,15 @@ final class PagePrefetcher {
   private boolean isClosed;
 
   PagePrefetcher(
-      FragmentListBudget budget,
-      String accessKeyId,
+      Scheduler scheduler,
+      SharedFragmentList list,
       Span span,
       LookupResult firstPage,
       Function<Span, CompletableFuture<LookupResult>> lookUpSpan) {
-    this.budget = budget;
-    this.accessKeyId = accessKeyId;
+    this.scheduler = scheduler;
+    this.list = list;
     this.lookUpSpan = lookUpSpan;
-    unfetchedSpan = skipPage(span, firstPage);
+    unfetchedSpan = skipPage(span, FragmentCursor.sumLengths(firstPage.getFragmentsList()));
     expectedPageBytes = firstPage.getSerializedSize();
   }
 
@@ -70,28 +70,28 @@ final class PagePrefetcher {
         pages.isEmpty() ? fetchPage() : CompletableFuture.completedFuture(null);
     return arrival.handle(
         (_, _) -> {
-          ByteString page = pages.poll();
+          SerializedPage page = pages.poll();
           if (page == null) {
             throw Failures.createUnavailable(
                 "The object changed during the read, or its home region is unreachable.");
           }
-          queuedBytes -= page.size();
+          queuedBytes -= page.bytes().size();
           // After a failure, the next call tries again.
           fillQueue();
-          return parsePage(page);
+          return list.parsePage(page);
         });
   }
 
   void close() {
     isClosed = true;
     pages.clear();
-    budget.releaseBytes(accessKeyId, reservedBytes);
+    list.releaseBytes(reservedBytes);
     reservedBytes = 0;
   }
 
   private boolean tryReservePage() {
     long missingBytes = Math.max(0, queuedBytes + expectedPageBytes - reservedBytes);
-    if (!budget.tryReserveBytes(accessKeyId, missingBytes)) {
+    if (!list.tryReserveBytes(missingBytes)) {
       return false;
     }
     reservedBytes += missingBytes;
@@ -100,30 +100,24 @@ final class PagePrefetcher {
 
   private CompletableFuture<Void> fetchPage() {
     if (runningFetch.isDone()) {
-      runningFetch = lookUpSpan.apply(unfetchedSpan).thenAccept(this::addPage);
+      CompletableFuture<SerializedPage> fetch =
+          list.fetchPage(unfetchedSpan.offset(), () -> lookUpSpan.apply(unfetchedSpan));
+      runningFetch = Futures.completeOn(scheduler, fetch).thenAccept(this::addPage);
     }
     return runningFetch;
   }
 
-  private void addPage(LookupResult page) {
+  private void addPage(SerializedPage page) {
     if (!isClosed) {
-      pages.add(page.toByteString());
-      expectedPageBytes = page.getSerializedSize();
-      queuedBytes += page.getSerializedSize();
-      unfetchedSpan = skipPage(unfetchedSpan, page);
+      pages.add(page);
+      expectedPageBytes = page.bytes().size();
+      queuedBytes += page.bytes().size();
+      unfetchedSpan = skipPage(unfetchedSpan, page.length());
     }
   }
 
-  private static Span skipPage(Span span, LookupResult page) {
-    long length = Math.min(span.length(), FragmentCursor.sumLengths(page.getFragmentsList()));
+  private static Span skipPage(Span span, long pageLength) {
+    long length = Math.min(span.length(), pageLength);
     return new Span(span.offset() + length, span.length() - length);
-  }
-
-  private static LookupResult parsePage(ByteString page) {
-    try {
-      return LookupResult.parseFrom(page);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Cannot parse a queued page of size=" + page.size(), e);
-    }
   }
 }

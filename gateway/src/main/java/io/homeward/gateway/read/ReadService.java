@@ -2,9 +2,9 @@ package io.homeward.gateway.read;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.Failures;
-import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
@@ -51,6 +51,9 @@ public final class ReadService {
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
 
   private static final int MAX_OPEN_ATTEMPT_COUNT = 3;
+
+  /** A page is large, so its lookup can time out on a busy link although home answers. */
+  private static final int MAX_PAGE_ATTEMPT_COUNT = 5;
 
   /** After this long a read starts, and its remaining pages are prefetched in the background. */
   private static final Duration PREFETCH_TIMEOUT = Duration.ofSeconds(20);
@@ -180,6 +183,7 @@ public final class ReadService {
                           access,
                           bucket,
                           cacheKey,
+                          intent,
                           isInlined && cached == null ? cache.getIfPresent(cacheKey) : cached,
                           response));
         });
@@ -205,14 +209,24 @@ public final class ReadService {
       BucketAccess access,
       BucketRef bucket,
       CacheKey cacheKey,
+      ReadIntent intent,
       @Nullable FirstBytes cached,
       Envelope<LookupResult> response) {
     LookupResult lookup = response.message();
     long version = lookup.getInfo().getVersion();
     ByteBuf firstBytes = response.payload();
-    FragmentListBudget budget = context.memory().fragmentLists();
+    Optional<Span> selectedSpan = resolveSpan(cacheKey.selection(), lookup);
+    Span listedSpan =
+        selectedSpan.filter(_ -> lookup.getFragmentsCount() > 0).orElse(new Span(0, 0));
+    // The source of a copy adds locations to its page, and so has its own.
+    SharedFragmentList list =
+        context
+            .memory()
+            .fragmentLists()
+            .openList(access.getAccessKeyId(), listedSpan, lookup, intent != ReadIntent.LOCATE);
     // Keeping less of the list would need later lookups, which fail once the key is overwritten.
-    if (!budget.tryReserve(access.getAccessKeyId(), lookup)) {
+    if (!list.tryReservePage(lookup)) {
+      list.close();
       firstBytes.release();
       throw Failures.createFragmentListBudgetFull();
     }
@@ -231,22 +245,20 @@ public final class ReadService {
     } else if (cached != null && cached.belongsTo(lookup)) {
       firstBytes = Unpooled.wrappedBuffer(cached.bytes());
     }
-    Optional<Span> selectedSpan = resolveSpan(cacheKey.selection(), lookup);
     return new VersionReader(
         sources,
         admission.createDownload(access, selectedSpan.map(Span::length).orElse(0L)),
-        budget,
-        access.getAccessKeyId(),
-        lookup,
+        list,
+        list.internFirstPage(lookup),
         selectedSpan,
         firstBytes,
         lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
         new PagePrefetcher(
-            budget,
-            access.getAccessKeyId(),
-            selectedSpan.filter(_ -> lookup.getFragmentsCount() > 0).orElse(new Span(0, 0)),
+            context.getScheduler(),
+            list,
+            listedSpan,
             lookup,
-            span -> lookUpSpan(bucket, cacheKey.key(), version, span)));
+            span -> lookUpSpan(bucket, cacheKey.key(), version, span, 1)));
   }
 
   /** A failure only leaves the fetch to the next reader. */
@@ -257,7 +269,7 @@ public final class ReadService {
 
   /** The read was authorized when it began, so a later revocation does not cut it off. */
   private CompletableFuture<LookupResult> lookUpSpan(
-      BucketRef bucket, String key, long version, Span span) {
+      BucketRef bucket, String key, long version, Span span, int attemptNumber) {
     long mapVersion = Long.MAX_VALUE;
     LookupRequest request =
         LookupRequest.newBuilder()
@@ -268,7 +280,14 @@ public final class ReadService {
             .build();
     return index
         .lookUpObject(new BucketRef(bucket.bucketId(), bucket.homeRegion(), mapVersion), request)
-        .thenApply(Envelope::message);
+        .thenApply(Envelope::message)
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_UNAVAILABLE)
+                        && attemptNumber < MAX_PAGE_ATTEMPT_COUNT
+                        && index.hasAnsweredWithin(bucket.homeRegion(), Deadlines.MAX_START_WAIT)
+                    ? lookUpSpan(bucket, key, version, span, attemptNumber + 1)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static LookupRequest.Builder createRequest(String key, ByteSelection selection) {

@@ -2,7 +2,6 @@ package io.homeward.gateway.read;
 
 import com.google.common.math.LongMath;
 import io.homeward.gateway.common.Failures;
-import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.read.DownloadAdmission.Download;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
@@ -25,8 +24,7 @@ public final class VersionReader implements ObjectReader {
 
   private final SourceReader sources;
   private final Download download;
-  private final FragmentListBudget budget;
-  private final String accessKeyId;
+  private final SharedFragmentList list;
   private final ObjectInfo info;
   private final Optional<PartInfo> part;
   private final Optional<Span> span;
@@ -50,12 +48,11 @@ public final class VersionReader implements ObjectReader {
   private boolean hasStarted;
   private boolean isClosed;
 
-  /** Takes ownership of {@code firstBytes}, and of the reservation of {@code lookup}. */
+  /** Takes ownership of {@code firstBytes}, {@code list} and the reservation of {@code lookup}. */
   VersionReader(
       SourceReader sources,
       Download download,
-      FragmentListBudget budget,
-      String accessKeyId,
+      SharedFragmentList list,
       LookupResult lookup,
       Optional<Span> span,
       ByteBuf firstBytes,
@@ -63,8 +60,7 @@ public final class VersionReader implements ObjectReader {
       PagePrefetcher laterPages) {
     this.sources = sources;
     this.download = download;
-    this.budget = budget;
-    this.accessKeyId = accessKeyId;
+    this.list = list;
     info = lookup.getInfo();
     part = lookup.getPartsList().stream().findFirst();
     this.span = span;
@@ -88,10 +84,10 @@ public final class VersionReader implements ObjectReader {
                 return;
               }
               LookupResult locatedPage = page.toBuilder().addAllLocations(locations).build();
-              if (!budget.tryReserve(accessKeyId, locatedPage)) {
+              if (!list.tryReservePage(locatedPage)) {
                 throw Failures.createFragmentListBudgetFull();
               }
-              budget.releasePage(accessKeyId, page);
+              list.releasePage(page);
               page = locatedPage;
             });
   }
@@ -141,7 +137,8 @@ public final class VersionReader implements ObjectReader {
   @Override
   public void close() {
     if (!isClosed) {
-      budget.releasePage(accessKeyId, page);
+      list.close();
+      list.releasePage(page);
     }
     isClosed = true;
     download.close();
@@ -187,7 +184,7 @@ public final class VersionReader implements ObjectReader {
         .thenCompose(
             nextPage -> {
               if (!isClosed) {
-                budget.replacePage(accessKeyId, page, nextPage);
+                list.replacePage(page, nextPage);
                 page = nextPage;
               }
               pagePosition = position;
@@ -200,11 +197,9 @@ public final class VersionReader implements ObjectReader {
       return CompletableFuture.failedFuture(createCancellation());
     }
     closeStream();
-    var cursor = new FragmentCursor(page.getFragmentsList());
-    cursor.takeBytes(position - pagePosition);
-    stream =
-        sources.openStream(
-            cursor.takeBytes(maxStreamBytes), page.getLocationsList(), download.getFlowId());
+    var fragments =
+        new FragmentSlice(page.getFragmentsList(), position - pagePosition, maxStreamBytes);
+    stream = sources.openStream(fragments, page.getLocationsList(), download.getFlowId());
     maxStreamBytes = LongMath.saturatedMultiply(maxStreamBytes, 4);
     return Failures.translate(stream.readNext());
   }

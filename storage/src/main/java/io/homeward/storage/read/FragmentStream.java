@@ -84,7 +84,11 @@ final class FragmentStream implements ExtentStream {
       RelocatingReads reads,
       Scheduler scheduler,
       ReadAheadBudget budget) {
-    this.fragments = fragments.stream().filter(fragment -> fragment.getLength() > 0).toList();
+    // A copy for each of a long list's many readers would be outside any budget.
+    this.fragments =
+        fragments.stream().allMatch(fragment -> fragment.getLength() > 0)
+            ? fragments
+            : fragments.stream().filter(fragment -> fragment.getLength() > 0).toList();
     this.reads = reads;
     this.scheduler = scheduler;
     this.budget = budget;
