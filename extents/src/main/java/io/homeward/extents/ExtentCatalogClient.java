@@ -173,6 +173,11 @@ public final class ExtentCatalogClient {
             responses ->
                 new Redundancy(
                     responses.stream().allMatch(each -> each.getStatus() == Status.STATUS_OK),
+                    responses.stream().anyMatch(CatalogResponse::getIsRepairing)
+                        && responses.stream()
+                            .allMatch(
+                                each ->
+                                    each.getStatus() == Status.STATUS_OK || each.getIsRepairing()),
                     collectLostBytes(responses)));
   }
 

@@ -6,9 +6,15 @@ import io.homeward.protocol.index.IndexStatus;
 public final class IndexException extends RuntimeException {
   private final IndexStatus status;
   private final String description;
+  private final boolean isRepairing;
 
   public IndexException(IndexStatus status, String description) {
+    this(status, description, /* isRepairing= */ false);
+  }
+
+  public IndexException(IndexStatus status, String description, boolean isRepairing) {
     super(description, null, false, false);
+    this.isRepairing = isRepairing;
     this.status = status;
     this.description = description;
   }
@@ -22,6 +28,11 @@ public final class IndexException extends RuntimeException {
 
   public IndexStatus getStatus() {
     return status;
+  }
+
+  /** Returns whether a write was refused as not durable while its bytes are being repaired. */
+  public boolean isRepairing() {
+    return isRepairing;
   }
 
   /** Returns the message, which is never null. */

@@ -13,6 +13,7 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.ReadRequest;
@@ -198,13 +199,12 @@ class OldBytesSimulationTest {
     await(connect(SimulatedCluster.HOME_REGION).readObject(KEY, new ByteSelection.All()));
   }
 
-  /** Dropped reads stand in for a repair of more bytes than can be copied within one deadline. */
+  /** Dropped appends stand in for a repair of more bytes than can be copied within one deadline. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
   void commitsASlowPutAfterALongRepairWhenOneHolderCrashes(long seed) {
     startCluster(seed);
     CheckedClient client = connect(SimulatedCluster.NEARBY_REGION);
-    cluster.dropRules.add(message -> message.body() instanceof ReadRequest);
     CompletableFuture<Void> put =
         client.putObject(
             KEY, PART_SIZE, WriteCondition.getDefaultInstance(), Duration.ofSeconds(5));
@@ -215,6 +215,7 @@ class OldBytesSimulationTest {
         .findFirst()
         .orElseThrow()
         .crash();
+    cluster.dropRules.add(message -> message.body() instanceof AppendRequest);
     runFor(Duration.ofSeconds(8));
     assertThat(put).as("the commit waits for the repair").isNotDone();
     cluster.dropRules.clear();

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ExtentTails;
@@ -145,7 +146,15 @@ final class RedundancyChecker {
     private CatalogResponse evaluateRows(List<ExtentRow> rows) {
       List<ExtentRow> deficientRows = rows.stream().filter(row -> !isSufficient(row)).toList();
       deficientRows.forEach(this::startRepair);
-      return CatalogLeader.createResponse(deficientRows.isEmpty());
+      boolean isRepairing =
+          !deficientRows.isEmpty()
+              && deficientRows.stream()
+                  .allMatch(
+                      row -> countSpareReplicas(row) == ExtentRows.TOLERATED_FAILURE_COUNT - 1)
+              && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V3;
+      return CatalogLeader.createResponse(deficientRows.isEmpty()).toBuilder()
+          .setIsRepairing(isRepairing)
+          .build();
     }
 
     private void startRepair(ExtentRow row) {

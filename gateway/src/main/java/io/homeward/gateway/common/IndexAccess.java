@@ -5,6 +5,7 @@ import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.access.Withdrawals;
 import io.homeward.common.Futures;
 import io.homeward.index.BucketRef;
+import io.homeward.index.IndexException;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -26,6 +27,9 @@ public final class IndexAccess {
 
   /** A shard waits 3 s for repair. A repetition gets the rest of the request's deadline. */
   private static final int MAX_REPAIR_ATTEMPT_COUNT = 3;
+
+  /** How long a running repair restarts a write's deadline. Clients time out after 60 s. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(45);
 
   /** The wait for a deletion attempt, which reopens a bucket that is not empty, to end. */
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -49,12 +53,14 @@ public final class IndexAccess {
 
   public <T> CompletableFuture<T> call(
       BucketAccess access, Function<BucketRef, CompletableFuture<T>> request) {
-    return attemptCall(access, request, 1, /* isMapRefreshed= */ false);
+    long repairDeadlineNanos = context.getNanoTime() + REPAIR_TIMEOUT.toNanos();
+    return attemptCall(access, request, repairDeadlineNanos, 1, /* isMapRefreshed= */ false);
   }
 
   private <T> CompletableFuture<T> attemptCall(
       BucketAccess access,
       Function<BucketRef, CompletableFuture<T>> request,
+      long repairDeadlineNanos,
       int attemptNumber,
       boolean isMapRefreshed) {
     BucketRef bucket;
@@ -68,9 +74,17 @@ public final class IndexAccess {
         .whenComplete((_, _) -> access.deadline().endWait())
         .exceptionallyCompose(
             failure -> {
+              if (Futures.unwrap(failure) instanceof IndexException refusal
+                  && refusal.isRepairing()
+                  && context.getNanoTime() - repairDeadlineNanos < 0) {
+                access.deadline().restart();
+                return attemptCall(
+                    access, request, repairDeadlineNanos, attemptNumber, isMapRefreshed);
+              }
               if (Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_NOT_DURABLE)
                   && attemptNumber < MAX_REPAIR_ATTEMPT_COUNT) {
-                return attemptCall(access, request, attemptNumber + 1, isMapRefreshed);
+                return attemptCall(
+                    access, request, repairDeadlineNanos, attemptNumber + 1, isMapRefreshed);
               }
               boolean needsNewMap =
                   Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_STALE_MAP)
@@ -87,7 +101,11 @@ public final class IndexAccess {
                   .thenCompose(
                       _ ->
                           attemptCall(
-                              access, request, attemptNumber + 1, /* isMapRefreshed= */ true));
+                              access,
+                              request,
+                              repairDeadlineNanos,
+                              attemptNumber + 1,
+                              /* isMapRefreshed= */ true));
             });
   }
 

@@ -132,7 +132,8 @@ final class ShardWriter {
     if (result.getStatus() == IndexStatus.INDEX_STATUS_OK) {
       active.outcome().answer().complete(result);
     } else {
-      var refusal = new IndexException(result.getStatus(), result.getMessage());
+      var refusal =
+          new IndexException(result.getStatus(), result.getMessage(), result.getIsRepairing());
       active.outcome().answer().completeExceptionally(refusal);
     }
   }

@@ -104,7 +104,7 @@ final class WriteProposer {
   private CompletableFuture<CommandResult> logWhenCached(Write write) {
     return group
         .prefetchRows(() -> ShardQueries.listObjectRowKeys(write))
-        .thenCompose(_ -> logWhenDurable(write));
+        .thenCompose(_ -> logWhenDurable(write, Redundancy.UNKNOWN));
   }
 
   private Optional<Write> moveDeadline(Write write, ShardTime now) {
@@ -117,11 +117,12 @@ final class WriteProposer {
   }
 
   /** The gateway's inspection counts only once: a check that follows a wait asks the nodes. */
-  private CompletableFuture<CommandResult> logWhenDurable(Write write) {
+  private CompletableFuture<CommandResult> logWhenDurable(Write write, Redundancy previous) {
     if (write.getPutObject().getVerifyDurability()) {
       PutObject put = write.getPutObject();
       return logWhenDurable(
           write.toBuilder().setPutObject(put.toBuilder().clearInspectedReplicas()).build(),
+          previous,
           put.getFragmentsList(),
           put.getInspectedReplicasList(),
           _ -> List.of());
@@ -130,6 +131,7 @@ final class WriteProposer {
       PutPart put = write.getPutPart();
       return logWhenDurable(
           write.toBuilder().setPutPart(put.toBuilder().clearInspectedReplicas()).build(),
+          previous,
           put.getFragmentsList(),
           put.getInspectedReplicasList(),
           _ -> List.of());
@@ -146,6 +148,7 @@ final class WriteProposer {
           write.toBuilder()
               .setCompleteUpload(complete.toBuilder().clearInspectedReplicas())
               .build(),
+          previous,
           parts.listFragments(),
           complete.getInspectedReplicasList(),
           parts::listPartNumbersIn);
@@ -153,9 +156,13 @@ final class WriteProposer {
     return logWrite(write);
   }
 
-  /** {@code listPartNumbers} returns the named parts that have some of the given bytes. */
+  /**
+   * {@code listPartNumbers} returns the named parts that have some of the given bytes. {@code
+   * previous} is the write's last check, which was insufficient.
+   */
   private CompletableFuture<CommandResult> logWhenDurable(
       Write write,
+      Redundancy previous,
       List<Fragment> fragments,
       List<ReplicaInfo> inspectedReplicas,
       Function<ExtentTails, List<Integer>> listPartNumbers) {
@@ -171,7 +178,7 @@ final class WriteProposer {
         REPAIR_POLL_INTERVAL,
         () -> {
           if (!hasTimeForRepair(write.getDeadline())) {
-            check.complete(Redundancy.UNKNOWN);
+            check.complete(previous);
           }
         });
     return check.thenCompose(
@@ -184,18 +191,24 @@ final class WriteProposer {
                 .thenCompose(
                     _ ->
                         hasTimeForRepair(write.getDeadline())
-                            ? logWhenDurable(write)
-                            : logRefusal(write));
+                            ? logWhenDurable(write, redundancy)
+                            : logRefusal(write, redundancy));
           }
-          return logRefusal(write)
+          return logRefusal(write, redundancy)
               .thenApply(
                   result -> nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())));
         });
   }
 
   /** The refusal is logged, because another copy of this write may have passed. */
-  private CompletableFuture<CommandResult> logRefusal(Write write) {
-    return logWrite(write.toBuilder().setIsNotDurable(true).build());
+  private CompletableFuture<CommandResult> logRefusal(Write write, Redundancy redundancy) {
+    return logWrite(write.toBuilder().setIsNotDurable(true).build())
+        .thenApply(
+            result ->
+                redundancy.isRepairing()
+                        && result.getStatus() == IndexStatus.INDEX_STATUS_NOT_DURABLE
+                    ? result.toBuilder().setIsRepairing(true).build()
+                    : result);
   }
 
   /** Repeating a completion cannot bring lost parts back, so the client must send them again. */
