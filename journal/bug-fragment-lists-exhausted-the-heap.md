@@ -17,6 +17,6 @@ A third tester filled the budget with 526 viewers of one video, so that another 
 **Without the fix.** With a budget that refuses nothing, `MemoryBudgetsTest` fails because the excess reads
 get no `SlowDown`.
 
-**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survives, and refuses most viewers: it served 91 of 2,500 while one key could take the whole budget. Viewers of one version do not share their list.
+**Cost.** The budget limits the concurrent viewers of objects with many fragments. In the tester's scenario, the node survived, but served under 100 of 2,500 viewers until they [shared their list](bug-viewers-each-held-the-fragment-list.md).
 
 The [later pages](bug-overwrite-failed-long-reads.md) of a list count against the same budget.

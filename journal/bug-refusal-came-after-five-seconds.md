@@ -22,4 +22,4 @@ Found by an independent tester, a model that wrote none of the code. A completio
 **Without the fix.** With the four fixes in the table undone, the completion, the put, the read and the copy
 are each still unanswered at their test's deadline.
 
-**Cost.** A completion gets a 503 if its repair takes more than about 4 s, and succeeds when repeated. A request that has queued for 3 s has 1.7 s left for the index. A partition of 3.5 s fails running reads and copies that need the other region. A request that has waited more than 3.1 s while home still answered starts a new deadline, so its 503 comes within 5 s of the loss of home.
+**Cost.** A completion gets a 503 if the repair of two holders takes more than about 4 s, and succeeds when repeated. With [one dead holder](bug-long-put-failed-with-one-holder.md) it waits longer. A request that has queued for 3 s has 1.7 s left for the index. A partition of 3.5 s fails running reads and copies that need the other region. A request that has waited more than 3.1 s while home still answered starts a new deadline, so its 503 comes within 5 s of the loss of home.

@@ -8,8 +8,8 @@ Found by an independent tester, a model that wrote none of the code.
 the socket.
 
 **Fix.** Before it closes a download, the gateway asks the kernel whether the socket has sent data
-and received an acknowledgement within the timeout. Such a viewer is still evicted when the response
-buffers are scarce.
+and received an acknowledgement within the timeout. Eviction under scarce response buffers
+was [fixed later](bug-slow-viewers-evicted.md).
 
 **Test.** `ConnectionTest.keepsDownloadThatProgressesOnlyInsideTheSocket`.
 

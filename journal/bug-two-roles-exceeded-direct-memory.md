@@ -10,4 +10,4 @@ The last eighth is for what has no share, such as a relay's 32 MiB and the send 
 
 **Test.** `DirectMemoryLimitTest` checks the sums. No test drives a real node to all limits at once.
 
-**Cost.** A node with both roles answers `SlowDown` at half as many buffered bytes: by default 512 MiB each for requests, responses and upload bodies. Its storage limits are lower only below 4 GiB of direct memory. It also closes stalled downloads at half as many viewers: a node of `homeward dev` closed 441 of 3,000 downloads at 40 KB/s in both of two runs, and none before the fix.
+**Cost.** A node with both roles answers `SlowDown` at half as many buffered bytes: by default 512 MiB each for requests, responses and upload bodies. Its storage limits are lower only below 4 GiB of direct memory. The lower limit also [closed slow downloads](bug-slow-viewers-evicted.md), which is fixed.
