@@ -27,6 +27,9 @@ without any report: only a majority that a move could spread was reported. `stat
 
 **Tests.** `FailureDomainTest` and `VoterSpreadTest`.
 
+**Without the fix.** Without the domain checks of moves and the spreading tasks, `FailureDomainTest` finds
+three replicas in one rack, and `VoterSpreadTest` three voters.
+
 **Cost.** Racks with fewer nodes than the parity count give a narrower code, which takes more space,
 and existing extents there are recoded at the lowest priority. If a domain has more than two nodes, a
 new shard leader reads its extent rows once, at up to 2,048 a second.

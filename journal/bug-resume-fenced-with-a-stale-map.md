@@ -17,6 +17,9 @@ sessions again and used up thousands of incarnations each time. So only the read
 **Tests.** `LostCommitsTest.refusesMapsWithADeletedBucketAlthoughTheLeadersCopyIsStale` and
 `theMapsRegionAcceptsNoWriteUntilTheMapHasALeader`.
 
+**Without the fix.** With the leader's own copy as the minimum, the test's request gets `NO_SUCH_KEY` instead
+of `STALE_MAP`.
+
 **Cost.** After a resume, the first home's writes wait until the map's group has resumed too, and another home's up to 4 s.
 
 **Still open.** Another home then uses its own copy. If none of its nodes has the newer map, it is in the same state as
