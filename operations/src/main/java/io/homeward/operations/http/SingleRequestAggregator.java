@@ -1,7 +1,9 @@
 package io.homeward.operations.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
@@ -34,7 +36,19 @@ final class SingleRequestAggregator extends HttpObjectAggregator {
     if (message instanceof LastHttpContent) {
       discardInput(context);
     }
-    super.channelRead(context, message);
+    super.channelRead(
+        context, message instanceof HttpContent content ? copyContent(content) : message);
+  }
+
+  /** A slice would retain its whole read buffer, which the limit on the body does not count. */
+  private static HttpContent copyContent(HttpContent content) {
+    if (!content.content().isReadable()) {
+      return content;
+    }
+    HttpContent copy = content.replace(Unpooled.copiedBuffer(content.content()));
+    copy.setDecoderResult(content.decoderResult());
+    content.release();
+    return copy;
   }
 
   @Override

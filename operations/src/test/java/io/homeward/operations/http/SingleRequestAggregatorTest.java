@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,23 @@ class SingleRequestAggregatorTest {
     assertThat(channel.outboundMessages().size()).isEqualTo(1);
     assertThat(channel.inboundMessages().size()).isEqualTo(1);
     assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void retainsNoReadBufferOfAnIncompleteBody() {
+    ByteBuf readBuffer =
+        Unpooled.copiedBuffer(
+            "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;"
+                + "e".repeat(4000)
+                + "\r\na\r\n",
+            US_ASCII);
+
+    channel.writeInbound(readBuffer);
+
+    assertThat(readBuffer.refCnt()).isZero();
+    channel.writeInbound(Unpooled.copiedBuffer("1\r\nb\r\n0\r\n\r\n", US_ASCII));
+    var request = (FullHttpRequest) channel.inboundMessages().element();
+    assertThat(request.content().toString(US_ASCII)).isEqualTo("ab");
   }
 
   private void sendRequests(String request) {
