@@ -89,6 +89,14 @@ def select_metadata(response: dict[str, Any]) -> dict[str, Any]:
     return {name: response[name] for name in METADATA_FIELDS if response.get(name)}
 
 
+def decode_headers(metadata: dict[str, Any]) -> dict[str, Any]:
+    """boto3 decodes received headers as Latin-1, but encodes those that it sends as UTF-8."""
+    return {
+        name: value.encode("latin-1").decode() if isinstance(value, str) else value
+        for name, value in metadata.items()
+    }
+
+
 def compute_fingerprint(*responses: dict[str, Any]) -> str:
     versions = [
         [each["ETag"], each["ContentLength"], each["LastModified"], select_metadata(each)]
@@ -115,7 +123,7 @@ def sync_object(source: Bucket, target: Bucket, entry: Entry) -> Outcome:
             body,
             target.name,
             key,
-            ExtraArgs=select_metadata(response),
+            ExtraArgs=decode_headers(select_metadata(response)),
             Config=TransferConfig(multipart_chunksize=part_size, use_threads=False),
         )
     return Outcome(compute_fingerprint(response, target.head_object(key)), "copied")
@@ -160,6 +168,9 @@ def apply_action(
             return action(source, target, entry)
         except (BotoCoreError, ClientError) as error:
             return Outcome(entry.fingerprint, str(error), is_failure=True)
+        except UnicodeDecodeError as error:
+            message = f"header_value={error.object!r} is not UTF-8, so boto3 cannot send it"
+            return Outcome(entry.fingerprint, message, is_failure=True)
 
     database.execute("CREATE TABLE IF NOT EXISTS copies (key TEXT PRIMARY KEY, fingerprint TEXT)")
     key_count = failure_count = 0

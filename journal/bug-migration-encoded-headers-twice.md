@@ -1,0 +1,11 @@
+# The migration encoded non-ASCII headers twice
+
+Found by an independent tester, a model that wrote none of the code.
+
+**Symptom.** `migrate.py sync` changed the `é` of a `Content-Disposition` into four bytes and exited with 0. Every `check` then failed.
+
+**Cause.** boto3 decodes received headers as Latin-1, and encodes those that it sends as UTF-8.
+
+**Fix.** The script decodes the received bytes as UTF-8. If they are not UTF-8, it reports the key as failed and does not copy it. A `check` and another `sync` repair earlier copies.
+
+**Test.** `client-tests/run migration_recipe`.
