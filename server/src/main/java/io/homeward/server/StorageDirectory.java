@@ -41,8 +41,17 @@ record StorageDirectory(
     return new FileMapStore(directory.getPath().resolve(FileMapStore.FILE_NAME));
   }
 
-  /** Fails if the directory holds data of another history, whose ids this one would reuse. */
+  /** Fails if the directory may hold data of another history, whose ids this one would reuse. */
   void bindHistory(long newHistoryId) throws IOException {
+    if (holdsData
+        && historyId == HistoryGuard.NO_HISTORY
+        && newHistoryId == HistoryGuard.NO_HISTORY) {
+      throw new IOException(
+          ("The storage directory=%s holds data of an unknown history, from release 0.2.0, but the"
+                  + " data directory is new. Mount the node's data directory. If that is lost, empty"
+                  + " the storage directory once fsck reports no missing extent")
+              .formatted(directory.getPath()));
+    }
     if (newHistoryId == historyId || newHistoryId == HistoryGuard.NO_HISTORY) {
       return;
     }

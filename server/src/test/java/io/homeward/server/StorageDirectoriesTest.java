@@ -128,6 +128,22 @@ class StorageDirectoriesTest {
   }
 
   @Test
+  void bindsDataOfAnOlderReleaseOnlyToTheHistoryThatItsNodeHas() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    historyId = HistoryGuard.NO_HISTORY;
+    listFiles(settings);
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    Files.move(root.resolve("data"), root.resolve("unmounted"));
+
+    assertThatThrownBy(() -> listFiles(settings)).hasMessageContaining("unknown history");
+
+    Files.move(root.resolve("data"), root.resolve("hidden"));
+    Files.move(root.resolve("unmounted"), root.resolve("data"));
+    historyId = 7;
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
   void startsWithoutItsOnlyDiskAndDoesNotRecreateIt() throws IOException {
     Map<String, String> settings = Map.of("directories", "a");
     listFiles(settings);
