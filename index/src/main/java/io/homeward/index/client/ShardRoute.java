@@ -34,6 +34,7 @@ final class ShardRoute {
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
   private @Nullable LogPosition lastCommit;
+  private long lastCommitReceivedNanos;
 
   /** The replica that was last asked to forward a poll, or 0 if the leader has answered since. */
   private int relayNodeId;
@@ -94,13 +95,22 @@ final class ShardRoute {
     if (leader.getNodeId() != 0) {
       leaderNodeId = leader.getNodeId();
     }
-    if (leader.hasLastCommit()) {
+    if (leader.hasLastCommit() && !isReordered(leader.getLastCommit(), sentNanos)) {
       lastCommit = leader.getLastCommit();
+      lastCommitReceivedNanos = receivedNanos;
     }
     if (leader.hasTime()) {
       clock.addSample(leader.getTime(), sentNanos, receivedNanos);
       relayNodeId = 0;
     }
+  }
+
+  /** Only a request that was sent after the last commit arrived can show a rollback. */
+  private boolean isReordered(LogPosition commit, long sentNanos) {
+    return lastCommit != null
+        && commit.getResumeId() == lastCommit.getResumeId()
+        && commit.getIndex() < lastCommit.getIndex()
+        && sentNanos - lastCommitReceivedNanos < 0;
   }
 
   /** Moves on from a presumed leader that did not answer as one. */
