@@ -64,6 +64,7 @@ final class ConsistencyCheck {
 
   private long checkedReplicaCount;
   private long missingExtentCount;
+  private long unrecordedExtentCount;
   private long danglingObjectCount;
   private long underReplicatedExtentCount;
   private long concentratedPlacementCount;
@@ -104,6 +105,7 @@ final class ConsistencyCheck {
                 new FsckReport(
                     checkedReplicaCount,
                     missingExtentCount,
+                    unrecordedExtentCount,
                     danglingObjectCount,
                     underReplicatedExtentCount,
                     concentratedPlacementCount,
@@ -273,6 +275,9 @@ final class ConsistencyCheck {
     boolean isMissing = isUncovered(row);
     if (isMissing) {
       missingExtentCount++;
+      if (isLossUnrecorded(row)) {
+        unrecordedExtentCount++;
+      }
     } else {
       underReplicatedExtentCount++;
     }
@@ -282,6 +287,14 @@ final class ConsistencyCheck {
                 isMissing ? "missing" : "under-replicated",
                 ExtentRows.getId(row),
                 listNodeNames(bad)));
+  }
+
+  /** A replica on a node that is down is only unavailable, which no row records. */
+  private boolean isLossUnrecorded(ExtentRow row) {
+    return !ExtentRows.isLost(row)
+        && ExtentRows.countSpareReplicas(
+                ExtentRows.getPlacement(row), each -> isGone(each.getNodeId()) || !isBad(row, each))
+            < 0;
   }
 
   private List<Replica> listBadReplicas(ExtentRow row) {

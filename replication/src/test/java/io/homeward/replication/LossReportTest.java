@@ -2,8 +2,11 @@ package io.homeward.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.replication.inventory.InventoryReconciler;
+import io.homeward.storage.Placements;
+import io.homeward.storage.StorageClient;
 import io.homeward.storage.testing.InMemoryDisk;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +40,26 @@ class LossReportTest {
     cluster.assertHealthyAfter(40);
     assertThat(listLostExtentIds()).isEmpty();
     writer.assertAllReadable();
+  }
+
+  @Test
+  void fsckCountsALossAsUnrecordedUntilItsKeysCanBeListed() {
+    long extentId = writeHomeExtent();
+    cluster.runForSeconds(60);
+    for (var replica : ExtentRows.getPlacement(cluster.getRow(extentId)).getReplicasList()) {
+      cluster.scheduler.await(
+          new StorageClient(cluster.getRpc(replica.getNodeId()))
+              .deleteReplicas(
+                  replica.getNodeId(),
+                  List.of(Placements.createKey(extentId, replica.getReplicaId()))));
+    }
+
+    assertThat(cluster.runFsck().unrecordedExtentCount()).isOne();
+    assertThat(listLostExtentIds()).isEmpty();
+
+    cluster.runForSeconds(30);
+    assertThat(cluster.runFsck().unrecordedExtentCount()).isZero();
+    assertThat(listLostExtentIds()).containsExactly(extentId);
   }
 
   @Test

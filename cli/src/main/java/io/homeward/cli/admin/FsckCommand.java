@@ -24,6 +24,10 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
 
   @Override
   FsckReport fetchAnswer(AdminClient client) {
+    return fetchReport(client, verifiesBlocks);
+  }
+
+  static FsckReport fetchReport(AdminClient client, boolean verifiesBlocks) {
     return client.call(AdminMethods.CHECK_CONSISTENCY, new FsckRequest(verifiesBlocks), TIMEOUT);
   }
 
