@@ -45,6 +45,17 @@ class BackpressureTest {
   }
 
   @Test
+  void refusesDelayedUploadIfTheDisksReachTheHardWatermarkMeanwhile() {
+    fixture.setFillRatio(0.89);
+    var delayed = beginUploads(2, LARGE_SIZE).getLast();
+    assertThat(delayed).isNotDone();
+
+    fixture.setFillRatio(0.93);
+
+    assertThat(fixture.awaitFailure(delayed)).isEqualTo(Reason.SLOW_DOWN);
+  }
+
+  @Test
   void delaysNoThumbnailWhileLargeUploadsAreSlowedOrRefused() {
     fixture.setFillRatio(0.89);
     assertThat(beginUploads(50, LARGE_SIZE).getLast()).isCompletedExceptionally();

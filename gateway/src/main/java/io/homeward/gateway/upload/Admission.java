@@ -92,7 +92,16 @@ final class Admission {
       return CompletableFuture.completedFuture(null);
     }
     metrics.delayedUploads().increment();
-    return Futures.sleep(context.getScheduler(), Duration.ofNanos(delayNanos));
+    return Futures.sleep(context.getScheduler(), Duration.ofNanos(delayNanos))
+        .thenCompose(_ -> admitDelayedUpload(region, priority));
+  }
+
+  /** The queues of all event loops together can hold more than the space that is left. */
+  private CompletableFuture<Void> admitDelayedUpload(RegionStatus region, Priority priority) {
+    region.refreshIfDue(context.getNanoTime());
+    return region.getFillRatio() >= priority.hardWatermark
+        ? refuseUpload(Failures.createDisksFull(region.getName(), region.getFillRatio()))
+        : CompletableFuture.completedFuture(null);
   }
 
   /**
