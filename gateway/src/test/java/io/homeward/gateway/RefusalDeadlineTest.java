@@ -58,6 +58,15 @@ class RefusalDeadlineTest {
   }
 
   @Test
+  void chargesTimeInSocketBuffersOnlyToTheCommitOfALargeBody() {
+    fixture.putObject("small", new byte[20_000]);
+    assertThat(fixture.index.lastElapsed).isLessThan(Duration.ofSeconds(1));
+
+    fixture.putObject("large", new byte[8 << 20]);
+    assertThat(fixture.index.lastElapsed).isGreaterThanOrEqualTo(Duration.ofMillis(1500));
+  }
+
+  @Test
   void chargesWaitForSessionToTheCommit() {
     interruptHome(Duration.ofMillis(2800));
     fixture.index.nextLatencies.add(NO_ANSWER);

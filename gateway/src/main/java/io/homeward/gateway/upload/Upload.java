@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class Upload<T> implements UploadSink<T> {
   private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
 
+  /** The allowance for the time that the end of a body above one chunk waits in socket buffers. */
+  private static final Duration SOCKET_BUFFER_DELAY = Duration.ofMillis(1500);
+
   /** What an upload has stored. {@code inspectedReplicas} are evidence for its old bytes. */
   public record Content(
       long size,
@@ -129,6 +132,13 @@ public final class Upload<T> implements UploadSink<T> {
     return NearbyInspection.findReplicas(context.rpc(), context.health(), listNearbyExtents());
   }
 
+  private Duration estimateTimeSinceLastByte() {
+    Duration sinceRead = access.deadline().getTimeSinceLastByte();
+    return body.getSize() > UploadBody.CHUNK_BYTES
+        ? sinceRead.plus(SOCKET_BUFFER_DELAY)
+        : sinceRead;
+  }
+
   private List<ExtentLocation> listNearbyExtents() {
     return body.listExtents().stream()
         .filter(extent -> extent.getRegion().equals(context.region()))
@@ -155,7 +165,7 @@ public final class Upload<T> implements UploadSink<T> {
             this::listNearbyExtents,
             body.hasBytesSentBefore(limitNanos),
             inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
-            access.deadline().getTimeSinceLastByte());
+            estimateTimeSinceLastByte());
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {
       LOG.debug("Sent the commit of an upload with size={}", content.size());
