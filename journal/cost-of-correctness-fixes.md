@@ -30,7 +30,7 @@ at 3,000 uploads/s rose by 14% in the median, although the ranges overlap.
 
 The host was busy, and less so with each run, so these latencies compare nothing. No upload failed in either table.
 
-## Up to 8932a11: all fixes but the one for very slow links
+## Up to 8932a11: also lineage, and the drain after healing
 
 `benchmarks/operations.sh writes` with five repetitions, the clip reads of `benchmarks/distant-read.sh`, and a backlog
 of 3 GB on a link that returns from 20 Mbps to 1 Gbps.
@@ -44,6 +44,19 @@ of 3 GB on a link that returns from 20 Mbps to 1 Gbps.
 
 The host withheld much CPU time from the first run of each, and from the second with the fixes.
 
+## Up to a93b561: also longer deadlines, and commits that wait for a repair
+
+`benchmarks/upload-cost.sh "4KB 200" "52KB 3000"` with 14 s per load.
+
+| Figure | 0.2.0 | With the fixes |
+|---|---|---|
+| 200 uploads/s of 4 KB: p99 over the round trip, ms | 13.8, 14.2, 16.6 | 12.3, 12.1, 10.1 |
+| The same: server CPU per upload, ms | 16.3, 14.5, 16.6 | 16.2, 16.2, 14.3 |
+| 3,000 uploads/s of 52 KB: p99 over the round trip, ms | 232, 304, 303 | 293, 275, 125 |
+| The same: server CPU per upload, ms | 4.09, 3.93, 3.89 | 4.37, 4.21, 3.42 |
+
+The CPU at 3,000 uploads/s rose by 7% in the median, and the ranges overlap.
+
 ## Not measured
 
-Uploads after 066ac5a, whose benchmark exceeded the 90 s that it was given with both releases; and any load near the full size of [performance](../docs/performance.md).
+Reads and copies after 8932a11, and any load near the full size of [performance](../docs/performance.md).
