@@ -49,6 +49,7 @@ class FailureDomainTest {
     writeExtents();
     cluster.runForSeconds(5);
 
+    cluster.assertDrainedAndRepaired();
     assertThat(cluster.getStoredBytes(SimulatedCluster.NEARBY)).isZero();
     // These racks cannot spread five voters.
     assertThat(cluster.runFsck().problems())

@@ -362,10 +362,14 @@ final class SimulatedCluster {
   /** Runs for {@code seconds}, and expects that everything is home, redundant and not leaked. */
   void assertHealthyAfter(int seconds) {
     runForSeconds(seconds);
+    assertDrainedAndRepaired();
+    assertThat(runFsck().problems()).isEmpty();
+    assertThat(getStoredBytes(NEARBY)).isZero();
+  }
+
+  void assertDrainedAndRepaired() {
     ReplicationStatus status = getStatus();
     assertThat(status.backlogsByRegion().get(NEARBY).pendingBytes()).isZero();
     assertThat(status.totals().orElseThrow().underReplicatedExtentCount()).isZero();
-    assertThat(runFsck().problems()).isEmpty();
-    assertThat(getStoredBytes(NEARBY)).isZero();
   }
 }
