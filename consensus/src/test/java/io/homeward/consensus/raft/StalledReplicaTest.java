@@ -3,6 +3,7 @@ package io.homeward.consensus.raft;
 import static io.homeward.consensus.raft.RaftTestCluster.FIVE_NODES;
 import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
@@ -38,8 +39,10 @@ class StalledReplicaTest {
   void aLeaderWhoseLogWriteBlocksIsReplaced() throws IOException, InterruptedException {
     List<Path> fifos = createFifosForNextLogFiles(leader);
     try {
-      // This command fills a log file, so a later one opens the next one.
-      cluster.callLeader(group -> group.propose(createValue(5 << 20)));
+      // This command fills a log file, so a later one opens the next one. After an election, its
+      // own repetition is that later one, and never completes.
+      cluster.callLeader(
+          group -> group.propose(createValue(5 << 20)).completeOnTimeout(null, 20, SECONDS));
       awaitWithTimeout()
           .until(
               () -> {
