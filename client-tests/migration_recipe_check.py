@@ -17,7 +17,7 @@ SYNC_COMMAND, CHECK_COMMAND = read_code_blocks("migration.md", "console")
 UNUSUAL_KEYS = ["caf\u00e9", "cafe\u0301", "a/./b", "./c", "d/../e", "f//g", "h/", "i +%\n"]
 HEADERS = {
     "CacheControl": "no-cache",
-    "ContentDisposition": 'inline; filename="jos\u00e9.mp4"',
+    "ContentDisposition": 'inline; filename="jos\u00e9\u202fPM.mp4"',
     "ContentEncoding": "gzip",
     "ContentLanguage": "en",
     "ContentType": "text/plain",
