@@ -11,6 +11,7 @@ import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.IdentityFiles;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * under.
  */
 public final class DataDirectory implements Closeable {
-  static final String IDENTITY_FILE_NAME = "identity.yaml";
+  static final String IDENTITY_FILE_NAME = IdentityFiles.IDENTITY_FILE_NAME;
   static final String CONSENSUS_NAME = "consensus";
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String LOCK_FILE_NAME = ".lock";

@@ -3,6 +3,7 @@ package io.homeward.cluster.map;
 import io.homeward.common.ChecksummedFile;
 import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
+import io.homeward.consensus.IdentityFiles;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.rpc.HistoryGuard;
 import java.io.IOException;
@@ -22,7 +23,7 @@ public final class FileMapStore implements MapStore {
   public static final String FILE_NAME = "cluster-map";
 
   /** The name of the file with the history id. Release 0.1.0 wrote none. */
-  public static final String HISTORY_FILE_NAME = "history";
+  public static final String HISTORY_FILE_NAME = IdentityFiles.HISTORY_FILE_NAME;
 
   private final Path file;
   private final ChecksummedFile mapFile;

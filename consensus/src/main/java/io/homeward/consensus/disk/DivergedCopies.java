@@ -1,9 +1,13 @@
 package io.homeward.consensus.disk;
 
 import io.homeward.common.DurableFiles;
+import io.homeward.common.FileExistence;
+import io.homeward.common.PrivateFiles;
+import io.homeward.consensus.IdentityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.rocksdb.Options;
 
@@ -31,6 +35,7 @@ record DivergedCopies(Path consensusDirectory, Options logOptions) {
       try (var targetLog = new SharedLog(logOptions, target.resolve(Quarantine.CURRENT_LOG_NAME))) {
         log.copyKeysTo(targetLog);
       }
+      copyIdentityFiles(staging);
       Path parent = consensusDirectory.resolve(DIRECTORY_NAME);
       DurableFiles.createDirectories(parent);
       Path copy =
@@ -40,6 +45,16 @@ record DivergedCopies(Path consensusDirectory, Options logOptions) {
       return copy;
     } finally {
       Directories.deleteIfExists(staging);
+    }
+  }
+
+  /** An import checks these files. A data directory of release 0.1.0 has no history file. */
+  private void copyIdentityFiles(Path target) throws IOException {
+    for (String name : List.of(IdentityFiles.IDENTITY_FILE_NAME, IdentityFiles.HISTORY_FILE_NAME)) {
+      Path source = consensusDirectory.resolveSibling(name);
+      if (FileExistence.isPresent(source)) {
+        PrivateFiles.write(target.resolve(name), Files.readString(source));
+      }
     }
   }
 

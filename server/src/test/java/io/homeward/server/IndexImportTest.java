@@ -1,0 +1,73 @@
+package io.homeward.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import io.homeward.cluster.map.FileMapStore;
+import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.disk.GroupDisk;
+import io.homeward.consensus.disk.NodeDisk;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IndexImportTest {
+  private static final int GROUP_ID = 3;
+
+  @TempDir private Path root;
+
+  @BeforeAll
+  static void enableJraftMessages() {
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  @Test
+  void importsADivergedCopyThatHasBeenMoved() throws IOException {
+    Path copy = Files.move(createDivergedCopy(7), root.resolve("moved"));
+
+    assertThat(IndexImport.importReplicas(createConfig(), List.of(copy)))
+        .containsOnlyKeys(GROUP_ID);
+  }
+
+  @Test
+  void refusesDivergedCopiesOfTwoHistories() throws IOException {
+    List<Path> copies = List.of(createDivergedCopy(7), createDivergedCopy(8));
+
+    assertThatThrownBy(() -> IndexImport.importReplicas(createConfig(), copies))
+        .hasMessageContaining("another founding");
+  }
+
+  private Path createDivergedCopy(long historyId) throws IOException {
+    try (var data = DataDirectory.open(root.resolve("source-" + historyId), "cluster", 2);
+        var disk = new NodeDisk(data.prepareConsensusDirectory(), ConsensusSettings.DEFAULTS)) {
+      new FileMapStore(data.getPath().resolve(FileMapStore.FILE_NAME)).saveHistoryId(historyId);
+      GroupDisk group = disk.openGroup(GROUP_ID, _ -> {});
+      var entry = new LogEntry(EntryType.ENTRY_TYPE_NO_OP);
+      entry.setId(new LogId(1, 5));
+      group.getLog().appendEntries(List.of(entry));
+      return group.copyDivergedHistory();
+    }
+  }
+
+  private NodeConfig createConfig() throws IOException {
+    ClusterMap map = ClusterMap.newBuilder().setClusterId("cluster").build();
+    Files.write(root.resolve("map"), map.toByteArray());
+    String yaml =
+        """
+        node: {id: 1, name: sin-1, region: sin, host: 127.0.0.1, roles: [index]}
+        cluster: {ca_certificate_file: unused, initial_map_file: map, peers_file: unused}
+        tls: {certificate_file: unused, private_key_file: unused}
+        data_directory: data
+        """;
+    return NodeConfig.read(Files.writeString(root.resolve("node.yaml"), yaml));
+  }
+}
