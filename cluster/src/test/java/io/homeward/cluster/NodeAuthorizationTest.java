@@ -70,6 +70,9 @@ class NodeAuthorizationTest {
 
     assertThat(cluster.getSnapshot(voterNodeId).getMap().getAccessKeysList()).isEmpty();
     assertThat(cluster.erasedLogNodeIds).containsExactly(voterNodeId);
+    assertThat(cluster.deletedCopyGroupIdsByNodeId)
+        .hasSize(1)
+        .containsEntry(voterNodeId, ClusterSnapshot.MAP_GROUP_ID);
   }
 
   @Test

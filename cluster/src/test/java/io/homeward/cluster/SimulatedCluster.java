@@ -60,6 +60,8 @@ final class SimulatedCluster {
   /** The nodes that have removed deleted entries from their log's files. */
   final Set<Integer> erasedLogNodeIds = new TreeSet<>();
 
+  final Map<Integer, Integer> deletedCopyGroupIdsByNodeId = new TreeMap<>();
+
   /** The survey of witnesses that each node's replica of the map would run before a resume. */
   final Map<Integer, Supplier<CompletableFuture<WitnessReport>>> witnessSurveysByNodeId =
       new TreeMap<>();
@@ -207,6 +209,12 @@ final class SimulatedCluster {
 
   private GroupHost createHost(int nodeId) {
     return new GroupHost() {
+      @Override
+      public CompletableFuture<Void> deleteDivergedCopies(int groupId) {
+        deletedCopyGroupIdsByNodeId.put(nodeId, groupId);
+        return GroupHost.super.deleteDivergedCopies(groupId);
+      }
+
       @Override
       public CompletableFuture<Void> eraseDeletedEntries() {
         erasedLogNodeIds.add(nodeId);

@@ -29,6 +29,11 @@ public interface GroupHost {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Deletes the copies of a group's diverged histories, which outlast its replica. */
+  default CompletableFuture<Void> deleteDivergedCopies(int groupId) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Returns the latest measurement. */
   default DiskSpace getDiskSpace() {
     return DiskSpace.NONE;

@@ -104,7 +104,7 @@ public final class MapService {
     }
     if (isRemoved && replica == null && !isDestroying && !hasErasedLog) {
       hasErasedLog = true;
-      host.eraseDeletedEntries()
+      CompletableFuture.allOf(host.deleteDivergedCopies(MAP_GROUP_ID), host.eraseDeletedEntries())
           .exceptionally(
               failure -> {
                 LOG.error("Cannot erase the access keys from the Raft log", failure);

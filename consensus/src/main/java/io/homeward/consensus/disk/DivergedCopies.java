@@ -13,13 +13,23 @@ import org.rocksdb.Options;
 
 /**
  * The copies of replicas that may hold commits which their groups have lost. Each has the layout of
- * a data directory, so that {@link ReplicaImporter} reads it. Only an operator deletes them.
+ * a data directory, so that {@link ReplicaImporter} reads it. They never expire.
  */
 record DivergedCopies(Path consensusDirectory, Options logOptions) {
   private static final String DIRECTORY_NAME = "diverged";
 
   int countCopies() throws IOException {
     return Directories.listChildren(consensusDirectory.resolve(DIRECTORY_NAME)).size();
+  }
+
+  /** Durably deletes the copies of the replica in {@code groupDirectory}. */
+  void deleteCopies(Path groupDirectory) throws IOException {
+    for (Path copy : Directories.listChildren(consensusDirectory.resolve(DIRECTORY_NAME))) {
+      if (copy.getFileName().toString().startsWith(groupDirectory.getFileName() + "-")) {
+        Directories.deleteIfExists(copy);
+        Directories.syncParent(copy);
+      }
+    }
   }
 
   /** Copies the history of a stopped replica durably, and returns the copy's directory. */

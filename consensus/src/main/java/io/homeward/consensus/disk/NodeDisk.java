@@ -191,6 +191,10 @@ public final class NodeDisk implements AutoCloseable {
     return getDivergedCopies().countCopies();
   }
 
+  public void deleteDivergedCopies(int groupId) throws IOException {
+    getDivergedCopies().deleteCopies(getGroupDirectory(groupId));
+  }
+
   DivergedCopies getDivergedCopies() {
     return new DivergedCopies(directory, resources.getLogOptions());
   }

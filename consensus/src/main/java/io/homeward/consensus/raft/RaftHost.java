@@ -143,6 +143,13 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> deleteDivergedCopies(int groupId) {
+    return context
+        .disk()
+        .thenCompose(disk -> context.runBlocking(() -> disk.deleteDivergedCopies(groupId)));
+  }
+
+  @Override
   public DiskSpace getDiskSpace() {
     return context.spaceMonitor().getSpace();
   }
