@@ -43,9 +43,10 @@ public final class StorageDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
   private static final String LIST_FILE_NAME = "storage-directories.yaml";
   private static final String MOUNTS_FILE_NAME = "storage-mounts.yaml";
+  private static final String BOUND_FILE_NAME = "storage-bound.yaml";
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The content of the list file, with every directory ever opened, and of the mounts file. */
+  /** The content of the list file, with every directory ever opened, and of the other two files. */
   public record KnownDirectories(List<Path> paths) {}
 
   private final DataDirectory dataDirectory;
@@ -143,6 +144,7 @@ public final class StorageDirectories implements Closeable {
       DataDirectory sibling = dataDirectory.openSibling(path);
       try {
         directory = StorageDirectory.openDirectory(sibling, scheduler);
+        checkOrigin(path, directory, isKnown);
         directory.bindHistory(historyId);
       } catch (IOException | RuntimeException e) {
         sibling.close();
@@ -151,6 +153,27 @@ public final class StorageDirectories implements Closeable {
       directoriesByFileKey.put(readFileKey(path), directory);
     }
     return Optional.of(directory);
+  }
+
+  /**
+   * Fails if {@code directory} may predate this node's history. A node that bound its directories
+   * on joining owns unbound data only at a path that release 0.2.0 added after a rollback.
+   */
+  private void checkOrigin(Path path, StorageDirectory directory, boolean isKnown)
+      throws IOException {
+    if (!directory.holdsUnboundData()) {
+      return;
+    }
+    List<Path> boundPaths = readPaths(BOUND_FILE_NAME);
+    if (boundPaths.contains(path) || (!boundPaths.isEmpty() && !isKnown)) {
+      throw new IOException(
+          """
+          The storage directory=%s holds data of an unknown history, from release 0.2.0, but this \
+          node joined its history with other disks. Mount the original data directory. If 0.2.0 \
+          wrote the data beside this one, delete %s from the data directory and restart the node\
+          """
+              .formatted(path, BOUND_FILE_NAME));
+    }
   }
 
   /** A later mount would hide whatever was written in place of an unmounted disk. */
@@ -242,6 +265,10 @@ public final class StorageDirectories implements Closeable {
 
   /** Binds the directories to the history that this node is about to join. */
   void bindHistory(long historyId) throws IOException {
+    addPaths(
+        BOUND_FILE_NAME,
+        "The storage directories with which this node joined its history.",
+        readPaths(LIST_FILE_NAME));
     for (StorageDirectory sibling : listSiblings()) {
       sibling.bindHistory(historyId);
     }

@@ -41,11 +41,14 @@ record StorageDirectory(
     return new FileMapStore(directory.getPath().resolve(FileMapStore.FILE_NAME));
   }
 
+  /** Returns whether release 0.2.0, which records no history here, has written the data. */
+  boolean holdsUnboundData() {
+    return holdsData && historyId == HistoryGuard.NO_HISTORY;
+  }
+
   /** Fails if the directory may hold data of another history, whose ids this one would reuse. */
   void bindHistory(long newHistoryId) throws IOException {
-    if (holdsData
-        && historyId == HistoryGuard.NO_HISTORY
-        && newHistoryId == HistoryGuard.NO_HISTORY) {
+    if (holdsUnboundData() && newHistoryId == HistoryGuard.NO_HISTORY) {
       throw new IOException(
           ("The storage directory=%s holds data of an unknown history, from release 0.2.0, but the"
                   + " data directory is new. Mount the node's data directory. If that is lost, empty"

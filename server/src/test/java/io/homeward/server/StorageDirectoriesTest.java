@@ -24,6 +24,7 @@ class StorageDirectoriesTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
   @TempDir private Path root;
   private long historyId = 7;
+  private boolean isJoining;
   private boolean holdsData;
   private List<String> faults;
 
@@ -33,7 +34,11 @@ class StorageDirectoriesTest {
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
     try (var data = DataDirectory.open(root.resolve("data"), "cluster", 1);
         var directories = new StorageDirectories(data, settings, scheduler)) {
-      directories.openDirectories(historyId);
+      directories.openDirectories(isJoining ? HistoryGuard.NO_HISTORY : historyId);
+      if (isJoining) {
+        directories.bindHistory(historyId);
+        isJoining = false;
+      }
       holdsData = directories.holdsData();
       Disk disk = directories.openDisk(() -> 0);
       List<String> names = Futures.startOn(scheduler, disk::listFiles).join();
@@ -141,6 +146,55 @@ class StorageDirectoriesTest {
     Files.move(root.resolve("unmounted"), root.resolve("data"));
     historyId = 7;
     assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  void excludesDataOfAnOlderReleaseThatIsMountedAfterTheNodeJoined() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    isJoining = true;
+    listFiles(settings);
+    Files.move(root.resolve("a"), root.resolve("hidden"));
+    createUnboundDirectory("a");
+    createUnboundDirectory("b");
+
+    assertThat(listFiles(settings)).isEmpty();
+    assertThat(faults).singleElement().asString().contains("unknown history");
+    assertThatThrownBy(() -> listFiles(Map.of("directories", "b")))
+        .hasMessageContaining("unknown history");
+
+    Files.delete(root.resolve("data/storage-bound.yaml"));
+    historyId = 8;
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  void opensADirectoryThatWasUnmountedDuringTheUpgrade() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Files.move(root.resolve("a"), root.resolve("hidden"));
+    listFiles(settings);
+    createUnboundDirectory("a");
+
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  void opensADirectoryThatWasAddedAfterARollback() throws IOException {
+    isJoining = true;
+    listFiles(Map.of("directories", "a"));
+    createUnboundDirectory("b");
+    Files.writeString(
+        root.resolve("data/storage-directories.yaml"),
+        "paths: " + List.of(root.resolve("a"), root.resolve("b")));
+
+    assertThat(listFiles(Map.of("directories", "a,b"))).containsExactly("replica-1-1-0");
+  }
+
+  /** Writes a storage directory with one replica, as release 0.2.0 does. */
+  private void createUnboundDirectory(String name) throws IOException {
+    try (var directory = DataDirectory.open(root.resolve(name), "cluster", 1)) {
+      Files.createFile(directory.createSubdirectory("extents").resolve("replica-1-1-0"));
+    }
   }
 
   @Test
