@@ -11,6 +11,9 @@ node's periodic inventory.
 **Fix.** `fsck` counts the losses that no row shows yet. `lost-keys` waits until that count is zero. After a
 minute it prints what is known, says that the list is incomplete, and exits with 1.
 
+The count includes an extent whose other holders are down. Without those, a second tester still got an empty
+list while one holder was stopped.
+
 **Test.** `LostKeysCommandTest`, whose list is empty without the wait, and
 `LossReportTest.fsckCountsALossAsUnrecordedUntilItsKeysCanBeListed`.
 

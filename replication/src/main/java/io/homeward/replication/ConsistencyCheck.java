@@ -289,12 +289,10 @@ final class ConsistencyCheck {
                 listNodeNames(bad)));
   }
 
-  /** A replica on a node that is down is only unavailable, which no row records. */
+  /** An extent that only lacks replicas on nodes that are down is unavailable, not lost. */
   private boolean isLossUnrecorded(ExtentRow row) {
     return !ExtentRows.isLost(row)
-        && ExtentRows.countSpareReplicas(
-                ExtentRows.getPlacement(row), each -> isGone(each.getNodeId()) || !isBad(row, each))
-            < 0;
+        && listBadReplicas(row).stream().anyMatch(replica -> !isGone(replica.getNodeId()));
   }
 
   private List<Replica> listBadReplicas(ExtentRow row) {

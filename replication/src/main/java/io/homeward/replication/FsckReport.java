@@ -8,8 +8,8 @@ import java.util.stream.Stream;
  *
  * @param checkedReplicaCount replicas that rows refer to, on the nodes that were checked
  * @param missingExtentCount extents with live bytes that the remaining replicas do not cover
- * @param unrecordedExtentCount those of them whose replicas are defective on running nodes, but
- *     whose rows do not show the loss yet
+ * @param unrecordedExtentCount those of them with a defective replica on a running node, whose rows
+ *     show no loss yet
  * @param danglingObjectCount objects that refer to an extent without a row, or to a released range
  * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
  *     on a node that is down

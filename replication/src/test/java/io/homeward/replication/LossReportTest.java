@@ -72,6 +72,7 @@ class LossReportTest {
     cluster.runForSeconds(20);
     assertThat(listLostExtentIds()).isEmpty();
     assertThat(getTotals().unavailableExtentCount()).isOne();
+    assertThat(cluster.runFsck().unrecordedExtentCount()).isOne();
 
     cluster.setState(
         node -> nodeIds.subList(1, 3).contains(node.getId()), NodeState.NODE_STATE_REMOVED);

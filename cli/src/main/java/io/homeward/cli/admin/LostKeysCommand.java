@@ -31,7 +31,7 @@ public final class LostKeysCommand extends AdminCommand {
     printLostKeys(client, output);
     checkState(
         unrecordedCount == 0,
-        "The list is incomplete: the index has not recorded the loss of extentCount=%s yet. Repeat the command.",
+        "The list is incomplete: the index has not recorded the loss of extentCount=%s yet. Start or remove any node that is down, and repeat the command.",
         unrecordedCount);
   }
 
