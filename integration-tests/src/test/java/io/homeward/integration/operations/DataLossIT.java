@@ -141,6 +141,15 @@ class DataLossIT {
     operator.runOperation("region", "remove-lost", "usw", "--accept-data-loss");
     assertThat(CLUSTER.locate("clip").required("state").asText()).isEqualTo("LOST");
     assertThat(listLostKeys()).containsExactly(KEY_LINE.formatted("clip"));
+    waitUntil(
+        "the lost extents to be reported",
+        () -> {
+          ClusterStatus status = operator.getStatus();
+          assertThat(status.lostExtentCount()).isPositive();
+          assertThat(status.warnings())
+              .anyMatch(
+                  warning -> warning.startsWith(status.lostExtentCount() + " extents are lost"));
+        });
     assertThatThrownBy(complete::run)
         .isInstanceOfSatisfying(
             S3Exception.class,
