@@ -11,7 +11,7 @@ directories. They deleted replicas of the first history, and 30 of 30 objects be
 data directory does not start with it.
 
 A second tester showed that this missed directories which were mounted only after their node had joined the second
-history. So a node that joins a history lists its storage directories in `storage-bound.yaml`. From then on it adopts
+history. So a node without a history lists its storage directories in `storage-bound.yaml`. From then on it adopts
 data without a history only at a path that 0.2.0 has added since, after a rollback. An upgraded node has no such file.
 
 **Test.** `StorageDirectoriesTest.bindsDataOfAnOlderReleaseOnlyToTheHistoryThatItsNodeHas`. Without the fix,

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.FileExistence;
 import io.homeward.common.Scheduler;
+import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.Section;
 import io.homeward.server.config.YamlFiles;
 import io.homeward.storage.StorageSettings;
@@ -115,6 +116,14 @@ public final class StorageDirectories implements Closeable {
       throw new IOException("None of storage.directories=" + replicaPaths + " is usable");
     }
     recordDirectories();
+    if (historyId == HistoryGuard.NO_HISTORY) {
+      List<Path> boundPaths = new ArrayList<>(readPaths(LIST_FILE_NAME));
+      boundPaths.add(dataPath);
+      addPaths(
+          BOUND_FILE_NAME,
+          "The directories that this node had before it joined its history.",
+          boundPaths);
+    }
   }
 
   private void addAbsentMember(Path path, IOException cause) {
@@ -156,8 +165,8 @@ public final class StorageDirectories implements Closeable {
   }
 
   /**
-   * Fails if {@code directory} may predate this node's history. A node that bound its directories
-   * on joining owns unbound data only at a path that release 0.2.0 added after a rollback.
+   * Fails if {@code directory} may predate this node's history. A node that listed its directories
+   * before joining owns unbound data only at a path that release 0.2.0 added after a rollback.
    */
   private void checkOrigin(Path path, StorageDirectory directory, boolean isKnown)
       throws IOException {
@@ -265,10 +274,6 @@ public final class StorageDirectories implements Closeable {
 
   /** Binds the directories to the history that this node is about to join. */
   void bindHistory(long historyId) throws IOException {
-    addPaths(
-        BOUND_FILE_NAME,
-        "The storage directories with which this node joined its history.",
-        readPaths(LIST_FILE_NAME));
     for (StorageDirectory sibling : listSiblings()) {
       sibling.bindHistory(historyId);
     }

@@ -135,10 +135,11 @@ class StorageDirectoriesTest {
   @Test
   void bindsDataOfAnOlderReleaseOnlyToTheHistoryThatItsNodeHas() throws IOException {
     Map<String, String> settings = Map.of("directories", "a");
-    historyId = HistoryGuard.NO_HISTORY;
     listFiles(settings);
-    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    Files.move(root.resolve("a"), root.resolve("bound"));
+    createUnboundDirectory("a");
     Files.move(root.resolve("data"), root.resolve("unmounted"));
+    historyId = HistoryGuard.NO_HISTORY;
 
     assertThatThrownBy(() -> listFiles(settings)).hasMessageContaining("unknown history");
 
@@ -165,6 +166,17 @@ class StorageDirectoriesTest {
     Files.delete(root.resolve("data/storage-bound.yaml"));
     historyId = 8;
     assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  void refusesDataOfAnOlderReleaseAfterAnInterruptedJoinWithoutDirectories() throws IOException {
+    historyId = HistoryGuard.NO_HISTORY;
+    listFiles(Map.of());
+    historyId = 8;
+    createUnboundDirectory("a");
+
+    assertThatThrownBy(() -> listFiles(Map.of("directories", "a")))
+        .hasMessageContaining("unknown history");
   }
 
   @Test
