@@ -13,4 +13,9 @@ has its own queue, and on small disks the queues together held more than the spa
 **Test.** `BackpressureTest.refusesDelayedUploadIfTheDisksReachTheHardWatermarkMeanwhile`. Without the fix,
 the upload starts.
 
+**Still open.** The fill ratio omits admitted bytes that are not written yet. With five disks of 96 MiB and eight
+event loops per node, an independent tester, a model that wrote none of the code, saw 2 to 31% of the thumbnails refused;
+with three loops, none of 700. Counting those bytes would need reservations across gateways, and was not tried.
+`BackpressureTest.countsAdmittedBytesThatAreNotOnDiskYet` is expected to fail.
+
 **Cost.** Such an upload gets its `SlowDown` after its wait.

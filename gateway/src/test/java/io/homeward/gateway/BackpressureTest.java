@@ -10,6 +10,7 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,20 @@ class BackpressureTest {
     fixture.setFillRatio(0.93);
 
     assertThat(fixture.awaitFailure(delayed)).isEqualTo(Reason.SLOW_DOWN);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "uploads that start although the first one takes all free space")
+  void countsAdmittedBytesThatAreNotOnDiskYet() {
+    fixture.setFillRatio(0.89);
+
+    var uploads = beginUploads(2, 500 << 20);
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(uploads.getFirst()).isCompleted();
+    assertThat(uploads.getLast())
+        .as("uploads that start although the first one takes all free space")
+        .isCompletedExceptionally();
   }
 
   @Test
