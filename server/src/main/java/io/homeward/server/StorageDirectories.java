@@ -58,6 +58,7 @@ public final class StorageDirectories implements Closeable {
   private final Map<StorageDirectory, List<Path>> pathsByDirectory = new LinkedHashMap<>();
   private final List<DiskSet.Member> absentMembers = new ArrayList<>();
   private @Nullable Object indexDeviceId;
+  private boolean hasRecordedMounts;
 
   StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
@@ -91,7 +92,7 @@ public final class StorageDirectories implements Closeable {
     }
 
     List<Path> knownPaths = readPaths(LIST_FILE_NAME);
-    List<Path> knownMounts = readPaths(MOUNTS_FILE_NAME);
+    hasRecordedMounts = FileExistence.isPresent(dataPath.resolve(MOUNTS_FILE_NAME));
     Set<Path> paths = new LinkedHashSet<>(knownPaths);
     paths.addAll(replicaPaths);
     paths.addAll(journalPaths);
@@ -99,7 +100,7 @@ public final class StorageDirectories implements Closeable {
     for (Path path : paths) {
       boolean isKnown = knownPaths.contains(path);
       try {
-        runWithTimeout(() -> openSibling(path, isKnown, knownMounts, historyId))
+        runWithTimeout(() -> openSibling(path, isKnown, historyId))
             .ifPresent(
                 found -> pathsByDirectory.computeIfAbsent(found, _ -> new ArrayList<>()).add(path));
       } catch (IOException e) {
@@ -132,14 +133,14 @@ public final class StorageDirectories implements Closeable {
   }
 
   /** Returns nothing for a directory that has left both the configuration and its path. */
-  private Optional<StorageDirectory> openSibling(
-      Path path, boolean isKnown, List<Path> knownMounts, long historyId) throws IOException {
+  private Optional<StorageDirectory> openSibling(Path path, boolean isKnown, long historyId)
+      throws IOException {
     if (!Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME))) {
       if (!replicaPaths.contains(path) && !journalPaths.contains(path)) {
         return Optional.empty();
       }
       if (isKnown) {
-        checkMounted(path, knownMounts);
+        checkMounted(path);
       }
     }
     StorageDirectory directory =
@@ -186,12 +187,16 @@ public final class StorageDirectories implements Closeable {
   }
 
   /** A later mount would hide whatever was written in place of an unmounted disk. */
-  private static void checkMounted(Path path, List<Path> knownMounts) throws IOException {
+  private void checkMounted(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
       throw new IOException(
           "The directory is missing. Mount its disk, or create the directory on a new disk, and restart the node");
     }
-    for (Path mount : knownMounts) {
+    if (!hasRecordedMounts) {
+      // Release 0.2.0 records no mounts, so its empty directory may be a bare mount point.
+      addMounts(List.of(path.toRealPath()));
+    }
+    for (Path mount : readPaths(MOUNTS_FILE_NAME)) {
       if (path.toRealPath().startsWith(mount) && !listMountPoints(path).contains(mount)) {
         throw new IOException(
             "Nothing is mounted at %s. Mount a disk there, and restart the node".formatted(mount));
@@ -237,11 +242,12 @@ public final class StorageDirectories implements Closeable {
           LIST_FILE_NAME,
           "The directories that may hold this node's replicas or journal. Do not edit.",
           pathsByDirectory.getOrDefault(sibling, List.of()));
-      addPaths(
-          MOUNTS_FILE_NAME,
-          "The mount points of this node's storage directories.",
-          listMountPoints(sibling.directory().getPath()));
+      addMounts(listMountPoints(sibling.directory().getPath()));
     }
+  }
+
+  private void addMounts(List<Path> mounts) throws IOException {
+    addPaths(MOUNTS_FILE_NAME, "The mount points of this node's storage directories.", mounts);
   }
 
   private List<Path> readPaths(String fileName) throws IOException {
@@ -253,11 +259,10 @@ public final class StorageDirectories implements Closeable {
 
   private void addPaths(String fileName, String comment, List<Path> newPaths) throws IOException {
     Set<Path> paths = new LinkedHashSet<>(readPaths(fileName));
-    if (paths.addAll(newPaths)) {
+    Path file = dataDirectory.getPath().resolve(fileName);
+    if (paths.addAll(newPaths) || !FileExistence.isPresent(file)) {
       YamlFiles.write(
-          dataDirectory.getPath().resolve(fileName),
-          comment,
-          Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
+          file, comment, Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
     }
   }
 

@@ -191,6 +191,38 @@ class StorageDirectoriesTest {
   }
 
   @Test
+  void excludesADirectoryThatIsEmptyAtTheFirstStartAfterTheUpgrade() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a,b");
+    listFiles(settings);
+    Files.deleteIfExists(root.resolve("data/storage-mounts.yaml"));
+    Files.move(root.resolve("a"), root.resolve("unmounted"));
+    Files.createDirectory(root.resolve("a"));
+
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      listFiles(settings);
+      assertThat(faults).singleElement().asString().contains("Nothing is mounted");
+      assertThat(root.resolve("a")).isEmptyDirectory();
+    }
+
+    createUnboundDirectory("a");
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+    assertThat(faults).isEmpty();
+  }
+
+  @Test
+  void acceptsAReplacedDiskOnceTheMountsAreCleared() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Files.move(root.resolve("a"), root.resolve("failed"));
+    Files.createDirectory(root.resolve("a"));
+    Files.writeString(root.resolve("data/storage-mounts.yaml"), "paths: []");
+
+    listFiles(settings);
+
+    assertThat(faults).isEmpty();
+  }
+
+  @Test
   void opensADirectoryThatWasAddedAfterARollback() throws IOException {
     isJoining = true;
     listFiles(Map.of("directories", "a"));
