@@ -328,6 +328,34 @@ class CommitProtocolTest {
     startRequestsAs(8).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
   }
 
+  @Test
+  void aLaterWithdrawalKeepsRefusingTheMapsThatAResumeHasFenced() {
+    ShardControl control = client.router.getShardControl();
+    scheduler.await(
+        control.raiseMinimumMapVersion(shardId, 2, RecentWithdrawals.getDefaultInstance()));
+    var recent = RecentWithdrawals.newBuilder();
+
+    for (long version = 3; version <= 4; version++) {
+      recent.addEntriesBuilder().setMapVersion(version).setPrincipalId(7);
+      scheduler.await(control.raiseMinimumMapVersion(shardId, version, recent.build()));
+
+      startRequestsAs(8).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
+    }
+  }
+
+  @Test
+  void aResumeFencesEveryPrincipalAfterAWithdrawalOfTheSameVersion() {
+    ShardControl control = client.router.getShardControl();
+    var recent = RecentWithdrawals.newBuilder();
+    recent.addEntriesBuilder().setMapVersion(2).setPrincipalId(7);
+    scheduler.await(control.raiseMinimumMapVersion(shardId, 2, recent.build()));
+
+    scheduler.await(
+        control.raiseMinimumMapVersion(shardId, 2, RecentWithdrawals.getDefaultInstance()));
+
+    startRequestsAs(8).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
+  }
+
   private List<CompletableFuture<?>> startRequestsAs(long principalId) {
     var bucket =
         new BucketRef(BUCKET.bucketId(), BUCKET.homeRegion(), 1, principalId, OptionalLong.empty());

@@ -75,13 +75,30 @@ final class Fences {
     }
   }
 
+  /**
+   * Without entries in {@code recent}, which exist only from feature version 3, {@code version}
+   * applies to every principal. No earlier or later withdrawal lifts that.
+   */
   void raiseMinimumMapVersion(KeyValueBatch batch, long version, RecentWithdrawals recent) {
-    if (version > header.getMinimumMapVersion()) {
-      if (!recent.equals(readWithdrawals(batch))) {
-        batch.put(WITHDRAWALS_KEY, recent.toByteArray());
-      }
+    RecentWithdrawals stored = readWithdrawals(batch);
+    long storedVersion = header.getMinimumMapVersion();
+    RecentWithdrawals next = version > storedVersion ? recent : stored;
+    if (next.getEntriesCount() > 0) {
+      long baseVersion =
+          Math.max(getBaseVersion(stored, storedVersion), getBaseVersion(recent, version));
+      next = next.toBuilder().setBaseVersion(baseVersion).build();
+    }
+    if (!next.equals(stored)) {
+      batch.put(WITHDRAWALS_KEY, next.toByteArray());
+    }
+    if (version > storedVersion) {
       putHeader(batch, header.toBuilder().setMinimumMapVersion(version).build());
     }
+  }
+
+  /** Returns the map version below which every principal is refused. */
+  private static long getBaseVersion(RecentWithdrawals recent, long minimumVersion) {
+    return recent.getEntriesCount() > 0 ? recent.getBaseVersion() : minimumVersion;
   }
 
   /** Returns false if the resume that began {@code term} has been started before. */
