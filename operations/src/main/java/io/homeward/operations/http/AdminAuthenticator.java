@@ -56,6 +56,15 @@ final class AdminAuthenticator {
     return key.getIsAdmin() ? findKey(waitForMap(confirmSnapshot.get()), credentials) : key;
   }
 
+  /** Returns whether {@code request} has a valid monitoring key. Never blocks. */
+  boolean hasMonitoringKey(AdminRequest request) {
+    try {
+      return !findKey(view.getSnapshot(), decodeCredentials(request)).getIsAdmin();
+    } catch (AdminException _) {
+      return false;
+    }
+  }
+
   private AccessKey lookUpUnknownKey(String[] credentials) {
     if (!unknownKeyPermits.tryAcquire()) {
       throw AdminException.createUnconfirmedKey(

@@ -138,6 +138,12 @@ public final class AdminRouter {
     }
   }
 
+  /** Returns the path of {@code request} if it has a route and a monitoring key. Never blocks. */
+  Optional<String> findMonitoringPath(AdminRequest request) {
+    return Optional.of(request.getRawPath())
+        .filter(path -> routes.containsKey(path) && authenticator.hasMonitoringKey(request));
+  }
+
   HttpReply handleRequest(AdminRequest request) {
     try {
       if (request.lacksTls()) {

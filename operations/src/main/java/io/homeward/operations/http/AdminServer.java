@@ -31,8 +31,10 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -43,12 +45,14 @@ import org.slf4j.LoggerFactory;
  * The HTTP server of the admin port. It answers one request per connection.
  *
  * <p>Health checks are never refused for load: they need no request permit, and a new connection
- * displaces the one that has waited longest for its client.
+ * displaces the one that has waited longest for its client. Each path has reserved permits for
+ * monitoring keys, since requests that wait for an unreachable home can hold all shared ones.
  */
 public final class AdminServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
   private static final int MAX_WAITING_CONNECTION_COUNT = 512;
   private static final int MAX_RUNNING_REQUEST_COUNT = 64;
+  private static final int MONITORING_PERMITS_PER_PATH = 8;
   private static final byte TLS_HANDSHAKE_RECORD_TYPE = 22;
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_HEADER_COUNT = 100;
@@ -65,6 +69,7 @@ public final class AdminServer implements AutoCloseable {
 
   private final AdminRouter router;
   private final Semaphore requestPermits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
+  private final Map<String, Semaphore> monitoringPermitsByPath = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
 
   /** The connections that wait for a request or for the client to read the reply, oldest first. */
@@ -137,6 +142,19 @@ public final class AdminServer implements AutoCloseable {
     return timeout;
   }
 
+  /** Returns the semaphore from which it has acquired a permit for {@code request}. */
+  private Optional<Semaphore> tryAcquirePermit(AdminRequest request) {
+    return requestPermits.tryAcquire()
+        ? Optional.of(requestPermits)
+        : router
+            .findMonitoringPath(request)
+            .map(
+                path ->
+                    monitoringPermitsByPath.computeIfAbsent(
+                        path, _ -> new Semaphore(MONITORING_PERMITS_PER_PATH)))
+            .filter(Semaphore::tryAcquire);
+  }
+
   private void sendReply(Channel channel, HttpReply reply) {
     var response =
         new DefaultFullHttpResponse(
@@ -207,18 +225,25 @@ public final class AdminServer implements AutoCloseable {
         sendReply(channel, HttpReply.createText(AdminException.BAD_REQUEST, "Malformed request\n"));
       } else if (health.isPresent()) {
         sendReply(channel, health.get());
-      } else if (!requestPermits.tryAcquire()) {
-        sendReply(channel, HttpReply.createText(AdminException.UNAVAILABLE, "Too many requests\n"));
       } else {
-        Thread.ofVirtual().name("admin-request").start(() -> answerRequest(channel, request));
+        tryAcquirePermit(request)
+            .ifPresentOrElse(
+                permits ->
+                    Thread.ofVirtual()
+                        .name("admin-request")
+                        .start(() -> answerRequest(channel, request, permits)),
+                () ->
+                    sendReply(
+                        channel,
+                        HttpReply.createText(AdminException.UNAVAILABLE, "Too many requests\n")));
       }
     }
 
-    private void answerRequest(Channel channel, AdminRequest request) {
+    private void answerRequest(Channel channel, AdminRequest request, Semaphore permits) {
       try {
         sendReply(channel, router.handleRequest(request));
       } finally {
-        requestPermits.release();
+        permits.release();
       }
     }
 
