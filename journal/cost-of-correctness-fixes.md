@@ -57,6 +57,17 @@ The host withheld much CPU time from the first run of each, and from the second 
 
 The CPU at 3,000 uploads/s rose by 7% in the median, and the ranges overlap.
 
+`benchmarks/operations.sh writes` with five repetitions and `benchmarks/distant-read.sh 400`, at ac1be0f.
+
+| Figure | 0.2.0 | With the fixes |
+|---|---|---|
+| CopyObject of 20 MB nearby, p50, ms | 494, 496, 496 | 496, 499, 538 |
+| The same at home | 666, 665, 673 | 665, 655, 680 |
+| First remote read of 20 MB, s | 0.79, 0.78, 0.75 | 0.78, 0.79, 0.81 |
+| Third remote GET of 400 MB, Mbps | 798, 791, 775 | 733, 757, 775 |
+
+The host withheld CPU time from the last run with the fixes.
+
 ## Not measured
 
-Reads and copies after 8932a11, and any load near the full size of [performance](../docs/performance.md).
+Any load near the full size of [performance](../docs/performance.md).
