@@ -7,11 +7,9 @@ objects that had been uploaded meanwhile were unreadable.
 
 **Cause.** Release 0.2.0 records no mount points, so the empty directory passed for a replaced disk and took replicas.
 
-**Fix.** Until a node has recorded its mounts, a directory that it used before and that has no identity file is
-recorded as a mount point. The node starts without it.
+**Fix.** The node starts without a directory that it used before and that has no identity file. A first fix did so only
+until the node had recorded any mount point, which [was not enough](bug-bare-mount-point-took-replicas.md).
 
-**Test.** `StorageDirectoriesTest.excludesADirectoryThatIsEmptyAtTheFirstStartAfterTheUpgrade`. Without the fix, the
-directory opens without a fault.
+**Test.** The `UPGRADED` cases of `StorageDirectoriesTest.writesNothingInPlaceOfAnAbsentDisk`.
 
-**Cost.** A disk that is replaced during the upgrade needs [one more step](../docs/storage-formats.md), unless the
-directory is its mount point.
+**Cost.** A replaced disk needs [one more step](../docs/storage-formats.md#several-disks).

@@ -44,7 +44,10 @@ public final class StorageDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
   private static final String LIST_FILE_NAME = "storage-directories.yaml";
   private static final String MOUNTS_FILE_NAME = "storage-mounts.yaml";
+  private static final String MOUNTS_COMMENT =
+      "The mount points of this node's storage directories.";
   private static final String BOUND_FILE_NAME = "storage-bound.yaml";
+  private static final String NEW_DISK_FILE_NAME = ".new-disk";
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
   /** The content of the list file, with every directory ever opened, and of the other two files. */
@@ -58,7 +61,6 @@ public final class StorageDirectories implements Closeable {
   private final Map<StorageDirectory, List<Path>> pathsByDirectory = new LinkedHashMap<>();
   private final List<DiskSet.Member> absentMembers = new ArrayList<>();
   private @Nullable Object indexDeviceId;
-  private boolean hasRecordedMounts;
 
   StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
@@ -92,7 +94,6 @@ public final class StorageDirectories implements Closeable {
     }
 
     List<Path> knownPaths = readPaths(LIST_FILE_NAME);
-    hasRecordedMounts = FileExistence.isPresent(dataPath.resolve(MOUNTS_FILE_NAME));
     Set<Path> paths = new LinkedHashSet<>(knownPaths);
     paths.addAll(replicaPaths);
     paths.addAll(journalPaths);
@@ -135,13 +136,14 @@ public final class StorageDirectories implements Closeable {
   /** Returns nothing for a directory that has left both the configuration and its path. */
   private Optional<StorageDirectory> openSibling(Path path, boolean isKnown, long historyId)
       throws IOException {
-    if (!Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME))) {
-      if (!replicaPaths.contains(path) && !journalPaths.contains(path)) {
+    Path newDiskFile = path.resolve(NEW_DISK_FILE_NAME);
+    boolean isNewDisk = Files.exists(newDiskFile);
+    if (!replicaPaths.contains(path) && !journalPaths.contains(path)) {
+      if (!Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME))) {
         return Optional.empty();
       }
-      if (isKnown) {
-        checkMounted(path);
-      }
+    } else if (!isNewDisk) {
+      checkMounted(path, isKnown);
     }
     StorageDirectory directory =
         Files.exists(path) ? directoriesByFileKey.get(readFileKey(path)) : null;
@@ -161,6 +163,12 @@ public final class StorageDirectories implements Closeable {
         throw e;
       }
       directoriesByFileKey.put(readFileKey(path), directory);
+    }
+    if (isNewDisk) {
+      Set<Path> mounts = new LinkedHashSet<>(readPaths(MOUNTS_FILE_NAME));
+      mounts.removeAll(listBareMountPoints(path));
+      writePaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, mounts);
+      Files.delete(newDiskFile);
     }
     return Optional.of(directory);
   }
@@ -186,22 +194,51 @@ public final class StorageDirectories implements Closeable {
     }
   }
 
-  /** A later mount would hide whatever was written in place of an unmounted disk. */
-  private void checkMounted(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      throw new IOException(
-          "The directory is missing. Mount its disk, or create the directory on a new disk, and restart the node");
+  /**
+   * A later mount would hide whatever was written in place of an unmounted disk. The recorded mount
+   * points do not show every such disk: release 0.2.0 records none, and a container's volume is
+   * always one. So only the operator can declare an empty directory a new disk.
+   */
+  private void checkMounted(Path path, boolean isKnown) throws IOException {
+    // A disk that is mounted but unusable must not be mistaken for its bare mount point later.
+    addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(findPresentAncestor(path)));
+    boolean hasIdentity = FileExistence.isPresent(path.resolve(DataDirectory.IDENTITY_FILE_NAME));
+    List<Path> bareMounts = listBareMountPoints(path);
+    String finding;
+    if (!bareMounts.isEmpty()) {
+      finding = "Nothing is mounted at " + bareMounts.getFirst();
+    } else if (isKnown && !hasIdentity) {
+      finding =
+          Files.isDirectory(path)
+              ? "The directory has no " + DataDirectory.IDENTITY_FILE_NAME
+              : "The directory is missing";
+    } else {
+      return;
     }
-    if (!hasRecordedMounts) {
-      // Release 0.2.0 records no mounts, so its empty directory may be a bare mount point.
-      addMounts(List.of(path.toRealPath()));
+    throw new FileSystemException(
+        null,
+        null,
+        "%s. Mount its disk or, if that was replaced, create the empty file %s. Then restart the node"
+            .formatted(finding, path.resolve(NEW_DISK_FILE_NAME)));
+  }
+
+  /** Returns the recorded mount points at or above {@code path} at which nothing is mounted. */
+  private List<Path> listBareMountPoints(Path path) throws IOException {
+    Path ancestor = findPresentAncestor(path);
+    Path realPath = ancestor.toRealPath().resolve(ancestor.relativize(path));
+    List<Path> currentMounts = listMountPoints(ancestor);
+    return readPaths(MOUNTS_FILE_NAME).stream()
+        .filter(mount -> realPath.startsWith(mount) && !currentMounts.contains(mount))
+        .toList();
+  }
+
+  /** Returns {@code path} itself if it exists. */
+  private static Path findPresentAncestor(Path path) throws IOException {
+    Path ancestor = path;
+    while (!FileExistence.isPresent(ancestor)) {
+      ancestor = Objects.requireNonNull(ancestor.getParent());
     }
-    for (Path mount : readPaths(MOUNTS_FILE_NAME)) {
-      if (path.toRealPath().startsWith(mount) && !listMountPoints(path).contains(mount)) {
-        throw new IOException(
-            "Nothing is mounted at %s. Mount a disk there, and restart the node".formatted(mount));
-      }
-    }
+    return ancestor;
   }
 
   private static List<Path> listMountPoints(Path path) throws IOException {
@@ -242,12 +279,8 @@ public final class StorageDirectories implements Closeable {
           LIST_FILE_NAME,
           "The directories that may hold this node's replicas or journal. Do not edit.",
           pathsByDirectory.getOrDefault(sibling, List.of()));
-      addMounts(listMountPoints(sibling.directory().getPath()));
+      addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(sibling.directory().getPath()));
     }
-  }
-
-  private void addMounts(List<Path> mounts) throws IOException {
-    addPaths(MOUNTS_FILE_NAME, "The mount points of this node's storage directories.", mounts);
   }
 
   private List<Path> readPaths(String fileName) throws IOException {
@@ -257,13 +290,20 @@ public final class StorageDirectories implements Closeable {
         : List.of();
   }
 
-  private void addPaths(String fileName, String comment, List<Path> newPaths) throws IOException {
+  private synchronized void addPaths(String fileName, String comment, List<Path> newPaths)
+      throws IOException {
     Set<Path> paths = new LinkedHashSet<>(readPaths(fileName));
-    Path file = dataDirectory.getPath().resolve(fileName);
-    if (paths.addAll(newPaths) || !FileExistence.isPresent(file)) {
-      YamlFiles.write(
-          file, comment, Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
+    if (paths.addAll(newPaths)) {
+      writePaths(fileName, comment, paths);
     }
+  }
+
+  private synchronized void writePaths(String fileName, String comment, Set<Path> paths)
+      throws IOException {
+    YamlFiles.write(
+        dataDirectory.getPath().resolve(fileName),
+        comment,
+        Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
   }
 
   private List<StorageDirectory> listSiblings() {

@@ -3,6 +3,9 @@ package io.homeward.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -16,9 +19,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class StorageDirectoriesTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
@@ -27,6 +40,11 @@ class StorageDirectoriesTest {
   private boolean isJoining;
   private boolean holdsData;
   private List<String> faults;
+
+  @BeforeEach
+  void resolveRoot() throws IOException {
+    root = root.toRealPath();
+  }
 
   private List<String> listFiles(Map<String, String> values) throws IOException {
     Scheduler scheduler = loops.getScheduler(0);
@@ -190,36 +208,164 @@ class StorageDirectoriesTest {
     assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
   }
 
-  @Test
-  void excludesADirectoryThatIsEmptyAtTheFirstStartAfterTheUpgrade() throws IOException {
-    Map<String, String> settings = Map.of("directories", "a,b");
-    listFiles(settings);
-    Files.deleteIfExists(root.resolve("data/storage-mounts.yaml"));
-    Files.move(root.resolve("a"), root.resolve("unmounted"));
-    Files.createDirectory(root.resolve("a"));
+  /** What the path of a directory shows in place of the disk that holds its data. */
+  enum Absence {
+    EMPTY,
+    MISSING,
+    UNREADABLE,
+    FOREIGN
+  }
 
-    for (int startIndex = 0; startIndex < 2; startIndex++) {
+  /** What the node has recorded about a directory before the start under test. */
+  enum PriorUse {
+    OPENED,
+    UPGRADED,
+    MISSING_AT_UPGRADE,
+    UNREADABLE_AT_UPGRADE,
+    ADDED_IN_ROLLBACK
+  }
+
+  static Stream<Arguments> listAbsentDiskCases() {
+    return Lists.<Object>cartesianProduct(
+            List.of(PriorUse.values()),
+            List.of(Absence.values()),
+            List.of(
+                Map.of("directories", "a,b"), Map.of("directories", "b", "journal_directory", "a")))
+        .stream()
+        .map(values -> Arguments.of(values.toArray()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAbsentDiskCases")
+  void writesNothingInPlaceOfAnAbsentDisk(
+      PriorUse priorUse, Absence absence, Map<String, String> settings) throws IOException {
+    if (priorUse == PriorUse.ADDED_IN_ROLLBACK) {
+      isJoining = true;
+      listFiles(Map.of("directories", "b"));
+    } else {
+      DataDirectory.open(root.resolve("data"), "cluster", 1).close();
+      DataDirectory.open(root.resolve("b"), "cluster", 1).close();
+    }
+    createUnboundDirectory("a");
+    writePaths("storage-directories.yaml", "a", "b");
+    if (priorUse == PriorUse.OPENED) {
       listFiles(settings);
-      assertThat(faults).singleElement().asString().contains("Nothing is mounted");
-      assertThat(root.resolve("a")).isEmptyDirectory();
+    }
+    Files.move(root.resolve("a"), root.resolve("unmounted"));
+    if (priorUse == PriorUse.MISSING_AT_UPGRADE) {
+      assertExcluded(Absence.MISSING, settings);
+    } else if (priorUse == PriorUse.UNREADABLE_AT_UPGRADE) {
+      assertExcluded(Absence.UNREADABLE, settings);
     }
 
-    createUnboundDirectory("a");
+    assertExcluded(absence, settings);
+    assertExcluded(absence, settings);
+
+    Files.move(root.resolve("unmounted"), root.resolve("a"));
     assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
     assertThat(faults).isEmpty();
   }
 
+  /** Starts once with {@code absence} at the path "a", which is missing before and afterwards. */
+  private void assertExcluded(Absence absence, Map<String, String> settings) throws IOException {
+    Path path = root.resolve("a");
+    Path identity = path.resolve(DataDirectory.IDENTITY_FILE_NAME);
+    switch (absence) {
+      case EMPTY -> Files.createDirectory(path);
+      case MISSING -> {}
+      case UNREADABLE -> {
+        Files.createDirectory(path);
+        Files.createSymbolicLink(identity, identity);
+      }
+      case FOREIGN -> DataDirectory.open(path, "cluster", 2).close();
+    }
+
+    assertThat(listFiles(settings)).isEmpty();
+
+    assertThat(faults).singleElement().asString().startsWith(path + ":");
+    switch (absence) {
+      case EMPTY -> assertThat(path).isEmptyDirectory();
+      case MISSING -> assertThat(path).doesNotExist();
+      case UNREADABLE, FOREIGN -> assertThat(path.resolve("extents")).doesNotExist();
+    }
+    if (absence != Absence.MISSING) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
   @Test
-  void acceptsAReplacedDiskOnceTheMountsAreCleared() throws IOException {
-    Map<String, String> settings = Map.of("directories", "a");
+  void acceptsOnlyTheMarkedReplacementDisk() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a,b");
     listFiles(settings);
-    Files.move(root.resolve("a"), root.resolve("failed"));
-    Files.createDirectory(root.resolve("a"));
-    Files.writeString(root.resolve("data/storage-mounts.yaml"), "paths: []");
+    for (String name : List.of("a", "b")) {
+      Files.move(root.resolve(name), root.resolve("former-" + name));
+      Files.createDirectory(root.resolve(name));
+    }
+    Files.createFile(root.resolve("a/.new-disk"));
 
     listFiles(settings);
 
-    assertThat(faults).isEmpty();
+    assertThat(faults).singleElement().asString().contains(root.resolve("b/.new-disk").toString());
+    assertThat(root.resolve("a/extents")).isDirectory();
+    assertThat(root.resolve("a/.new-disk")).doesNotExist();
+    assertThat(root.resolve("b")).isEmptyDirectory();
+  }
+
+  @Test
+  void excludesABareMountPointThatWasInitializedInARollbackUntilItIsMarked() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a,b");
+    listFiles(settings);
+    writePaths("storage-mounts.yaml", "a", "b");
+
+    listFiles(settings);
+    assertThat(faults).hasSize(2).allMatch(fault -> fault.contains("Nothing is mounted"));
+
+    Files.createFile(root.resolve("a/.new-disk"));
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      listFiles(settings);
+      assertThat(faults).singleElement().asString().contains("Nothing is mounted", "b/.new-disk");
+    }
+  }
+
+  @Test
+  void createsNoDirectoryBelowABareMountPoint() throws IOException {
+    listFiles(Map.of("directories", "a/old,b"));
+    writePaths("storage-mounts.yaml", "a");
+    Files.move(root.resolve("a/old"), root.resolve("unmounted"));
+
+    listFiles(Map.of("directories", "a/new,b"));
+
+    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
+    assertThat(root.resolve("a")).isEmptyDirectory();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void recordsTheMountPointOfAnExcludedDirectory(
+      @TempDir(factory = SharedMemoryFactory.class) Path device) throws IOException {
+    Map<String, String> settings = Map.of("directories", "a,b");
+    listFiles(settings);
+    Files.move(root.resolve("a"), root.resolve("hidden"));
+    Files.createSymbolicLink(root.resolve("a"), device);
+
+    listFiles(settings);
+
+    assertThat(faults).singleElement().asString().contains("has no identity.yaml");
+    assertThat(root.resolve("data/storage-mounts.yaml")).content().contains("/dev");
+  }
+
+  static final class SharedMemoryFactory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "homeward");
+    }
+  }
+
+  private void writePaths(String fileName, String... names) throws IOException {
+    Files.writeString(
+        root.resolve("data").resolve(fileName),
+        "paths: " + Stream.of(names).map(root::resolve).toList());
   }
 
   @Test
@@ -227,9 +373,7 @@ class StorageDirectoriesTest {
     isJoining = true;
     listFiles(Map.of("directories", "a"));
     createUnboundDirectory("b");
-    Files.writeString(
-        root.resolve("data/storage-directories.yaml"),
-        "paths: " + List.of(root.resolve("a"), root.resolve("b")));
+    writePaths("storage-directories.yaml", "a", "b");
 
     assertThat(listFiles(Map.of("directories", "a,b"))).containsExactly("replica-1-1-0");
   }
@@ -254,7 +398,7 @@ class StorageDirectoriesTest {
     assertThat(faults).singleElement().asString().contains("The directory is missing");
     assertThat(root.resolve("a")).doesNotExist();
 
-    Files.createDirectory(root.resolve("a"));
+    Files.createFile(Files.createDirectory(root.resolve("a")).resolve(".new-disk"));
     listFiles(settings);
     assertThat(faults).isEmpty();
   }
