@@ -211,6 +211,12 @@ final class BucketService implements BucketClient {
   private static ClusterMap.Builder changeBucket(
       ClusterMap.Builder map, String name, UnaryOperator<Bucket.Builder> change) {
     int index = getBucketIndex(map, name);
+    String homeRegion = map.getBuckets(index).getHomeRegion();
+    require(
+        !new ClusterSnapshot(map.build()).isRegionLost(homeRegion),
+        Reason.UNAVAILABLE,
+        "bucket=%s was lost with its home region=%s, and can only be deleted"
+            .formatted(name, homeRegion));
     return map.setBuckets(index, change.apply(map.getBuckets(index).toBuilder()));
   }
 

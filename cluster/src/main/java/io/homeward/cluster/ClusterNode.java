@@ -22,6 +22,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
@@ -214,6 +215,20 @@ public final class ClusterNode implements AutoCloseable {
 
   public Topology getTopology() {
     return topology;
+  }
+
+  /**
+   * Removes a lost home. Its nodes must not hold back the feature version that this needs. Any
+   * thread may call.
+   */
+  public CompletableFuture<ClusterSnapshot> removeLostHome(String region) {
+    return Futures.startOn(
+        scheduler,
+        () ->
+            upgrade
+                .raiseVersionIfSupported(
+                    view.getSnapshot(), node -> !node.getRegion().equals(region))
+                .thenCompose(_ -> topology.setRegionState(region, RegionState.REGION_STATE_LOST)));
   }
 
   public MapVersionSurvey getVersionSurvey() {

@@ -2,9 +2,11 @@ package io.homeward.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableList.toImmutableList;
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.homeward.protocol.cluster.AccessKey;
@@ -14,6 +16,7 @@ import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Region;
+import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.cluster.SharedSettings;
@@ -21,6 +24,7 @@ import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** One immutable version of the cluster map, indexed for lookups. Lists keep the map's order. */
@@ -32,6 +36,8 @@ public final class ClusterSnapshot implements PeerDirectory {
   private final ImmutableMap<Integer, Node> nodesById;
   private final List<Node> nodes;
   private final ImmutableListMultimap<String, Node> nodesByRegion;
+  private final ImmutableSet<String> lostRegionNames;
+  private final List<Shard> shards;
   private final ImmutableMap<Integer, Shard> shardsById;
   private final ImmutableListMultimap<String, Shard> shardsByRegion;
   private final ImmutableMap<String, Bucket> bucketsByName;
@@ -46,8 +52,17 @@ public final class ClusterSnapshot implements PeerDirectory {
             .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
             .collect(toImmutableList());
     nodesByRegion = Multimaps.index(nodes, Node::getRegion);
-    shardsById = Maps.uniqueIndex(map.getShardsList(), Shard::getId);
-    shardsByRegion = Multimaps.index(map.getShardsList(), Shard::getHomeRegion);
+    lostRegionNames =
+        map.getRegionsList().stream()
+            .filter(region -> region.getState() == RegionState.REGION_STATE_LOST)
+            .map(Region::getName)
+            .collect(toImmutableSet());
+    shards =
+        map.getShardsList().stream()
+            .filter(shard -> !isRegionLost(shard.getHomeRegion()))
+            .collect(toImmutableList());
+    shardsById = Maps.uniqueIndex(shards, Shard::getId);
+    shardsByRegion = Multimaps.index(shards, Shard::getHomeRegion);
     bucketsByName = Maps.uniqueIndex(map.getBucketsList(), Bucket::getName);
     bucketsById = Maps.uniqueIndex(map.getBucketsList(), Bucket::getId);
     accessKeysById = Maps.uniqueIndex(map.getAccessKeysList(), AccessKey::getId);
@@ -85,6 +100,11 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   public Optional<Region> findRegion(String name) {
     return map.getRegionsList().stream().filter(region -> region.getName().equals(name)).findAny();
+  }
+
+  /** Returns whether an operator has removed the region as lost. */
+  public boolean isRegionLost(String name) {
+    return lostRegionNames.contains(name);
   }
 
   /** Returns the regions that have nodes. */
@@ -169,12 +189,32 @@ public final class ClusterSnapshot implements PeerDirectory {
   }
 
   public List<Shard> getShards() {
-    return map.getShardsList();
+    return shards;
+  }
+
+  /**
+   * Returns the shards of lost homes, which all other lookups omit. The map keeps them, so that
+   * their ids are never reused.
+   */
+  public List<Shard> getLostShards() {
+    return map.getShardsList().stream()
+        .filter(shard -> isRegionLost(shard.getHomeRegion()))
+        .toList();
   }
 
   /** Returns the shards of {@code homeRegion} in hash order. */
   public List<Shard> getShards(String homeRegion) {
     return shardsByRegion.get(homeRegion);
+  }
+
+  /** Returns the shards whose home keeps a node if {@code removedNodeIds} are removed. */
+  public List<Shard> listRemainingShards(Set<Integer> removedNodeIds) {
+    return shards.stream()
+        .filter(
+            shard ->
+                getNodes(shard.getHomeRegion()).stream()
+                    .anyMatch(node -> !removedNodeIds.contains(node.getId())))
+        .toList();
   }
 
   public Optional<Shard> findShard(int shardId) {
@@ -212,6 +252,13 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   public List<Bucket> getBuckets() {
     return map.getBucketsList();
+  }
+
+  public List<String> listBucketNames(String homeRegion) {
+    return getBuckets().stream()
+        .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
+        .map(Bucket::getName)
+        .toList();
   }
 
   public Optional<Bucket> findBucket(String name) {

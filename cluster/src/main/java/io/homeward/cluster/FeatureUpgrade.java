@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,15 +51,24 @@ final class FeatureUpgrade {
 
   /** Does nothing unless every node of {@code snapshot} answers and supports the latest version. */
   CompletableFuture<?> raiseVersionIfSupported(ClusterSnapshot snapshot) {
+    return raiseVersionIfSupported(snapshot, _ -> true);
+  }
+
+  /**
+   * Asks only the nodes that match {@code isRequired}. Others are refused until they are upgraded.
+   */
+  CompletableFuture<?> raiseVersionIfSupported(
+      ClusterSnapshot snapshot, Predicate<Node> isRequired) {
     if (snapshot.featureVersion() >= FeatureVersion.LATEST) {
       return completedFuture(null);
     }
-    Set<Integer> nodeIds = getNodeIds(snapshot);
+    Set<Integer> nodeIds = getNodeIds(snapshot, isRequired);
     return askNodes(nodeIds, /* preparedVersion= */ 0)
         .thenCompose(
             isSupported ->
                 isSupported ? askNodes(nodeIds, FeatureVersion.LATEST) : completedFuture(false))
-        .thenCompose(isPrepared -> isPrepared ? logVersion(nodeIds) : completedFuture(null));
+        .thenCompose(
+            isPrepared -> isPrepared ? logVersion(nodeIds, isRequired) : completedFuture(null));
   }
 
   /** Returns whether all support the latest version. Release 0.1.0 has no handler for the call. */
@@ -76,11 +86,13 @@ final class FeatureUpgrade {
         .thenApply(versions -> versions.stream().allMatch(each -> each >= FeatureVersion.LATEST));
   }
 
-  private CompletableFuture<Void> logVersion(Set<Integer> preparedNodeIds) {
+  private CompletableFuture<Void> logVersion(
+      Set<Integer> preparedNodeIds, Predicate<Node> isRequired) {
     return updater
         .updateMap(
             map -> {
-              if (!preparedNodeIds.containsAll(getNodeIds(new ClusterSnapshot(map.build())))) {
+              if (!preparedNodeIds.containsAll(
+                  getNodeIds(new ClusterSnapshot(map.build()), isRequired))) {
                 throw new ClusterException(
                     ClusterException.Reason.UNAVAILABLE, "A node has joined in the meantime");
               }
@@ -89,7 +101,7 @@ final class FeatureUpgrade {
         .thenRun(() -> LOG.info("Raised the cluster to featureVersion={}", FeatureVersion.LATEST));
   }
 
-  private static Set<Integer> getNodeIds(ClusterSnapshot snapshot) {
-    return snapshot.getNodes().stream().map(Node::getId).collect(toImmutableSet());
+  private static Set<Integer> getNodeIds(ClusterSnapshot snapshot, Predicate<Node> filter) {
+    return snapshot.getNodes().stream().filter(filter).map(Node::getId).collect(toImmutableSet());
   }
 }

@@ -202,9 +202,9 @@ public final class Topology {
   }
 
   /**
-   * Moves a region without shards to {@code state}. Any state but {@code ACTIVE} raises the
-   * required map version, so that the region's gateways cannot commit without knowing of it. {@code
-   * LOST} and {@code REMOVED} are final, and remove the region's nodes.
+   * Moves a region to {@code state}; a home can only become {@code LOST}. Any state but {@code
+   * ACTIVE} raises the required map version, so that the region's gateways cannot commit without
+   * knowing of it. {@code LOST} and {@code REMOVED} are final, and remove the region's nodes.
    */
   public CompletableFuture<ClusterSnapshot> setRegionState(String region, RegionState state) {
     return update(
@@ -215,10 +215,9 @@ public final class Topology {
           if (current == state) {
             return;
           }
-          require(
-              snapshot.getShards(region).isEmpty(),
-              Reason.INVALID_ARGUMENT,
-              "region=%s is a home region, which cannot be removed".formatted(region));
+          if (!snapshot.getShards(region).isEmpty()) {
+            requireRemovableHome(snapshot, region, state);
+          }
           require(
               !isFinal(current),
               Reason.INVALID_ARGUMENT,
@@ -238,6 +237,20 @@ public final class Topology {
                 .forEach(node -> setNodeState(map, node.getId(), NodeState.NODE_STATE_REMOVED));
           }
         });
+  }
+
+  private static void requireRemovableHome(
+      ClusterSnapshot snapshot, String region, RegionState state) {
+    require(
+        state == RegionState.REGION_STATE_LOST
+            && !region.equals(snapshot.getMap().getDefaultHomeRegion()),
+        Reason.INVALID_ARGUMENT,
+        "region=%s is a home region, which cannot be removed".formatted(region));
+    require(
+        snapshot.featureVersion() >= FeatureVersion.V3,
+        Reason.INVALID_ARGUMENT,
+        "The removal of home region=%s needs feature version 3; start and upgrade all nodes of the other regions"
+            .formatted(region));
   }
 
   /** Replaces one voter of a group by a live index node of the same region. */

@@ -6,7 +6,6 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.RegionState;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,7 +88,6 @@ class NewShardTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "refusal to remove a destroyed home")
   void removesADestroyedSecondHome() {
     createLeaderlessShard(5);
     IntStream.rangeClosed(6, 10).forEach(cluster::killNode);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.protocol.extents.CatalogRequest;
@@ -226,8 +227,11 @@ public final class ExtentCatalogClient {
 
   private CompletableFuture<CatalogResponse> callSessionShard(
       String homeRegion, long sessionId, CatalogRequest.Builder request) {
-    int shardId =
-        SessionIds.getShardId(clusterView.getSnapshot(), homeRegion, SessionIds.getSlot(sessionId));
+    ClusterSnapshot snapshot = clusterView.getSnapshot();
+    if (snapshot.isRegionLost(homeRegion)) {
+      return CompletableFuture.failedFuture(new SessionExpiredException(sessionId));
+    }
+    int shardId = SessionIds.getShardId(snapshot, homeRegion, SessionIds.getSlot(sessionId));
     return router
         .callCatalog(shardId, request.build())
         .thenApply(

@@ -47,7 +47,8 @@ public final class LostKeyFinder {
             context.callReplication(ReplicationAdmin::findLostBytes).join(),
             context
                 .callReplication(admin -> admin.findLostBytes(row -> !ExtentRows.mayRecover(row)))
-                .join());
+                .join(),
+            /* removedNodeIds= */ Set.of());
     if (context.getSnapshot().featureVersion() >= FeatureVersion.V2) {
       for (Shard shard : context.getSnapshot().getShards()) {
         scans.add(
@@ -63,15 +64,20 @@ public final class LostKeyFinder {
     return readPage(scans, page.cursor());
   }
 
-  /** Returns a page of the objects with bytes in {@code tails}. */
-  public LostKeyPage listKeys(ExtentTails tails, String cursor) {
-    return readPage(createExtentScans(tails, tails), cursor);
+  /**
+   * Returns a page of the objects with bytes in {@code tails}, except in a home that has only
+   * {@code removedNodeIds}.
+   */
+  public LostKeyPage listKeys(ExtentTails tails, Set<Integer> removedNodeIds, String cursor) {
+    return readPage(createExtentScans(tails, tails, removedNodeIds), cursor);
   }
 
   /** An object in {@code tails} may recover unless it also has bytes in {@code finalTails}. */
-  private List<Scan> createExtentScans(ExtentTails tails, ExtentTails finalTails) {
+  private List<Scan> createExtentScans(
+      ExtentTails tails, ExtentTails finalTails, Set<Integer> removedNodeIds) {
     List<Scan> scans = new ArrayList<>();
-    for (Shard shard : context.cluster().getView().refresh().join().getShards()) {
+    for (Shard shard :
+        context.cluster().getView().refresh().join().listRemainingShards(removedNodeIds)) {
       scans.add(
           (cursor, objects) -> {
             FoundKeys found = findKeys(shard, tails, cursor);

@@ -56,7 +56,8 @@ final class RemovalRisk {
   }
 
   CompletableFuture<ExtentTails> findBytes() {
-    return Futures.collectAll(snapshot.getShards().stream().map(this::examineShard).toList())
+    return Futures.collectAll(
+            snapshot.listRemainingShards(removedNodeIds).stream().map(this::examineShard).toList())
         .thenApply(_ -> new ExtentTails(startOffsetsByExtentId));
   }
 

@@ -42,6 +42,7 @@ public final class ReplicationService implements AutoCloseable {
   private final RelocationWorker worker;
   private final InventoryReconciler inventory;
   private final JournalCleanup journalCleanup;
+  private final LostHomeCleanup lostHomeCleanup;
   private volatile Cancellable ticker = () -> {};
 
   public ReplicationService(
@@ -76,6 +77,7 @@ public final class ReplicationService implements AutoCloseable {
             nodeId, rpc, router, copier, pendingPlacements, probe, random, registry);
     interimRepair = new InterimRepair(nodeId, rpc, pendingPlacements, probe, view, health, random);
     journalCleanup = new JournalCleanup(nodeId, rpc, router, view, storage);
+    lostHomeCleanup = new LostHomeCleanup(nodeId, rpc, view);
     inventory =
         new InventoryReconciler(
             nodeId,
@@ -113,6 +115,7 @@ public final class ReplicationService implements AutoCloseable {
               pendingPlacements.tick();
               interimRepair.tick();
               journalCleanup.tick();
+              lostHomeCleanup.deleteNextReplicas();
             });
   }
 

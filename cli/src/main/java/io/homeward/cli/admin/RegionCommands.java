@@ -64,8 +64,15 @@ public final class RegionCommands {
       name = "remove-lost",
       description = "Fence a region that is gone for good, and list the objects lost with it.")
   static final class RemoveLostRegion extends RemoveLostCommand {
-    @Parameters(paramLabel = "REGION", description = "An unreachable region without index shards.")
+    @Parameters(
+        paramLabel = "REGION",
+        description = "An unreachable region, except the first home.")
     private String name;
+
+    @Option(
+        names = "--force",
+        description = "Remove a home region. All objects of its buckets are lost.")
+    private boolean isForced;
 
     RemoveLostRegion() {
       super(AdminMethods.LIST_REGION_KEYS_AT_RISK, AdminMethods.FENCE_LOST_REGION);
@@ -74,6 +81,11 @@ public final class RegionCommands {
     @Override
     String getName() {
       return name;
+    }
+
+    @Override
+    boolean isForced() {
+      return isForced;
     }
 
     /** A region that is only cut off cannot be told from one that is lost, so this always asks. */

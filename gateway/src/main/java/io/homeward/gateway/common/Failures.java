@@ -24,6 +24,12 @@ public final class Failures {
     return createUnavailable("The bucket's home region %s is unreachable.".formatted(homeRegion));
   }
 
+  public static ObjectStoreException createHomeLost(String homeRegion) {
+    return createUnavailable(
+        "The bucket's home region %s was removed as lost. The bucket can only be deleted."
+            .formatted(homeRegion));
+  }
+
   public static ObjectStoreException createDisksFull(String region, double fillRatio) {
     return new ObjectStoreException(
         Reason.SLOW_DOWN,

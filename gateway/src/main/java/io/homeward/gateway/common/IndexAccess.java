@@ -137,6 +137,9 @@ public final class IndexAccess {
       throw new ObjectStoreException(
           Reason.ACCESS_WITHDRAWN, "Access was withdrawn while the request ran.");
     }
+    if (snapshot.isRegionLost(bucket.getHomeRegion())) {
+      throw Failures.createHomeLost(bucket.getHomeRegion());
+    }
     long principalId =
         key == null ? Withdrawals.getPrincipalId(bucket) : Withdrawals.getPrincipalId(key);
     // Without a principal, a shard refuses every map below its minimum version.

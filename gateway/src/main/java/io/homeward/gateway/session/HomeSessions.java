@@ -82,6 +82,8 @@ public final class HomeSessions {
     ChunkWriter writer = findWriter(homeRegion);
     if (isClosed) {
       result.completeExceptionally(Failures.createUnavailable("The gateway is shutting down."));
+    } else if (context.clusterView().getSnapshot().isRegionLost(homeRegion)) {
+      result.completeExceptionally(Failures.createHomeLost(homeRegion));
     } else if (writer != null && index.isReachable(homeRegion)) {
       result.complete(writer);
     } else if (context.getNanoTime() - deadlineNanos >= 0) {

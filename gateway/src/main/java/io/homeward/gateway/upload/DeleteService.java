@@ -12,6 +12,7 @@ import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.Deletion;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.IndexStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +32,11 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
     var bucket =
         new BucketRef(
             access.bucket().getId(), access.bucket().getHomeRegion(), snapshot.getVersion());
+    if (snapshot.isRegionLost(bucket.homeRegion())) {
+      return Collections.nCopies(
+          deletions.size(),
+          CompletableFuture.failedFuture(Failures.createHomeLost(bucket.homeRegion())));
+    }
     Map<Integer, List<Integer>> indexesByShardId =
         IntStream.range(0, deletions.size())
             .boxed()

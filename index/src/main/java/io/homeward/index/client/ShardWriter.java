@@ -153,6 +153,11 @@ final class ShardWriter {
   private void sendAborts(int maxAbortCount) {
     while (abortCount < maxAbortCount && !unresolvedWrites.isEmpty()) {
       ActiveWrite active = unresolvedWrites.remove();
+      if (router.getClusterView().getSnapshot().findShard(shardId).isEmpty()) {
+        // The shard's home was removed as lost, so no abort will be answered.
+        resolveWrite(active, Resolution.UNKNOWN);
+        continue;
+      }
       abortCount++;
       router
           .callShard(shardId, () -> wrapWrite(active.write()), router.createDeadlineNanos())

@@ -3,13 +3,17 @@ package io.homeward.integration.operations;
 import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cli.dev.NodeProbe;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** A cluster with two home regions loses one. */
 class LostHomeIT {
@@ -39,6 +43,40 @@ class LostHomeIT {
           assertReadiness("?home=*", 503);
         });
     CLUSTER.putObject("sin", "clip", new byte[] {1});
+    assertThat(CLUSTER.getObject("sin", "clip")).containsExactly(1);
+
+    assertRemovalOfTheLostHome();
+  }
+
+  private static void assertRemovalOfTheLostHome() {
+    String bucket = BUCKET + "-fra";
+    var operator = new Operator(CLUSTER);
+    waitUntil(
+        "the request for consent",
+        () ->
+            assertThat(CLUSTER.run("region", "remove-lost", "fra", "--accept-data-loss").errors())
+                .contains(bucket, "--force"));
+
+    assertThat(
+            operator.runOperation("region", "remove-lost", "fra", "--accept-data-loss", "--force"))
+        .contains(bucket);
+
+    CLUSTER.waitForCleanFsck();
+    operator.runOperation("rebalance");
+    assertThat(operator.getStatus().warnings()).anyMatch(warning -> warning.contains(bucket));
+    S3Client client = CLUSTER.getClientWithoutRetries("sin");
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> client.getObjectAsBytes(request -> request.bucket(bucket).key("clip")),
+            () ->
+                client.putObject(
+                    request -> request.bucket(bucket).key("clip"), RequestBody.empty()),
+            () -> client.deleteObject(request -> request.bucket(bucket).key("clip")),
+            () -> client.listObjectsV2(request -> request.bucket(bucket)))) {
+      assertThatThrownBy(call).hasMessageContainingAll("removed as lost", "503");
+    }
+    CLUSTER.getClient("sin").deleteBucket(request -> request.bucket(bucket));
+    CLUSTER.getClient("sin").createBucket(request -> request.bucket(bucket));
     assertThat(CLUSTER.getObject("sin", "clip")).containsExactly(1);
   }
 

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** The bytes that only {@code nodes} are known to hold. Its calls block. */
 record DataAtRisk(OperationsContext context, List<Node> nodes) {
   LostKeyPage listKeys(String cursor) {
-    return new LostKeyFinder(context).listKeys(fetchBytes(), cursor);
+    return new LostKeyFinder(context).listKeys(fetchBytes(), getNodeIds(), cursor);
   }
 
   /** Throws if the removal may lose bytes and the operator has not accepted that. */
@@ -31,7 +31,10 @@ record DataAtRisk(OperationsContext context, List<Node> nodes) {
   }
 
   private ExtentTails fetchBytes() {
-    Set<Integer> nodeIds = nodes.stream().map(Node::getId).collect(Collectors.toSet());
-    return context.callReplication(admin -> admin.findBytesAtRisk(nodeIds)).join();
+    return context.callReplication(admin -> admin.findBytesAtRisk(getNodeIds())).join();
+  }
+
+  private Set<Integer> getNodeIds() {
+    return nodes.stream().map(Node::getId).collect(Collectors.toSet());
   }
 }

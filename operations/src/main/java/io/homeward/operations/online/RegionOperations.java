@@ -124,7 +124,9 @@ public final class RegionOperations {
 
   private Progress fenceLostRegion(LostRemoval removal) {
     String name = removal.name();
-    if (getState(name) != RegionState.REGION_STATE_LOST) {
+    if (!context.getSnapshot().getShards(name).isEmpty()) {
+      removeLostHome(removal);
+    } else if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
           NodeSurvey.collect(context).getStates(name).isEmpty(),
           "region=%s is reachable; use `region remove`, which drains it first",
@@ -140,9 +142,31 @@ public final class RegionOperations {
     if (backlog == null || backlog.pendingExtentCount() > 0 || status.totals().isEmpty()) {
       return Progress.createRunning("Ending the tasks of the extents in %s.".formatted(name));
     }
+    List<String> bucketNames = context.getSnapshot().listBucketNames(name);
     return Progress.createDone(
-        "Region %s is fenced. %d extents are lost."
-            .formatted(name, status.totals().get().lostExtentCount()));
+        "Region %s is fenced. %d extents are lost%s."
+            .formatted(
+                name,
+                status.totals().get().lostExtentCount(),
+                bucketNames.isEmpty() ? "" : ", besides all objects of buckets " + bucketNames));
+  }
+
+  /** A home serves its buckets without the first one, so no region may still reach it. */
+  private void removeLostHome(LostRemoval removal) {
+    String name = removal.name();
+    NodeSurvey survey = NodeSurvey.collect(context);
+    checkArgument(
+        survey.getStates(name).isEmpty()
+            && survey.states().values().stream()
+                .noneMatch(state -> state.containsRoundTripMicrosByRegion(name)),
+        "region=%s is a home region that a node has reached in the last seconds, so it cannot be removed",
+        name);
+    checkArgument(
+        removal.acceptDataLoss() && removal.force(),
+        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns. Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys. Confirm with --accept-data-loss --force",
+        name,
+        survey.snapshot().listBucketNames(name));
+    context.cluster().removeLostHome(name).join();
   }
 
   private DataAtRisk getDataAtRisk(String name) {

@@ -87,6 +87,7 @@ public final class StatusCollector {
                     links,
                     replication.totals(),
                     snapshot.isAccessEnforced()),
+                Warnings.listLostBucketWarnings(snapshot),
                 DiskWarnings.listWarnings(survey, context.cluster().getHealth()),
                 Warnings.listSpreadWarnings(
                     replication.totals().map(Totals::concentratedExtentCount).orElse(0L),

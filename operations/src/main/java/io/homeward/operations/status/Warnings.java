@@ -1,5 +1,6 @@
 package io.homeward.operations.status;
 
+import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
@@ -99,6 +100,16 @@ final class Warnings {
               .formatted(totals.lostExtentCount()));
     }
     return warnings;
+  }
+
+  static List<String> listLostBucketWarnings(ClusterSnapshot snapshot) {
+    return snapshot.getBuckets().stream()
+        .filter(bucket -> snapshot.isRegionLost(bucket.getHomeRegion()))
+        .map(
+            bucket ->
+                "All objects of bucket %s were lost with region %s. Delete the bucket to free its name."
+                    .formatted(bucket.getName(), bucket.getHomeRegion()))
+        .toList();
   }
 
   static List<String> listSpreadWarnings(
