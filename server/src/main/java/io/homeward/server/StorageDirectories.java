@@ -201,7 +201,7 @@ public final class StorageDirectories implements Closeable {
    */
   private void checkMounted(Path path, boolean isKnown) throws IOException {
     // A disk that is mounted but unusable must not be mistaken for its bare mount point later.
-    addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(findPresentAncestor(path)));
+    recordMountPoints(path);
     boolean hasIdentity = FileExistence.isPresent(path.resolve(DataDirectory.IDENTITY_FILE_NAME));
     List<Path> bareMounts = listBareMountPoints(path);
     String finding;
@@ -279,7 +279,16 @@ public final class StorageDirectories implements Closeable {
           LIST_FILE_NAME,
           "The directories that may hold this node's replicas or journal. Do not edit.",
           pathsByDirectory.getOrDefault(sibling, List.of()));
-      addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(sibling.directory().getPath()));
+      recordMountPoints(sibling.directory().getPath());
+    }
+  }
+
+  /** Only logs an error, since a full data directory must not stop the node or exclude a disk. */
+  private void recordMountPoints(Path path) {
+    try {
+      addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(findPresentAncestor(path)));
+    } catch (IOException e) {
+      LOG.warn("Cannot record the mount points of storage directory={}: {}", path, e.toString());
     }
   }
 

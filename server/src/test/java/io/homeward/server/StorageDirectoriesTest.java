@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StorageDirectoriesTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
   @TempDir private Path root;
+  private Path dataPath;
   private long historyId = 7;
   private boolean isJoining;
   private boolean holdsData;
@@ -44,13 +46,14 @@ class StorageDirectoriesTest {
   @BeforeEach
   void resolveRoot() throws IOException {
     root = root.toRealPath();
+    dataPath = root.resolve("data");
   }
 
   private List<String> listFiles(Map<String, String> values) throws IOException {
     Scheduler scheduler = loops.getScheduler(0);
     StorageSettings settings =
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
-    try (var data = DataDirectory.open(root.resolve("data"), "cluster", 1);
+    try (var data = DataDirectory.open(dataPath, "cluster", 1);
         var directories = new StorageDirectories(data, settings, scheduler)) {
       directories.openDirectories(isJoining ? HistoryGuard.NO_HISTORY : historyId);
       if (isJoining) {
@@ -352,6 +355,30 @@ class StorageDirectoriesTest {
 
     assertThat(faults).singleElement().asString().contains("has no identity.yaml");
     assertThat(root.resolve("data/storage-mounts.yaml")).content().contains("/dev");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void opensADirectoryWhoseMountPointCannotBeRecorded(
+      @TempDir(factory = SharedMemoryFactory.class) Path device) throws IOException {
+    try (var data = DataDirectory.open(dataPath, "cluster", 1)) {
+      data.raiseFormatVersion(FeatureVersion.V2);
+    }
+    Files.createSymbolicLink(root.resolve("a"), device);
+    createUnboundDirectory("a");
+    writePaths("storage-directories.yaml", "a");
+    // As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX.
+    Path parent = root;
+    while (parent.toString().length() < 3850) {
+      parent = parent.resolve("x".repeat(200));
+    }
+    String name = "x".repeat(4069 - parent.toString().length());
+    dataPath = Files.move(dataPath, Files.createDirectories(parent).resolve(name));
+
+    assertThat(listFiles(Map.of("directories", "a"))).containsExactly("replica-1-1-0");
+
+    assertThat(faults).isEmpty();
+    assertThat(dataPath.resolve("storage-mounts.yaml")).doesNotExist();
   }
 
   static final class SharedMemoryFactory implements TempDirFactory {
