@@ -14,7 +14,6 @@ import picocli.CommandLine.Option;
 abstract class OperationCommand extends AdminCommand {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(400);
 
-  /** The command gives up when every step for this long has failed with a retryable error. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
 
   @Option(
@@ -25,6 +24,11 @@ abstract class OperationCommand extends AdminCommand {
   private @Nullable Duration timeout;
 
   abstract Progress runStep(AdminClient client, long checkpoint);
+
+  /** Without --timeout, the command gives up once every step for this long has been unavailable. */
+  Duration getOutageTimeout() {
+    return OUTAGE_TIMEOUT;
+  }
 
   /** Does the caller's part of a step. */
   void handleProgress(Progress progress, PrintWriter output)
@@ -42,7 +46,7 @@ abstract class OperationCommand extends AdminCommand {
         lastAnswerNanos = System.nanoTime();
       } catch (AdminException e) {
         if (e.getStatusCode() != AdminException.UNAVAILABLE
-            || hasElapsed(lastAnswerNanos, OUTAGE_TIMEOUT)) {
+            || (timeout == null && hasElapsed(lastAnswerNanos, getOutageTimeout()))) {
           throw e;
         }
         progress = Progress.createRunning("Retrying: " + e.getMessage(), last.checkpoint());
