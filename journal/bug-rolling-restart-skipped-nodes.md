@@ -26,7 +26,8 @@ could stop in that time. The run now waits for every node's first inventory.
 
 `NodeOperationsIT.anUnfinishedRestartOfOneRegionDoesNotStandInForAnother` and
 `runsTheCommandOnANodeThatRebootsInItsTurnOrWasRestartedForAnotherScope`, `RollingRestartTest`, and
-`LossReportTest.aStartedNodeHasUncheckedShardsUntilItsInventoryEnds`. The cancellation has no test.
+`LossReportTest.aStartedNodeHasUncheckedShardsUntilItsInventoryEnds`.
+`NodeOperationsIT.aRunThatIsCancelledDoesNotReportSuccess` covers `--cancel`.
 
 ## Without the fix
 

@@ -10,4 +10,5 @@ is the only one. It lists the removed nodes as its voters, and does not know the
 
 **Fix.** `docs/power-cut.md` now restores and starts the removed nodes in that case. The code is unchanged.
 
-**Test.** None in the build. A run of the new procedure on 13 processes returned all 40 objects.
+**Test.** `ImportedReplicaTest.restoredFormerVotersResumeWithoutAnImportIfTheirSuccessorsAreEmpty` follows the procedure
+for one group. A run of the new procedure on 13 processes returned all 40 objects.

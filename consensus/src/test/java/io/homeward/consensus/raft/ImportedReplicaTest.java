@@ -55,6 +55,39 @@ class ImportedReplicaTest {
     }
   }
 
+  /** A cluster of one region has no witness, and its restored map names the former voters. */
+  @Test
+  void restoredFormerVotersResumeWithoutAnImportIfTheirSuccessorsAreEmpty(@TempDir Path directory)
+      throws IOException {
+    List<Integer> formerNodeIds = RaftTestCluster.FIVE_NODES;
+    try (var cluster = new RaftTestCluster(directory)) {
+      cluster.createGroup();
+      cluster.writeValues(10);
+      formerNodeIds.forEach(cluster::stopNode);
+      for (int nodeId : formerNodeIds) {
+        cluster.backUpDisk(nodeId);
+        cluster.startNode(nodeId, false);
+      }
+      NEW_NODE_IDS.forEach(nodeId -> cluster.startNode(nodeId, false));
+      cluster.callLeader(group -> group.setVoters(NEW_NODE_IDS));
+      cluster.awaitVoters(NEW_NODE_IDS);
+      formerNodeIds.forEach(cluster::stopNode);
+      NEW_NODE_IDS.forEach(cluster::stopNode);
+
+      for (int nodeId : NEW_NODE_IDS) {
+        cluster.deleteDisk(nodeId);
+        cluster.startNode(nodeId, false);
+      }
+      for (int nodeId : formerNodeIds) {
+        cluster.restoreDisk(nodeId);
+        cluster.startNode(nodeId, false);
+      }
+
+      cluster.awaitVoters(formerNodeIds);
+      cluster.assertConsistent(formerNodeIds);
+    }
+  }
+
   private static Map<Integer, Path> importReplicas(RaftTestCluster cluster) throws IOException {
     return ReplicaImporter.importReplicas(
         cluster.getDirectory(8),

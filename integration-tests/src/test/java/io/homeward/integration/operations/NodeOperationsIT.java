@@ -77,6 +77,14 @@ class NodeOperationsIT {
 
   @Test
   @Order(2)
+  void aRunThatIsCancelledDoesNotReportSuccess() {
+    assertThat(runRestart("usw", formatCommand("rolling-restart --cancel")))
+        .contains("No rolling restart is in progress", "it may have been cancelled")
+        .doesNotContain("is complete");
+  }
+
+  @Test
+  @Order(2)
   void runsTheCommandOnANodeThatRebootsInItsTurnOrWasRestartedForAnotherScope() {
     assertThat(runFailingRestart("usw")).contains("--command failed for node=usw-1");
     CLUSTER.run("dev", "restart", "usw-1").assertSuccess();
@@ -120,8 +128,13 @@ class NodeOperationsIT {
   }
 
   private static String formatRestartCommand() {
-    return "HOMEWARD_SKIP_BUILD=1 '%s' dev restart \"$HOMEWARD_NODE\" --dir '%s'"
-        .formatted(TestFiles.PROJECT_DIRECTORY.resolve("bin/homeward"), CLUSTER.getDirectory());
+    return formatCommand("dev restart \"$HOMEWARD_NODE\"");
+  }
+
+  private static String formatCommand(String arguments) {
+    return "HOMEWARD_SKIP_BUILD=1 '%s' %s --dir '%s'"
+        .formatted(
+            TestFiles.PROJECT_DIRECTORY.resolve("bin/homeward"), arguments, CLUSTER.getDirectory());
   }
 
   private static String runFailingRestart(String region) {
