@@ -3,7 +3,6 @@ package io.homeward.common;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -17,13 +16,18 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class ReceiveLowWatermarkTest {
   private final Semaphore receivedBytes = new Semaphore(0);
 
   @Test
+  @EnabledOnOs(
+      value = OS.LINUX,
+      architectures = {"amd64", "aarch64"})
   void deliversBytesOnceTheyAreCompleteOrNoLongerExpected() throws Exception {
-    assumeTrue(Epoll.isAvailable());
+    Epoll.ensureAvailability();
     try (var loops = new EventLoops("test", 1);
         var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Channel channel = connectChannel(loops, server);

@@ -21,8 +21,9 @@ class TranslatedErrorTest {
   @Test
   void recognizesAReadErrorInALocaleThatIsNotUtf8(@TempDir Path directory) throws Exception {
     assumeTrue(
-        Files.exists(Path.of("/usr/share/i18n/locales/ja_JP"))
-            && Files.exists(Path.of("/usr/share/locale/ja/LC_MESSAGES/libc.mo")),
+        Boolean.getBoolean("locales.required")
+            || (Files.exists(Path.of("/usr/share/i18n/locales/ja_JP"))
+                && Files.exists(Path.of("/usr/share/locale/ja/LC_MESSAGES/libc.mo"))),
         "Needs glibc's locale sources and translations, as in Debian's package locales");
     runCommand(
         Map.of(), "localedef", "-i", "ja_JP", "-f", "EUC-JP", directory.resolve(LOCALE).toString());
