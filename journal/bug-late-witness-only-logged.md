@@ -28,9 +28,7 @@ later writes. A running majority whose identities the best log does not know now
 
 [A lineage in the log](bug-both-sides-of-a-rollback.md) covers disks of both histories that start together.
 
-**Still open.** Such a loss is reported, not prevented: a shard asks 16 nodes per region, and one answer from another
-region suffices. Waiting for every node would let any dead one block the recovery from a power cut.
-`LateWitnessTest.awaitsTheOnlyWitnessOfACommit` is the expected failure.
+**Still open.** Such a loss is reported, not prevented, [which no design can do](bug-resume-missed-reachable-witnesses.md).
 
 **Tests.** `LateWitnessTest`; `ResumeConsentTest.aCurrentDiskThatReturnsAfterAnUndetectedRollbackDoesNotDiverge`
 and `aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `client-tests/alerts.test.yml`.

@@ -11,9 +11,13 @@ the home nodes had no address to fetch it from, unless their `peers.yaml` was cu
 **Fix.** A node says in its heartbeat response that it does not know the caller, which then sends its signed map to three
 index nodes of that region. With a map of one region, a resume first waits 4 s for that.
 
-**Still open.** If no later region reaches the home in that time, the shards resume, because the home is then in the
-state of a single-region cluster after a power cut. Waiting for every node in `peers.yaml` was rejected: a region that
-was generated but never started would block that recovery.
+**What cannot be fixed.** If no later region reaches the home in that time, the shards resume. The copy was taken before
+anything named that region, and no message arrives from it. So the home's disks and messages are those of a
+single-region cluster after a power cut, which must recover unaided.
+
+Waiting until a second region appears was built. `aHomeWithoutALaterRegionStopsWaitingAfterAPowerCut` then failed, because
+such a cluster never resumed. Any finite wait fails for a longer partition. Waiting for every node in `peers.yaml` was not
+built: the home's file need not name the later region, and one that was generated but never started would block the recovery.
 
 **Tests.** `LaterRegionsTest`, with an expected failure for the open case.
 

@@ -1,6 +1,6 @@
 # A restore keeps the objects of a bucket that was deleted since
 
-Found by an independent tester, a model that wrote none of the code. It is open.
+Found by an independent tester, a model that wrote none of the code.
 
 **Symptom.** A cold copy of the home was restored after one of its buckets had been deleted. The other region's map won,
 so the objects gave `NoSuchBucket`, but their rows and bytes stayed past `erase_deadline`, and no command deletes them.
@@ -9,8 +9,20 @@ One had been pending at the copy, so `status` kept warning of its extent and `fs
 
 **Cause.** DeleteBucket requires an empty bucket, so nothing removes the object rows of a bucket that the map lacks.
 
-**Why it is open.** No fix was attempted. The obvious one, deleting such rows after a resume, risks worse: the map also
-lacks a bucket whose creation it has lost, and an operator may have restored the copy for exactly those objects. A safe
-fix needs an operator's command that deletes the rows or restores the bucket.
+**Fix.** The change of the map that removes a bucket also records its id. The leader of a shard that has resumed closes
+such a bucket and deletes its objects, which releases their bytes (`BucketRecovery`). Three checks protect live buckets:
 
-**Test.** `LostCommitsTest.removesTheRestoredRowsOfADeletedBucket`, an expected failure.
+- Only that record counts. A map also lacks a bucket if it is stale, or has lost the creation.
+- The map's leader confirms the record before each page, since a resume of the map can abandon a copy that has it.
+- The state machine ignores the command unless the bucket is closed.
+
+**Tests.** In `LostCommitsTest`, `removesTheRestoredRowsOfADeletedBucket` and
+`releasesEveryPageOfADeletedBucketAndNothingOfItsSuccessor` fail without the fix. The checks have
+`keepsTheRowsOfABucketWhoseCreationTheMapHasLost`, `keepsABucketThatOnlyAnAbandonedMapHasDeleted` and
+`aPurgeHasNoEffectOnAnOpenBucket`. On a local cluster, the restored bytes left the home's disks, and `fsck` passed.
+
+**Cost.** From feature version 3: one command, and about 25 bytes in the map for each of the last 1,024 deleted buckets.
+
+**Still open.** A deletion before feature version 3 left no record, and the map, whose size is limited, drops older ones.
+Such a bucket looks like one whose creation the map has lost, so its rows stay. The expected failure is
+`removesTheRestoredRowsOfABucketWhoseDeletionIsNotRecorded`.

@@ -22,6 +22,12 @@ of `STALE_MAP`.
 
 **Cost.** After a resume, the first home's writes wait until the map's group has resumed too, and another home's up to 4 s.
 
-**Still open.** Another home then uses its own copy. If none of its nodes has the newer map, it is in the same state as
-after a plain power cut. Waiting would end its writes for good once the first home is destroyed, which its buckets are
-promised to survive. The expected failure is `refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader`.
+**What cannot be fixed.** Another home then uses its own copy. If no node that it reaches has the newer map, it has the same
+disks and messages as when no bucket was deleted and the first home is destroyed, which its buckets are promised to survive.
+
+Refusing writes until the map's leader answers was built, for forced resumes only.
+`anotherHomeAcceptsWritesWithoutTheMap` then failed: one dead voter and a power cut would end that home's writes for good.
+The expected failure is `refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader`.
+
+The gap ends with the partition, because the shard [closes the bucket](bug-restore-kept-rows-of-a-deleted-bucket.md) once
+the map's leader confirms the deletion (`anotherHomeClosesADeletedBucketOnceItLearnsOfTheDeletion`).

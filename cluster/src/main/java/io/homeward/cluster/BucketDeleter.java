@@ -26,6 +26,8 @@ final class BucketDeleter {
     ABORTED
   }
 
+  private static final int MAX_DELETED_BUCKET_COUNT = 1024;
+
   private final ClusterView view;
   private final MapUpdater updater;
   private final ShardControl shardControl;
@@ -140,12 +142,26 @@ final class BucketDeleter {
     }
     if (proposed == Outcome.DELETED) {
       map.removeBuckets(index);
+      recordDeletion(map, current);
     } else {
       map.setBuckets(
           index,
           current.toBuilder().setDeletion(current.getDeletion().toBuilder().setIsReopening(true)));
     }
     return proposed;
+  }
+
+  private static void recordDeletion(ClusterMap.Builder map, Bucket bucket) {
+    if (map.getFeatureVersion() < FeatureVersion.V3) {
+      return;
+    }
+    if (map.getDeletedBucketsCount() >= MAX_DELETED_BUCKET_COUNT) {
+      map.removeDeletedBuckets(0);
+    }
+    map.addDeletedBucketsBuilder()
+        .setId(bucket.getId())
+        .setHomeRegion(bucket.getHomeRegion())
+        .setAttempt(bucket.getDeletion().getAttempt());
   }
 
   private CompletableFuture<?> reopenBucket(Bucket bucket) {

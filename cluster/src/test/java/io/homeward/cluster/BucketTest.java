@@ -8,6 +8,7 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.DeletedBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,25 @@ class BucketTest {
     assertThat(cluster.awaitFailure(cluster.getBuckets(6).deleteBucket(BUCKET_NAME)))
         .isEqualTo(Reason.BUCKET_NOT_EMPTY);
     assertThat(cluster.getSnapshot(1).getVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void recordsTheLatestDeletionsInTheMap() {
+    var map = TestMaps.createMap(5, SHARD_COUNT, "sin", "usw").toBuilder();
+    LongStream.range(100, 1124).forEach(id -> map.addDeletedBucketsBuilder().setId(id));
+    var cluster = new SimulatedCluster(map.build(), 1);
+    cluster.waitUntil(() -> cluster.getSnapshot(6).featureVersion() == FeatureVersion.LATEST, 20);
+
+    cluster.scheduler.await(cluster.getBuckets(6).deleteBucket(BUCKET_NAME));
+
+    List<DeletedBucket> deleted = cluster.getSnapshot(6).getMap().getDeletedBucketsList();
+    assertThat(deleted)
+        .map(DeletedBucket::getId)
+        .hasSize(1024)
+        .startsWith(101L)
+        .endsWith(BUCKET_ID);
+    assertThat(deleted.getLast().getHomeRegion()).isEqualTo("sin");
+    assertThat(deleted.getLast().getAttempt()).isPositive();
   }
 
   @Test

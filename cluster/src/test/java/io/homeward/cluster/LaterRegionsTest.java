@@ -23,6 +23,19 @@ class LaterRegionsTest {
     assertRestoredHomeLearnsOfRegion(/* isPartitioned= */ true);
   }
 
+  /** The home has the same input as in {@link #aRestoredHomeAwaitsALaterRegionThatIsUnreachable}. */
+  @Test
+  void aHomeWithoutALaterRegionStopsWaitingAfterAPowerCut() {
+    var cluster = new SimulatedCluster(TestMaps.createMap(5, 2, "sin"), 1);
+    HOME_NODE_IDS.forEach(cluster::restartNode);
+
+    var snapshot = LaterRegions.awaitSnapshot(() -> cluster.getSnapshot(1), cluster.scheduler);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(snapshot).isCompleted();
+    assertThat(snapshot.join().areWitnessesSufficient("sin", List.of())).isTrue();
+  }
+
   private static void assertRestoredHomeLearnsOfRegion(boolean isPartitioned) {
     var cluster = new SimulatedCluster(TestMaps.createMap(5, 2, "sin"), 1);
     cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.consensus.WitnessReport;
+import io.homeward.extents.catalog.ExtentCatalog;
 import io.homeward.index.client.CommitWitness;
 import io.homeward.index.client.IndexRouter;
 import io.homeward.index.client.LossDetector;
 import io.homeward.index.client.WitnessSurvey;
+import io.homeward.index.shard.ShardStateMachine;
 import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,13 +37,14 @@ class LateWitnessTest {
   @TempDir Path directory;
   private SimulatedScheduler process;
   private LossDetector detector;
+  private ShardStateMachine stoppedReplica;
 
   @BeforeEach
   void startWitness() throws IOException {
     process = cluster.scheduler.createProcess(Duration.ZERO);
     var endpoint = cluster.network.addNode(WITNESS_NODE_ID, process);
     var router = new IndexRouter(endpoint, cluster.view, cluster.health);
-    detector = new CommitWitness(router, endpoint, directory).getLossDetector();
+    detector = new CommitWitness(router, List.of(), endpoint, directory).getLossDetector();
     logCommits(1);
   }
 
@@ -95,21 +102,149 @@ class LateWitnessTest {
     assertThat(detector.listLostShardIds()).isEmpty();
   }
 
+  /** The shard gets the same answers as in {@link #aPowerCutNeedsNoAnswerFromADeadNode}. */
   @Test
   @KnownBug(failureMessage = "resumes without the only witness of a commit")
-  void awaitsTheOnlyWitnessOfACommit(@TempDir Path emptyDirectory) throws IOException {
-    process.pause(Duration.ofMinutes(1));
-    SimulatedIndex.HOME_NODE_IDS.forEach(cluster::killIndexNode);
-    cluster.network.removeNode(8);
-    var endpoint = cluster.network.addNode(8, cluster.scheduler);
+  void awaitsTheOnlyWitnessOfACommit() throws IOException {
+    assertThat(surveyAfterRollback(/* lostCommitCount= */ 1).isSufficient())
+        .as("resumes without the only witness of a commit")
+        .isFalse();
+  }
+
+  @Test
+  void aPowerCutNeedsNoAnswerFromADeadNode() throws IOException {
+    assertThat(surveyAfterRollback(/* lostCommitCount= */ 0).isSufficient()).isTrue();
+  }
+
+  @Test
+  void aWipedNodeDoesNotReplaceAnAbsentWitness() throws IOException {
+    stopHomeAndWitness();
+    startOtherWitness(8, List.of());
+
+    assertThat(askWitnesses(SHARD_ID).isSufficient()).isFalse();
+  }
+
+  @Test
+  void nodesWithoutARecordSufficeOnceNoneIsAbsent() throws IOException {
+    stopHomeAndWitness();
+    cluster.view.update(map -> map.removeNodes(6).removeNodes(5));
+    for (int nodeId : SimulatedIndex.STORAGE_NODE_IDS) {
+      startOtherWitness(nodeId, List.of());
+    }
+
+    assertThat(askWitnesses(SHARD_ID).isSufficient()).isTrue();
+  }
+
+  @Test
+  void aShardWithoutCommandsHasAWitnessAfterAnEarlyPowerCut() throws IOException {
+    int idleShardId = 2;
+    SimulatedScheduler other = startOtherWitness(8, List.of());
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    stopHomeAndWitness();
+    other.stop();
+    waitForSaves();
+    startOtherWitness(8, List.of());
+
+    assertThat(cluster.consensus.getCommitCount(idleShardId)).isZero();
+    assertThat(askWitnesses(idleShardId).isSufficient()).isTrue();
+  }
+
+  @Test
+  void asksEveryNodeOfALargeRegion() throws IOException {
+    int lastNodeId = 50;
+    for (int nodeId = 11; nodeId <= lastNodeId; nodeId++) {
+      var node = TestMaps.createNode(nodeId, "usw", nodeId, false);
+      cluster.view.update(map -> map.addNodes(node));
+    }
+    startOtherWitness(lastNodeId, List.of());
+    logCommits(1);
+    stopHomeAndWitness();
+
+    assertThat(askWitnesses(SHARD_ID).lastCommit().getIndex()).isEqualTo(countCommits());
+  }
+
+  @Test
+  void aGatewayWitnessesTheLastWriteOfEachEventLoop() throws IOException {
+    startOtherWitness(8, List.of(writer));
+    logCommits(1);
+    cluster.network.setDropFilter(message -> message.isRequest() && message.sourceNodeId() == 8);
+    cluster.scheduler.await(writer.fenceSession(SHARD_ID, 1));
+    stopHomeAndWitness();
+
+    assertThat(askWitnesses(SHARD_ID).lastCommit().getIndex()).isEqualTo(countCommits());
+  }
+
+  @ParameterizedTest(name = "lostCommitCount={0}")
+  @ValueSource(ints = {0, 1})
+  void findsALostCommitBehindTheLogAtTheNextResume(int lostCommitCount) throws IOException {
+    SimulatedScheduler other = startOtherWitness(8, List.of());
+    logCommits(1);
+    other.stop();
+    resumeUnwitnessed(countCommits() - lostCommitCount, false);
+    stopHomeAndWitness();
+    waitForSaves();
+    startOtherWitness(8, List.of());
+
+    assertThat(askWitnesses(SHARD_ID).hasDivergedCommit()).isEqualTo(lostCommitCount > 0);
+  }
+
+  @Test
+  void rowsThatLackTheLatestResumeExcludeNoCommit() {
+    resumeUnwitnessed(countCommits(), false);
+    stoppedReplica = loadStateMachine();
+    resumeUnwitnessed(countCommits(), false);
+
+    var commit = askWitnesses(SHARD_ID).lastCommit();
+
+    assertThat(commit.getResumeId()).isNotIn(0L, stoppedReplica.getLastResume().getId());
+    assertThat(stoppedReplica.excludesCommit(commit)).isFalse();
+  }
+
+  /** Node 8 is down during the lost commits, and the node that saw them is down afterwards. */
+  private WitnessReport surveyAfterRollback(int lostCommitCount) throws IOException {
+    SimulatedScheduler other = startOtherWitness(8, List.of());
+    logCommits(1);
+    int keptCount = countCommits();
+    other.stop();
+    logCommits(lostCommitCount);
+    stopHomeAndWitness();
+    cluster.consensus.resumeGroup(SHARD_ID, keptCount, false);
+    waitForSaves();
+    startOtherWitness(8, List.of());
+
+    WitnessReport report = askWitnesses(SHARD_ID);
+    assertThat(report.lastCommit().getIndex()).isEqualTo(keptCount);
+    return report;
+  }
+
+  private SimulatedScheduler startOtherWitness(int nodeId, List<IndexRouter> requestRouters)
+      throws IOException {
+    SimulatedScheduler other = cluster.scheduler.createProcess(Duration.ZERO);
+    cluster.network.removeNode(nodeId);
+    var endpoint = cluster.network.addNode(nodeId, other);
     var router = new IndexRouter(endpoint, cluster.view, cluster.health);
-    var _ = new CommitWitness(router, endpoint, emptyDirectory);
+    Path dataDirectory = Files.createDirectories(directory.resolve("node-" + nodeId));
+    var _ = new CommitWitness(router, requestRouters, endpoint, dataDirectory);
+    return other;
+  }
 
-    var shard = cluster.view.getSnapshot().findShard(SHARD_ID).orElseThrow();
-    var report = cluster.scheduler.await(new WitnessSurvey(writer, shard).askWitnesses());
+  private void stopHomeAndWitness() {
+    stoppedReplica = loadStateMachine();
+    process.stop();
+    cluster.network.removeNode(WITNESS_NODE_ID);
+    SimulatedIndex.HOME_NODE_IDS.forEach(cluster::killIndexNode);
+  }
 
-    assertThat(report.lastCommit().getIndex()).isZero();
-    assertThat(report.isSufficient()).as("resumes without the only witness of a commit").isFalse();
+  private WitnessReport askWitnesses(int shardId) {
+    var shard = cluster.view.getSnapshot().findShard(shardId).orElseThrow();
+    var survey = new WitnessSurvey(writer, shard, stoppedReplica::excludesCommit);
+    return cluster.scheduler.await(survey.askWitnesses());
+  }
+
+  private ShardStateMachine loadStateMachine() {
+    var stateMachine = new ShardStateMachine(new ExtentCatalog(SHARD_ID, "sin"), _ -> {});
+    stateMachine.reloadState(cluster.consensus.getLatestState(SHARD_ID));
+    return stateMachine;
   }
 
   private void restartWitness() throws IOException {

@@ -9,18 +9,27 @@ import io.homeward.cluster.ShardControl;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.extents.SessionIds;
 import io.homeward.index.SimulatedIndex.Client;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.PurgeObjects;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Shards that resume without their latest commits. */
 class LostCommitsTest {
   private static final int GATEWAY_NODE_ID = 6;
+  private static final long OTHER_BUCKET_ID = 2;
   private static final List<Integer> SHARD_IDS = List.of(1, 2, 3, 4);
 
   private final SimulatedIndex cluster = new SimulatedIndex();
@@ -157,9 +167,193 @@ class LostCommitsTest {
     assertOldMapIsRefused();
   }
 
+  /** The shards have the same input as in {@link #anotherHomeAcceptsWritesWithoutTheMap}. */
   @Test
   @KnownBug(failureMessage = "INDEX_STATUS_NO_SUCH_KEY")
   void refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader() {
+    isolateFromTheMap();
+    assertResumeFencesADeletedBucket();
+  }
+
+  @ParameterizedTest(name = "isForced={0}")
+  @ValueSource(booleans = {true, false})
+  void anotherHomeAcceptsWritesWithoutTheMap(boolean isForced) {
+    isolateFromTheMap();
+
+    resumeShards(countCommits(List.of(1)), isForced);
+
+    assertThat(cluster.new Client(GATEWAY_NODE_ID).put(findKey(1), "after").getVersion())
+        .isPositive();
+  }
+
+  @Test
+  void anotherHomeClosesADeletedBucketOnceItLearnsOfTheDeletion() {
+    isolateFromTheMap();
+    resumeShards(countCommits(List.of(1)), true);
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    client.put(findKey(1), "orphan");
+    cluster.consensus.electLeader(1, 5);
+
+    cluster.view.setMapAvailable(true);
+    cluster.view.update(LostCommitsTest::deleteBucket);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    cluster.assertStatus(
+        client.startPut(client.createPut(findKey(1), "late")).answer(),
+        IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
+    assertThat(client.countOwnedBytes()).isZero();
+  }
+
+  @ParameterizedTest(name = "isMapReachable={0}")
+  @ValueSource(booleans = {true, false})
+  void closesABucketWhoseDeletionIsStillRunning(boolean isMapReachable) {
+    if (!isMapReachable) {
+      isolateFromTheMap();
+    }
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    Map<Integer, Integer> commitCounts = countCommits(List.of(1));
+    cluster.view.update(map -> map.getBucketsBuilder(0).getDeletionBuilder().setAttempt(2));
+    scheduler.await(client.router.getShardControl().closeBucket(1, TestMaps.BUCKET_ID, 2));
+
+    resumeShards(commitCounts, true);
+
+    cluster.assertStatus(
+        putWithCurrentMap(TestMaps.BUCKET_ID), IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
+    scheduler.await(putWithCurrentMap(OTHER_BUCKET_ID));
+
+    // The attempt has failed, and its reopening was lost too.
+    cluster.view.setMapAvailable(true);
+    cluster.view.update(map -> map.getBucketsBuilder(0).clearDeletion());
+    scheduler.await(putWithCurrentMap(TestMaps.BUCKET_ID));
+  }
+
+  @Test
+  void removesTheRestoredRowsOfADeletedBucket() {
+    Client client = restoreDeletedBucket(LostCommitsTest::deleteBucket);
+
+    assertNoRows(client);
+  }
+
+  /** The map has no record of a deletion below feature version 3, or 1,024 deletions ago. */
+  @Test
+  @KnownBug(failureMessage = "rows of a deleted bucket")
+  void removesTheRestoredRowsOfABucketWhoseDeletionIsNotRecorded() {
+    Client client = restoreDeletedBucket(ClusterMap.Builder::clearBuckets);
+
+    assertNoRows(client);
+  }
+
+  @Test
+  void releasesEveryPageOfADeletedBucketAndNothingOfItsSuccessor() {
+    resumeShards(countCommits(SHARD_IDS), true);
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    int objectCount = 4400;
+    IntStream.range(0, objectCount).forEach(index -> client.put("key-" + index, "x"));
+    var successor = new BucketRef(OTHER_BUCKET_ID, "sin", 1);
+    scheduler.await(
+        client
+            .index
+            .putObject(client.sessionId, successor, client.createPut("key-0", "kept").build())
+            .answer());
+
+    cluster.view.update(
+        map -> {
+          var recreated = map.getBuckets(0).toBuilder().setId(OTHER_BUCKET_ID);
+          deleteBucket(map);
+          map.addBuckets(recreated);
+        });
+
+    assertThat(client.awaitReleasedBytes()).isEqualTo(objectCount);
+    assertThat(client.countOwnedBytes()).isEqualTo("kept".length());
+  }
+
+  @Test
+  void keepsTheRowsOfABucketWhoseCreationTheMapHasLost() {
+    assertResumeKeepsTheObject(() -> cluster.view.update(ClusterMap.Builder::clearBuckets));
+  }
+
+  @Test
+  void keepsABucketThatOnlyAnAbandonedMapHasDeleted() {
+    ClusterMap restored = cluster.view.getSnapshot().getMap();
+    assertResumeKeepsTheObject(
+        () -> {
+          isolateFromTheMap();
+          cluster.view.update(LostCommitsTest::deleteBucket);
+        });
+
+    cluster.view.updateOnRefresh(
+        map -> map.clearDeletedBuckets().addAllBuckets(restored.getBucketsList()));
+    cluster.view.setMapAvailable(true);
+
+    assertObjectIsKept();
+  }
+
+  @Test
+  void aPurgeHasNoEffectOnAnOpenBucket() {
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    client.put(findKey(1), "kept");
+    var purge = PurgeObjects.newBuilder().setBucketId(TestMaps.BUCKET_ID).addKeys(findKey(1));
+    var request =
+        ShardRequest.newBuilder()
+            .setShardId(1)
+            .setCommand(Command.newBuilder().setPurgeObjects(purge));
+    var options = new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(1));
+
+    var response =
+        client.router.getRpcClient().call(1, IndexMethods.CALL_SHARD, request.build(), options);
+
+    assertThat(scheduler.await(response).hasCommandResult()).isTrue();
+    assertObjectIsKept();
+  }
+
+  private void assertResumeKeepsTheObject(Runnable changeMap) {
+    cluster.new Client(GATEWAY_NODE_ID).put(findKey(1), "kept");
+    changeMap.run();
+    resumeShards(countCommits(SHARD_IDS), true);
+    assertObjectIsKept();
+  }
+
+  private void assertObjectIsKept() {
+    scheduler.runFor(SimulatedIndex.MULTIPART_EXPIRY);
+    var request = LookupRequest.newBuilder().setKey(findKey(1)).build();
+    var lookup =
+        cluster.new Client(GATEWAY_NODE_ID)
+            .index.lookUpObject(createCurrentRef(TestMaps.BUCKET_ID), request);
+    assertThat(scheduler.await(lookup).message().getInfo().getMd5())
+        .isEqualTo(SimulatedIndex.hash("kept"));
+  }
+
+  private Client restoreDeletedBucket(Consumer<ClusterMap.Builder> changeMap) {
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    client.put(findKey(1), "deleted");
+    Map<Integer, Integer> commitCounts = countCommits(SHARD_IDS);
+    var delete = DeleteObject.newBuilder().setKey(findKey(1)).build();
+    scheduler.await(
+        client.index.deleteObjects(client.sessionId, SimulatedIndex.BUCKET, List.of(delete)));
+    cluster.view.update(changeMap);
+
+    resumeShards(commitCounts, true);
+    scheduler.runFor(SimulatedIndex.MULTIPART_EXPIRY);
+    return client;
+  }
+
+  private void assertNoRows(Client client) {
+    var request = FindKeysRequest.newBuilder().addExtentIds(client.extentId).build();
+    assertThat(scheduler.await(client.router.findKeys(1, request)).getKeysList())
+        .as("rows of a deleted bucket")
+        .isEmpty();
+  }
+
+  private static void deleteBucket(ClusterMap.Builder map) {
+    map.clearBuckets()
+        .addDeletedBucketsBuilder()
+        .setId(TestMaps.BUCKET_ID)
+        .setHomeRegion("sin")
+        .setAttempt(map.getVersion());
+  }
+
+  /** Makes the shards those of a second home, which cannot reach the map's leader. */
+  private void isolateFromTheMap() {
     cluster.view.update(
         map ->
             map.setVersion(SimulatedIndex.BUCKET.mapVersion())
@@ -167,27 +361,16 @@ class LostCommitsTest {
                 .clearVoterNodeIds()
                 .addAllVoterNodeIds(SimulatedIndex.STORAGE_NODE_IDS));
     cluster.view.setMapAvailable(false);
-    assertResumeFencesADeletedBucket();
   }
 
-  @Test
-  @KnownBug(failureMessage = "rows of a deleted bucket")
-  void removesTheRestoredRowsOfADeletedBucket() {
+  private CompletableFuture<?> putWithCurrentMap(long bucketId) {
     Client client = cluster.new Client(GATEWAY_NODE_ID);
-    client.put(findKey(1), "deleted");
-    Map<Integer, Integer> commitCounts = countCommits(SHARD_IDS);
-    var delete = DeleteObject.newBuilder().setKey(findKey(1)).build();
-    scheduler.await(
-        client.index.deleteObjects(client.sessionId, SimulatedIndex.BUCKET, List.of(delete)));
-    cluster.view.update(map -> map.clearBuckets());
+    var put = client.createPut(findKey(1), "content").build();
+    return client.index.putObject(client.sessionId, createCurrentRef(bucketId), put).answer();
+  }
 
-    resumeShards(commitCounts, true);
-    scheduler.runFor(SimulatedIndex.MULTIPART_EXPIRY);
-
-    var request = FindKeysRequest.newBuilder().addExtentIds(client.extentId).build();
-    assertThat(scheduler.await(client.router.findKeys(1, request)).getKeysList())
-        .as("rows of a deleted bucket")
-        .isEmpty();
+  private BucketRef createCurrentRef(long bucketId) {
+    return new BucketRef(bucketId, "sin", cluster.view.getSnapshot().getVersion());
   }
 
   private void assertResumeFencesADeletedBucket() {

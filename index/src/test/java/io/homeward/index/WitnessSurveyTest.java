@@ -19,7 +19,8 @@ class WitnessSurveyTest {
         new IndexRouter(
             cluster.network.addNode(6, cluster.scheduler), cluster.view, cluster.health);
 
-    var survey = new WitnessSurvey(router, cluster.view.getSnapshot().getShards().getFirst());
+    var survey =
+        new WitnessSurvey(router, cluster.view.getSnapshot().getShards().getFirst(), _ -> false);
 
     assertThat(cluster.scheduler.await(survey.askWitnesses()).isSufficient())
         .isEqualTo(isSufficient);

@@ -87,7 +87,10 @@ public final class NodeRuntime implements AutoCloseable {
         shutdown.add(
             "commit witness",
             new CommitWitness(
-                services.getControlLoop().router(), services.rpcServer(), config.dataDirectory()));
+                services.getControlLoop().router(),
+                services.loops().stream().map(NodeLoop::router).toList(),
+                services.rpcServer(),
+                config.dataDirectory()));
     var roles = new NodeRoles(config, services, shutdown);
     Supplier<DiskUsage> extentUsage =
         services.storageDirectories().map(roles::startStorage).orElse(() -> DiskUsage.NONE);

@@ -46,6 +46,8 @@ public final class MapAccess {
             .addAllRecentChangeIds(next.getRecentChangeIdsList())
             .clearBuckets()
             .addAllBuckets(next.getBucketsList())
+            .clearDeletedBuckets()
+            .addAllDeletedBuckets(next.getDeletedBucketsList())
             .setRequiredVersion(next.getRequiredVersion())
             .setEnforcedVersion(next.getEnforcedVersion())
             .clearRecentWithdrawals()

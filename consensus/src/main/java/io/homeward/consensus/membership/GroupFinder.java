@@ -159,7 +159,8 @@ public final class GroupFinder {
               witnesses =
                   new WitnessReport(
                       LogPositions.getLater(witnesses.lastCommit(), report.lastCommit()),
-                      report.isSufficient());
+                      report.isSufficient(),
+                      witnesses.hasDivergedCommit() || report.hasDivergedCommit());
               return surveyGroup();
             })
         .thenCompose(survey -> coordinator.resumeGroup(survey, isForced));

@@ -142,7 +142,8 @@ record Survey(
   private boolean lacksWitnessedCommit() {
     ReplicaReport best = getBestReport();
     LogPosition end = LogPositions.create(best.getLastLogTerm(), best.getLastLogIndex());
-    return LogPositions.ORDER.compare(end, witnesses.lastCommit()) < 0;
+    return witnesses.hasDivergedCommit()
+        || LogPositions.ORDER.compare(end, witnesses.lastCommit()) < 0;
   }
 
   /** Returns whether the group may resume without an operator's consent. */

@@ -57,6 +57,7 @@ final class RaftTestCluster implements AutoCloseable {
   private final Set<String> concurrentValues = ConcurrentHashMap.newKeySet();
   private volatile LogPosition witnessedCommit = LogPosition.getDefaultInstance();
   private volatile boolean isWitnessReachable = true;
+  private volatile boolean hasDivergedCommit;
   private List<Integer> placement = FIVE_NODES;
   private boolean isLineageEnabled = true;
   private int writeCount;
@@ -96,7 +97,8 @@ final class RaftTestCluster implements AutoCloseable {
                 group.setCommitWitness(
                     () ->
                         CompletableFuture.completedFuture(
-                            new WitnessReport(witnessedCommit, isWitnessReachable))));
+                            new WitnessReport(
+                                witnessedCommit, isWitnessReachable, hasDivergedCommit))));
     if (isLineageEnabled) {
       process.loops().getScheduler(nodeId).execute(group::enableLineage);
     }
@@ -119,6 +121,10 @@ final class RaftTestCluster implements AutoCloseable {
 
   void witnessCommit(EntryContext entry) {
     witnessedCommit = LogPositions.create(entry.term(), entry.index());
+  }
+
+  void witnessDivergedCommit() {
+    hasDivergedCommit = true;
   }
 
   void setWitnessReachable(boolean isReachable) {

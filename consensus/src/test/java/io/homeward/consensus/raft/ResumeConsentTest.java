@@ -83,6 +83,18 @@ class ResumeConsentTest {
   }
 
   @Test
+  void aWitnessedCommitOfAnotherHistoryNeedsConsent() {
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.witnessDivergedCommit();
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    awaitLastingState(GroupStatus.State.AWAITING_CONSENT);
+
+    cluster.callAsync(2, ReplicatedGroup::forceResume).join();
+
+    assertThat(proposeValue().getForcedResumeCount()).isPositive();
+  }
+
+  @Test
   void resumesWithoutAWitnessOnlyByConsent() {
     FIVE_NODES.forEach(cluster::stopNode);
     cluster.setWitnessReachable(false);

@@ -2,6 +2,8 @@ package io.homeward.index.client;
 
 import io.homeward.common.Cancellable;
 import io.homeward.common.ChecksummedFile;
+import io.homeward.common.Futures;
+import io.homeward.consensus.LogPositions;
 import io.homeward.index.IndexMethods;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
@@ -12,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +39,12 @@ public final class CommitWitness implements AutoCloseable {
   private WitnessedCommits sampled;
   private WitnessedCommits saved;
 
-  public CommitWitness(IndexRouter router, RpcServer server, Path dataDirectory)
+  /**
+   * Runs on the scheduler of {@code router}. {@code requestRouters} carry the node's client
+   * requests, so they know each write that it has acknowledged.
+   */
+  public CommitWitness(
+      IndexRouter router, List<IndexRouter> requestRouters, RpcServer server, Path dataDirectory)
       throws IOException {
     this.router = router;
     file = new ChecksummedFile(dataDirectory.resolve(FILE_NAME));
@@ -45,7 +54,7 @@ public final class CommitWitness implements AutoCloseable {
     server.register(
         IndexMethods.GET_WITNESSED_COMMITS,
         router.getScheduler(),
-        (_, _) -> CompletableFuture.completedFuture(sampleCommits()));
+        (_, _) -> collectCommits(requestRouters));
     timers =
         List.of(
             router.getScheduler().scheduleRepeatedly(SAVE_INTERVAL, this::saveCommits),
@@ -54,7 +63,11 @@ public final class CommitWitness implements AutoCloseable {
                 .scheduleRepeatedly(
                     SAMPLE_INTERVAL,
                     () -> {
-                      sampleCommits();
+                      // A node without a saved position does not count as a witness of that shard.
+                      if (sampleCommits().getPositionsByShardIdCount()
+                          > saved.getPositionsByShardIdCount()) {
+                        saveCommits();
+                      }
                       lossDetector.verifyCommits();
                     }));
   }
@@ -68,14 +81,49 @@ public final class CommitWitness implements AutoCloseable {
     timers.forEach(Cancellable::cancel);
   }
 
+  private CompletableFuture<WitnessedCommits> collectCommits(List<IndexRouter> requestRouters) {
+    Map<Integer, LogPosition> latest = new TreeMap<>(sampleCommits().getPositionsByShardIdMap());
+    return Futures.completeOn(
+            router.getScheduler(),
+            Futures.collectAll(
+                requestRouters.stream()
+                    .map(
+                        source ->
+                            Futures.startOn(
+                                source.getScheduler(),
+                                () -> CompletableFuture.completedFuture(readLastCommits(source))))
+                    .toList()))
+        .thenApply(
+            results -> {
+              for (Map<Integer, LogPosition> positions : results) {
+                positions.forEach(
+                    (shardId, position) -> latest.merge(shardId, position, LogPositions::getLater));
+              }
+              return WitnessedCommits.newBuilder().putAllPositionsByShardId(latest).build();
+            });
+  }
+
+  private static Map<Integer, LogPosition> readLastCommits(IndexRouter source) {
+    Map<Integer, LogPosition> positions = new TreeMap<>();
+    for (Shard shard : source.getClusterView().getSnapshot().getShards()) {
+      source
+          .findLastCommit(shard.getId())
+          .ifPresent(position -> positions.put(shard.getId(), position));
+    }
+    return positions;
+  }
+
   /** Passes each position that a resume has superseded to the loss detector. */
   private WitnessedCommits sampleCommits() {
     WitnessedCommits.Builder commits = sampled.toBuilder();
-    for (Shard shard : router.getClusterView().getSnapshot().getShards()) {
-      router
-          .findLastCommit(shard.getId())
-          .ifPresent(position -> commits.putPositionsByShardId(shard.getId(), position));
-    }
+    readLastCommits(router)
+        .forEach(
+            (shardId, position) -> {
+              // A leader that names no commit must not replace the position from before a restart.
+              if (position.getIndex() > 0 || !commits.containsPositionsByShardId(shardId)) {
+                commits.putPositionsByShardId(shardId, position);
+              }
+            });
     sampled
         .getPositionsByShardIdMap()
         .forEach(

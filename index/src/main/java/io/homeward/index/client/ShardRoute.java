@@ -55,7 +55,10 @@ final class ShardRoute {
     return clock;
   }
 
-  /** Returns the commit that a leader has named most recently. */
+  /**
+   * Returns the commit that a leader has named most recently, or the default instance if leaders
+   * have answered without one.
+   */
   Optional<LogPosition> findLastCommit() {
     return Optional.ofNullable(lastCommit);
   }
@@ -102,6 +105,9 @@ final class ShardRoute {
     if (leader.hasTime()) {
       clock.addSample(leader.getTime(), sentNanos, receivedNanos);
       relayNodeId = 0;
+      if (lastCommit == null) {
+        lastCommit = LogPosition.getDefaultInstance();
+      }
     }
   }
 

@@ -19,21 +19,29 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
-/** Asks the {@link CommitWitness} of other nodes for the last commit of one shard. */
+/** Asks the {@link CommitWitness} of every node for the last commit of one shard. */
 public final class WitnessSurvey {
-  private static final int MAX_WITNESSES_PER_REGION = 16;
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
   private final IndexRouter router;
   private final Shard shard;
+  private final Predicate<LogPosition> isDiverged;
   private final List<Node> answeredNodes = new ArrayList<>();
+
+  /** Those of {@code answeredNodes} that have ever heard from a leader of the shard. */
+  private final List<Node> informedNodes = new ArrayList<>();
+
+  private boolean hasDivergedCommit;
   private LogPosition lastCommit = LogPosition.getDefaultInstance();
 
-  public WitnessSurvey(IndexRouter router, Shard shard) {
+  /** {@code isDiverged} tells whether the shard's history excludes a witnessed commit. */
+  public WitnessSurvey(IndexRouter router, Shard shard, Predicate<LogPosition> isDiverged) {
     this.router = router;
     this.shard = shard;
+    this.isDiverged = isDiverged;
   }
 
   /** Asks each witness once. Never fails. */
@@ -43,17 +51,22 @@ public final class WitnessSurvey {
   }
 
   private CompletableFuture<WitnessReport> askWitnesses(ClusterSnapshot snapshot) {
-    return Futures.collectAll(
-            snapshot.getRegionNames().stream()
-                .flatMap(
-                    region -> snapshot.getNodes(region).stream().limit(MAX_WITNESSES_PER_REGION))
-                .map(this::askWitness)
-                .toList())
+    return Futures.collectAll(snapshot.getNodes().stream().map(this::askWitness).toList())
         .thenApply(
-            _ ->
-                new WitnessReport(
-                    lastCommit,
-                    snapshot.areWitnessesSufficient(shard.getHomeRegion(), answeredNodes)));
+            _ -> new WitnessReport(lastCommit, areAnswersSufficient(snapshot), hasDivergedCommit));
+  }
+
+  /**
+   * A new or wiped node knows nothing of the shard, so its answer counts only if no node of another
+   * region is left to wait for. Earlier releases keep no record of a shard without commands.
+   */
+  private boolean areAnswersSufficient(ClusterSnapshot snapshot) {
+    String homeRegion = shard.getHomeRegion();
+    return snapshot.areWitnessesSufficient(
+            homeRegion,
+            snapshot.featureVersion() >= FeatureVersion.V3 ? informedNodes : answeredNodes)
+        || snapshot.getNodes().stream()
+            .allMatch(node -> node.getRegion().equals(homeRegion) || answeredNodes.contains(node));
   }
 
   private CompletableFuture<Void> askWitness(Node node) {
@@ -64,9 +77,12 @@ public final class WitnessSurvey {
         .thenAccept(
             commits -> {
               answeredNodes.add(node);
-              LogPosition witnessed =
-                  commits.getPositionsByShardIdOrDefault(shard.getId(), lastCommit);
-              lastCommit = LogPositions.getLater(lastCommit, witnessed);
+              LogPosition witnessed = commits.getPositionsByShardIdMap().get(shard.getId());
+              if (witnessed != null) {
+                informedNodes.add(node);
+                lastCommit = LogPositions.getLater(lastCommit, witnessed);
+                hasDivergedCommit |= isDiverged.test(witnessed);
+              }
             })
         .exceptionally(
             failure -> {

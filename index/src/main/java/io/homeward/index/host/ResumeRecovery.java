@@ -9,7 +9,6 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
 import io.homeward.index.shard.ShardQueries;
 import io.homeward.protocol.cluster.Shard;
-import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Query;
@@ -38,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>Until then the shard serves reads, but no write and no session. A new leader continues from
- * the shard's header.
+ * the shard's header. Afterwards, each leader runs {@link BucketRecovery} whenever the map changes.
  */
 final class ResumeRecovery implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(ResumeRecovery.class);
@@ -54,7 +53,9 @@ final class ResumeRecovery implements Cancellable {
   private final ReplicatedGroup<Command, CommandResult> group;
   private final ClusterView view;
   private final Cancellable mapSubscription;
+  private final BucketRecovery buckets;
   private boolean isRunning;
+  private boolean isRecoveringBuckets;
   private boolean isCancelled;
 
   /** Construct it before anything else proposes a command in the leader's term. */
@@ -63,6 +64,7 @@ final class ResumeRecovery implements Cancellable {
     this.loop = loop;
     this.group = group;
     view = loop.router().getClusterView();
+    buckets = new BucketRecovery(shard, loop, group, this::propose);
     mapSubscription = view.addListener(loop.router().getScheduler(), _ -> startIfNeeded());
     startIfNeeded();
   }
@@ -97,7 +99,20 @@ final class ResumeRecovery implements Cancellable {
       isRunning = true;
       repeatUntilTrue(this::fenceEarlierSessions)
           .thenCompose(_ -> repeatUntilTrue(this::haveAllShardsRecovered))
-          .thenRun(() -> isRunning = false);
+          .thenRun(
+              () -> {
+                isRunning = false;
+                recoverBuckets();
+              });
+    } else if (header.getResumeNumber() != 0) {
+      recoverBuckets();
+    }
+  }
+
+  private void recoverBuckets() {
+    if (!isRecoveringBuckets) {
+      isRecoveringBuckets = true;
+      repeatUntilTrue(buckets::runStep).thenRun(() -> isRecoveringBuckets = false);
     }
   }
 
@@ -120,30 +135,26 @@ final class ResumeRecovery implements Cancellable {
                   incarnation);
               return callAllShards(id -> loop.router().fenceSessionsBelow(id, incarnation));
             })
-        .thenCompose(_ -> reopenBuckets())
         // The lost commits may include a revocation, or the closing of a deleted bucket.
-        .thenCompose(_ -> fetchNewestMap())
+        .thenCompose(_ -> reopenBuckets())
+        .thenCompose(map -> buckets.closeBuckets(map).thenApply(_ -> map))
         .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
         .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
         .thenApply(_ -> true);
   }
 
   /**
-   * Another home falls back to this node's copy, because it must resume without the map's region.
+   * Returns the newest map. Another home falls back to this node's copy, because it must resume
+   * without the map's region. Only this step is retried, because each repetition of the earlier
+   * ones uses up incarnations.
    */
-  private CompletableFuture<ClusterSnapshot> fetchNewestMap() {
-    return isInMapRegion() ? awaitNewestMap() : refreshMap().exceptionally(_ -> view.getSnapshot());
-  }
-
-  /** Retries only the read, because each repetition of the earlier steps uses up incarnations. */
-  private CompletableFuture<ClusterSnapshot> awaitNewestMap() {
+  private CompletableFuture<ClusterSnapshot> reopenBuckets() {
+    if (!isInMapRegion()) {
+      return buckets.reopenBuckets().exceptionally(_ -> view.getSnapshot());
+    }
     var newest = new CompletableFuture<ClusterSnapshot>();
-    repeatUntilTrue(() -> refreshMap().thenApply(newest::complete));
+    repeatUntilTrue(() -> buckets.reopenBuckets().thenApply(newest::complete));
     return newest;
-  }
-
-  private CompletableFuture<ClusterSnapshot> refreshMap() {
-    return Futures.completeOn(loop.router().getScheduler(), view.refresh());
   }
 
   private boolean isInMapRegion() {
@@ -151,35 +162,6 @@ final class ResumeRecovery implements Cancellable {
     List<Integer> voterNodeIds = snapshot.getMap().getMapPlacement().getVoterNodeIdsList();
     return snapshot.getNodes(shard.getHomeRegion()).stream()
         .anyMatch(node -> voterNodeIds.contains(node.getId()));
-  }
-
-  /** Repeats the lost reopening of buckets whose deletion attempt has failed. */
-  private CompletableFuture<?> reopenBuckets() {
-    List<BucketAttempt> attempts =
-        ShardQueries.listClosingAttempts(group.getLocalState()).stream()
-            .filter(attempt -> view.getSnapshot().findBucket(attempt.getBucketId()).isPresent())
-            .toList();
-    if (attempts.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return awaitNewestMap()
-        .thenCompose(
-            snapshot ->
-                Futures.collectAll(
-                    attempts.stream()
-                        .filter(attempt -> hasFailed(attempt, snapshot))
-                        .map(attempt -> propose(Command.newBuilder().setReopenBucket(attempt)))
-                        .toList()));
-  }
-
-  private static boolean hasFailed(BucketAttempt attempt, ClusterSnapshot snapshot) {
-    return snapshot
-        .findBucket(attempt.getBucketId())
-        .filter(
-            bucket ->
-                bucket.getDeletion().getIsReopening()
-                    || bucket.getDeletion().getAttempt() != attempt.getAttempt())
-        .isPresent();
   }
 
   private CompletableFuture<Boolean> haveAllShardsRecovered() {
@@ -216,6 +198,9 @@ final class ResumeRecovery implements Cancellable {
   }
 
   private void runStep(Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> done) {
+    if (isCancelled) {
+      return;
+    }
     step.get()
         .whenComplete(
             (isDone, failure) -> {

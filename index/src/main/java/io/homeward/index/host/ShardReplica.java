@@ -59,7 +59,8 @@ final class ShardReplica {
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
             scheduler,
             stateMachine);
-    group.setCommitWitness(() -> new WitnessSurvey(loop.router(), shard).askWitnesses());
+    group.setCommitWitness(
+        () -> new WitnessSurvey(loop.router(), shard, stateMachine::excludesCommit).askWitnesses());
     newKeys = new NewKeyMarker(group, loop.router().getClusterView());
     relay =
         new LeaderRelay(

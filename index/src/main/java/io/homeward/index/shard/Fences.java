@@ -169,10 +169,18 @@ final class Fences {
   /** Like {@link #checkAccess}, for a snapshot on another thread. */
   static void checkStoredAccess(
       KeyValueReader store, long bucketId, long mapVersion, long principalId) {
+    checkMapVersion(store, readHeader(store), mapVersion, principalId);
+    checkBucketOpen(isStoredBucketClosed(store, bucketId));
+  }
+
+  boolean isBucketClosed(long bucketId) {
+    return closedBucketIds.contains(bucketId);
+  }
+
+  static boolean isStoredBucketClosed(KeyValueReader store, long bucketId) {
     BucketRow bucket =
         Rows.findRow(store, BucketRow.parser(), RowKeys.createKey(RowKeys.BUCKET, bucketId));
-    checkMapVersion(store, readHeader(store), mapVersion, principalId);
-    checkBucketOpen(bucket != null && bucket.getIsClosed());
+    return bucket != null && bucket.getIsClosed();
   }
 
   static ShardHeader readHeader(KeyValueReader store) {

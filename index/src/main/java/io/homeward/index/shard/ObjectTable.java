@@ -9,6 +9,7 @@ import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.DeleteObjects;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.PurgeObjects;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.object.ObjectInfo;
@@ -116,6 +117,12 @@ final class ObjectTable {
       result.addDeleteStatuses(status);
     }
     return result.build();
+  }
+
+  void purgeObjects(KeyValueBatch batch, long nowMillis, PurgeObjects purge) {
+    var deletes = DeleteObjects.newBuilder();
+    purge.getKeysList().forEach(key -> deletes.addObjectsBuilder().setKey(key));
+    deleteObjects(batch, new WriteTime(nowMillis, true), purge.getBucketId(), deletes.build());
   }
 
   static SegmentRow getSegment(KeyValueReader store, ObjectRow row, int index) {

@@ -49,6 +49,12 @@ final class Resumes {
     batch.put(KEY, history.toByteArray());
   }
 
+  /** Like {@link #isLostWithoutConsent}, for rows that may lack the log's latest resumes. */
+  boolean excludesCommit(LogPosition commit) {
+    return Terms.getResumeNumber(commit.getTerm()) <= Terms.getResumeNumber(getLastMark().getTerm())
+        && isLostWithoutConsent(commit);
+  }
+
   /** Returns whether the log lacks {@code commit}, although no forced resume has followed it. */
   boolean isLostWithoutConsent(LogPosition commit) {
     ResumeMark last = getLastMark();

@@ -12,6 +12,7 @@ import io.homeward.protocol.index.ResumeState;
 import io.homeward.protocol.index.ShardHeader;
 import io.homeward.protocol.index.UploadRow;
 import io.homeward.protocol.index.Write;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The queries that need only one shard's rows. They keep no state, so any thread may run them. */
@@ -79,6 +80,21 @@ public final class ShardQueries {
   /** Returns the deletion attempts that hold a bucket closed. */
   public static List<BucketAttempt> listClosingAttempts(KeyValueReader store) {
     return Fences.listClosingAttempts(store);
+  }
+
+  public static boolean isClosedAndEmpty(KeyValueReader store, long bucketId) {
+    return Fences.isStoredBucketClosed(store, bucketId) && isEmpty(store, bucketId);
+  }
+
+  /** Returns the first keys of a bucket, even of a closed one. */
+  public static List<String> listObjectKeys(KeyValueReader store, long bucketId, int maxCount) {
+    List<String> keys = new ArrayList<>();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
+      for (; cursor.isValid() && keys.size() < maxCount; cursor.next()) {
+        keys.add(RowKeys.getObjectKey(cursor.getKey()));
+      }
+    }
+    return keys;
   }
 
   private static ResumeState readResumeState(KeyValueReader store) {

@@ -75,6 +75,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     return resumes.isLostWithoutConsent(commit);
   }
 
+  /** Like {@link #isLostWithoutConsent}, for a replica that may lag behind the log. */
+  public boolean excludesCommit(LogPosition commit) {
+    return resumes.excludesCommit(commit);
+  }
+
   @Override
   public CommandResult applyCommand(KeyValueBatch batch, EntryContext context, Command command) {
     fences.createHeaderIfAbsent(batch);
@@ -112,6 +117,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       case FINISH_RESUME -> fences.finishResume(batch);
       case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
       case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
+      case PURGE_OBJECTS -> {
+        if (fences.isBucketClosed(command.getPurgeObjects().getBucketId())) {
+          objects.purgeObjects(batch, context.epochMillis(), command.getPurgeObjects());
+        }
+      }
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "The command at index=" + context.index() + " needs a newer release");
