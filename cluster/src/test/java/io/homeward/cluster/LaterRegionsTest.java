@@ -23,7 +23,9 @@ class LaterRegionsTest {
     assertRestoredHomeLearnsOfRegion(/* isPartitioned= */ true);
   }
 
-  /** The home has the same input as in {@link #aRestoredHomeAwaitsALaterRegionThatIsUnreachable}. */
+  /**
+   * The home has the same input as in {@link #aRestoredHomeAwaitsALaterRegionThatIsUnreachable}.
+   */
   @Test
   void aHomeWithoutALaterRegionStopsWaitingAfterAPowerCut() {
     var cluster = new SimulatedCluster(TestMaps.createMap(5, 2, "sin"), 1);
