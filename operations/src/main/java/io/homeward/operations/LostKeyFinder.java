@@ -16,9 +16,11 @@ import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.replication.ReplicationAdmin;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -81,13 +83,32 @@ public final class LostKeyFinder {
       scans.add(
           (cursor, objects) -> {
             FoundKeys found = findKeys(shard, tails, cursor);
-            FoundKeys foundFinal =
-                finalTails.equals(tails) ? found : findKeys(shard, finalTails, cursor);
-            Set<FoundKey> finalKeys = Set.copyOf(foundFinal.getKeysList());
+            Set<FoundKey> finalKeys =
+                finalTails.equals(tails)
+                    ? Set.copyOf(found.getKeysList())
+                    : collectKeys(
+                        start -> findKeys(shard, finalTails, start), cursor, found.getNextCursor());
             return addObjects(found, key -> !finalKeys.contains(key), objects);
           });
     }
     return scans;
+  }
+
+  /**
+   * Returns at least the keys from {@code cursor} to {@code endCursor}, which is empty at the
+   * shard's end. A page has a fixed number of rows, so each new object makes it end earlier.
+   */
+  static Set<FoundKey> collectKeys(
+      Function<ByteString, FoundKeys> fetchPage, ByteString cursor, ByteString endCursor) {
+    Set<FoundKey> keys = new HashSet<>();
+    do {
+      FoundKeys page = fetchPage.apply(cursor);
+      keys.addAll(page.getKeysList());
+      cursor = page.getNextCursor();
+    } while (!cursor.isEmpty()
+        && (endCursor.isEmpty()
+            || ByteString.unsignedLexicographicalComparator().compare(cursor, endCursor) < 0));
+    return keys;
   }
 
   private FoundKeys findKeys(Shard shard, ExtentTails tails, ByteString cursor) {

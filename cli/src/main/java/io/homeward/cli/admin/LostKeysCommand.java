@@ -8,6 +8,7 @@ import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMethods;
+import io.homeward.replication.FsckReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -23,28 +24,37 @@ import picocli.CommandLine.Command;
     })
 public final class LostKeysCommand extends AdminCommand {
   private static final Duration RECORDING_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   @Override
   void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
-    long unrecordedCount = awaitRecordedLosses(client);
+    FsckReport report = awaitRecordedLosses(client);
     printLostKeys(client, output);
     checkState(
-        unrecordedCount == 0,
+        report.unrecordedExtentCount() == 0,
         "The list is incomplete: the index has not recorded the loss of extentCount=%s yet. Start or remove any node that is down, and repeat the command.",
-        unrecordedCount);
+        report.unrecordedExtentCount());
+    checkState(
+        report.unreachable().isEmpty(),
+        "The list may be incomplete: %s could not be checked. Repeat the command once they answer or are removed.",
+        report.unreachable());
   }
 
-  /** Returns how many losses the index still lacks. It learns of them from periodic inventories. */
-  private long awaitRecordedLosses(AdminClient client) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + RECORDING_TIMEOUT.toNanos();
+  /** Returns the last report of fsck. The index learns of losses from periodic inventories. */
+  private FsckReport awaitRecordedLosses(AdminClient client) throws InterruptedException {
+    long startNanos = System.nanoTime();
     while (true) {
-      long count =
-          FsckCommand.fetchReport(client, /* verifiesBlocks= */ false).unrecordedExtentCount();
-      if (count == 0 || deadlineNanos - System.nanoTime() <= 0) {
-        return count;
+      FsckReport report = FsckCommand.fetchReport(client, /* verifiesBlocks= */ false);
+      long count = report.unrecordedExtentCount();
+      if (count > 0 && !OperationCommand.hasElapsed(startNanos, RECORDING_TIMEOUT)) {
+        printNotice("Waiting for the index to record the loss of %d extents.".formatted(count));
+      } else if (!report.unreachable().isEmpty()
+          && !OperationCommand.hasElapsed(startNanos, RECHECK_TIMEOUT)) {
+        printNotice("Waiting for an answer from %s.".formatted(report.unreachable()));
+      } else {
+        return report;
       }
-      printNotice("Waiting for the index to record the loss of %d extents.".formatted(count));
       Thread.sleep(POLL_INTERVAL);
     }
   }

@@ -19,23 +19,39 @@ import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 class LostKeysCommandTest {
+  private static final String KEY_LINE = "{\"bucket\":\"clips\",\"key\":\"lost\"}";
+
+  private final StringWriter output = new StringWriter();
+
   @Test
   void listsALossThatTheIndexRecordsLate() throws IOException, InterruptedException {
-    var unrecordedCount = new AtomicInteger(2);
+    runCommand("{\"unrecorded_extent_count\":1,\"unreachable\":[]}");
+
+    assertThat(output.toString().lines()).containsExactly(KEY_LINE);
+  }
+
+  @Test
+  void listsALossOnANodeThatAnswersLate() throws IOException, InterruptedException {
+    runCommand("{\"unreachable\":[\"node sin-1\"]}");
+
+    assertThat(output.toString().lines()).containsExactly(KEY_LINE);
+  }
+
+  /** The cluster lists the key only after a second fsck, whose report is complete. */
+  private void runCommand(String firstReport) throws IOException, InterruptedException {
+    var fsckCount = new AtomicInteger();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     addRoute(server, "/live", () -> "live");
     addRoute(
         server,
         "/api/fsck",
-        () -> "{\"unrecorded_extent_count\":%d}".formatted(unrecordedCount.decrementAndGet()));
-    String keyLine = "{\"bucket\":\"clips\",\"key\":\"lost\"}";
+        () -> fsckCount.incrementAndGet() == 1 ? firstReport : "{\"unreachable\":[]}");
     addRoute(
         server,
         "/api/lost-keys",
-        () -> "{\"objects\":[%s]}".formatted(unrecordedCount.get() == 0 ? keyLine : ""));
+        () -> "{\"objects\":[%s]}".formatted(fsckCount.get() == 2 ? KEY_LINE : ""));
     var endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
     LostKeysCommand command = new CommandLine(new LostKeysCommand()).getCommand();
-    var output = new StringWriter();
 
     server.start();
     try {
@@ -45,8 +61,6 @@ class LostKeysCommandTest {
     } finally {
       server.stop(0);
     }
-
-    assertThat(output.toString().lines()).containsExactly(keyLine);
   }
 
   private static void addRoute(HttpServer server, String path, Supplier<String> createBody) {

@@ -136,7 +136,10 @@ class DataLossIT {
     assertThat(regionRemoval.errors()).contains("--accept-data-loss");
     assertThat(regionRemoval.output().lines())
         .containsExactly("At risk: " + KEY_LINE.formatted("clip"));
-    assertThat(listLostKeys()).isEmpty();
+    CommandResult listing = CLUSTER.run("lost-keys");
+    assertThat(listing.output()).isEmpty();
+    assertThat(listing.exitCode()).isOne();
+    assertThat(listing.errors()).contains("The list may be incomplete", "node usw-");
 
     operator.runOperation("region", "remove-lost", "usw", "--accept-data-loss");
     assertThat(CLUSTER.locate("clip").required("state").asText()).isEqualTo("LOST");
