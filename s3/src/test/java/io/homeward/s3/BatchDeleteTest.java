@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchDeleteTest {
   private static final String TWO_OBJECTS =
@@ -34,6 +35,16 @@ class BatchDeleteTest {
 
     assertThat(deleteObjects(TWO_OBJECTS).assertStatus(200).getText())
         .contains("<Error><Key>a</Key><Code>ServiceUnavailable", "<Deleted><Key>b</Key>");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<ETag/>", "<ETag> </ETag>", "<ETag>,</ETag>"})
+  void refusesConditionWithoutEntityTag(String element) {
+    server.createRequest("PUT", "/clips/a").setBody("clip").send().assertStatus(200);
+
+    assertThat(deleteObjects("<Object><Key>a</Key>" + element + "</Object>").getText())
+        .contains("<Error><Key>a</Key><Code>InvalidArgument");
+    server.createRequest("HEAD", "/clips/a").send().assertStatus(200);
   }
 
   @Test

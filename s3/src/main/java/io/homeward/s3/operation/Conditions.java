@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Conditional requests. An ETag condition overrides the date condition of the same direction. */
 final class Conditions {
@@ -28,14 +29,19 @@ final class Conditions {
     if (ifNoneMatch != null && !EntityTags.unquote(ifNoneMatch).equals("*")) {
       throw S3Error.NOT_IMPLEMENTED.createException("If-None-Match on a write must be *");
     }
-    List<String> entityTags = ifMatch == null ? List.of() : EntityTags.parseList(ifMatch);
-    if (ifMatch != null && entityTags.isEmpty()) {
-      throw S3Error.INVALID_ARGUMENT.createException("If-Match must name an ETag");
-    }
     return WriteCondition.newBuilder()
         .setIfAbsent(ifNoneMatch != null)
-        .addAllIfMatchEtags(entityTags)
+        .addAllIfMatchEtags(parseRequiredTags("If-Match", ifMatch))
         .build();
+  }
+
+  /** Refuses a {@code value} without an ETag, since an empty list makes a write unconditional. */
+  static List<String> parseRequiredTags(String fieldName, @Nullable String value) {
+    List<String> entityTags = value == null ? List.of() : EntityTags.parseList(value);
+    if (value != null && entityTags.isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.createException("%s must name an ETag", fieldName);
+    }
+    return entityTags;
   }
 
   /**

@@ -6,7 +6,6 @@ import io.homeward.objectapi.Deletion;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.auth.AccessControl;
-import io.homeward.s3.wire.EntityTags;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Limits;
@@ -34,7 +33,7 @@ final class DeleteOperations {
           S3Error.NO_SUCH_BUCKET);
   private static final int MAX_IDENTIFIER_LENGTH = 256;
 
-  private record NamedObject(String key, String versionId, String entityTag) {}
+  private record NamedObject(String key, String versionId, @Nullable String entityTag) {}
 
   private record Outcome(NamedObject object, @Nullable S3Exception failure) {}
 
@@ -125,7 +124,7 @@ final class DeleteOperations {
     return new NamedObject(
         element.getChildText("Key"),
         getIdentifier(element, "VersionId"),
-        getIdentifier(element, "ETag"));
+        element.getChildren("ETag").isEmpty() ? null : getIdentifier(element, "ETag"));
   }
 
   private static String getIdentifier(XmlElement element, String name) {
@@ -149,7 +148,7 @@ final class DeleteOperations {
       throw AccessControl.createDenial(context.caller(), Action.ACTION_DELETE, bucketName, key);
     }
     Operation.checkVersionId(object.versionId());
-    List<String> entityTags = EntityTags.parseList(object.entityTag());
+    List<String> entityTags = Conditions.parseRequiredTags("The element ETag", object.entityTag());
     return new Deletion(key, WriteCondition.newBuilder().addAllIfMatchEtags(entityTags).build());
   }
 
