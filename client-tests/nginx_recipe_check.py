@@ -40,6 +40,7 @@ def start_nginx(directory: Path, port: int) -> Iterator[str]:
     (directory / "nginx.conf").write_text(f"""
         user {getpass.getuser()} {grp.getgrgid(os.getgid()).gr_name};
         daemon off; master_process off; pid nginx.pid; events {{}}
+        error_log stderr; error_log warnings.log warn;
         http {{
             access_log off;
             {"".join(f"{module}_temp_path {module};" for module in modules)}
@@ -56,11 +57,14 @@ def start_nginx(directory: Path, port: int) -> Iterator[str]:
             process.kill()
 
 
-def fetch_url(url: str, headers: dict[str, str] | None = None) -> tuple[int, bytes]:
+def fetch_url(
+    url: str, headers: dict[str, str] | None = None, read_delay_seconds: float = 0
+) -> tuple[int, bytes]:
     address = urlsplit(url).netloc
     with closing(http.client.HTTPConnection(address, timeout=120)) as connection:
         connection.request("GET", url.removeprefix(f"http://{address}"), headers=headers or {})
         response = connection.getresponse()
+        time.sleep(read_delay_seconds)
         return response.status, response.read()
 
 
@@ -95,6 +99,16 @@ def check_signed_requests(proxy: str) -> None:
     assert fetch_url(url) == (200, VIDEO)
     CLIENT.delete_object(Bucket=BUCKET, Key=key)
     assert fetch_url(url)[0] == 404, "A presigned URL was served from the cache"
+
+
+def check_slow_viewer(proxy: str) -> None:
+    """nginx stops reading while a viewer drains its temporary file, which the gateway times out."""
+    key = "private/slow.mp4"
+    put_object(key, VIDEO, IMMUTABLE)
+    url = create_client(proxy).generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": key})
+    assert fetch_url(url, read_delay_seconds=2) == (200, VIDEO)
+    warnings = (Path(sys.argv[1]) / "warnings.log").read_text()
+    assert "buffered to a temporary file" not in warnings, warnings
 
 
 def check_uncacheable_object(proxy: str) -> None:
@@ -142,6 +156,7 @@ def main() -> None:
     CLIENT.put_bucket_policy(Bucket=BUCKET, Policy=json.dumps({"Statement": [statement]}))
     with start_nginx(Path(sys.argv[1]), int(sys.argv[2])) as proxy:
         check_signed_requests(proxy)
+        check_slow_viewer(proxy)
         check_uncacheable_object(proxy)
         check_cached_object(proxy)
 
