@@ -50,6 +50,10 @@ final class Warnings {
     if (!downNames.isEmpty()) {
       warnings.add("Down: %s.".formatted(String.join(", ", downNames)));
     }
+    survey.snapshot().getNodes().stream()
+        .filter(Node::getIsRestartImminent)
+        .map(Warnings::describeUnfinishedRestart)
+        .forEach(warnings::add);
     for (GroupStatus group : groups) {
       if (Objects.equals(group.hasLostCommits(), true)) {
         warnings.add(describeLostCommits(group));
@@ -126,6 +130,14 @@ final class Warnings {
               .formatted(concentratedGroupIds));
     }
     return warnings;
+  }
+
+  private static String describeUnfinishedRestart(Node node) {
+    return """
+        A rolling restart keeps %s unready. If its command has ended, run it again, or run \
+        `homeward rolling-restart --cancel`.\
+        """
+        .formatted(node.getName());
   }
 
   private static String describeTcpFallback(LinkStatus link) {

@@ -1,0 +1,29 @@
+package io.homeward.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.protocol.cluster.ClusterMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RestartWarningTest {
+  @Test
+  void namesTheNodeThatARollingRestartKeepsUnready() {
+    ClusterMap.Builder map = TestMaps.createMap(5, 1, "sin").toBuilder();
+    assertThat(listWarnings(map.build())).isEmpty();
+
+    map.getNodesBuilder(1).setIsRestartImminent(true);
+
+    assertThat(listWarnings(map.build())).singleElement().asString().contains("sin-2", "--cancel");
+  }
+
+  private static List<String> listWarnings(ClusterMap map) {
+    var survey = new NodeSurvey(new ClusterSnapshot(map), Map.of());
+    return Warnings.listWarnings(
+        survey, Map.of(), List.of(), List.of(), List.of(), Optional.empty(), true);
+  }
+}
