@@ -148,10 +148,16 @@ class DataLossIT {
         "the lost extents to be reported",
         () -> {
           ClusterStatus status = operator.getStatus();
-          assertThat(status.lostExtentCount()).isPositive();
+          // A hedged chunk adds an extent, so the count varies between runs.
+          JsonNode report = CLUSTER.run("fsck", "--json").parseJson();
+          assertThat(status.lostExtentCount())
+              .isPositive()
+              .isEqualTo(report.required("missing_extent_count").asLong());
           assertThat(status.warnings())
               .anyMatch(
-                  warning -> warning.startsWith(status.lostExtentCount() + " extents are lost"));
+                  warning ->
+                      warning.startsWith(status.lostExtentCount() + " extents are lost")
+                          && warning.contains("lost-keys"));
         });
     assertThatThrownBy(complete::run)
         .isInstanceOfSatisfying(
