@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.index.shard.UploadTable;
 import io.homeward.protocol.cluster.SharedSettings;
+import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
@@ -26,6 +27,7 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.List;
@@ -118,6 +120,20 @@ class MultipartTest {
     cluster.assertStatus(late.answer(), INDEX_STATUS_NO_SUCH_UPLOAD);
     assertThat(late.resolution()).isCompletedWithValue(Resolution.REJECTED);
     assertThat(client.awaitReleasedBytes()).isEqualTo(10);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "owners of the extent")
+  void theScanOfLostKeysFindsAnUnfinishedUpload() {
+    putPart(1, 10);
+    assertThat(client.countOwnedBytes()).isEqualTo(10);
+
+    var request = FindKeysRequest.newBuilder().addExtentIds(client.extentId).build();
+    assertThat(cluster.view.getSnapshot().getShards())
+        .flatMap(
+            shard -> scheduler.await(client.router.findKeys(shard.getId(), request)).getKeysList())
+        .as("owners of the extent")
+        .hasSize(1);
   }
 
   @Test
