@@ -122,7 +122,8 @@ final class AccessAdmin {
                         bucket.getHomeRegion(),
                         bucket.getShipHomeFirst(),
                         !bucket.getCorsXml().isEmpty(),
-                        !bucket.getPolicyJson().isEmpty()))
+                        !bucket.getPolicyJson().isEmpty(),
+                        context.getSnapshot().isRegionLost(bucket.getHomeRegion()) ? true : null))
             .toList());
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminJson;
+import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.PageRequest;
@@ -12,6 +13,7 @@ import io.homeward.replication.FsckReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 
@@ -31,6 +33,13 @@ public final class LostKeysCommand extends AdminCommand {
   void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
     FsckReport report = awaitRecordedLosses(client);
     printLostKeys(client, output);
+    client.call(AdminMethods.LIST_BUCKETS, new Empty()).buckets().stream()
+        .filter(bucket -> Objects.equals(bucket.isLost(), true))
+        .forEach(
+            bucket ->
+                printNotice(
+                    "All objects of bucket=%s were lost with its index in region=%s, and cannot be listed."
+                        .formatted(bucket.name(), bucket.homeRegion())));
     checkState(
         report.unrecordedExtentCount() == 0,
         "The list is incomplete: the index has not recorded the loss of extentCount=%s yet. Start or remove any node that is down, and repeat the command.",

@@ -42,6 +42,7 @@ class LostKeysCommandTest {
     var fsckCount = new AtomicInteger();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     addRoute(server, "/live", () -> "live");
+    addRoute(server, "/api/buckets", () -> "{\"buckets\":[]}");
     addRoute(
         server,
         "/api/fsck",

@@ -63,6 +63,7 @@ class LostHomeIT {
 
     CLUSTER.waitForCleanFsck();
     operator.runOperation("rebalance");
+    assertThat(CLUSTER.run("lost-keys").assertSuccess().errors()).contains(bucket);
     assertThat(operator.getStatus().warnings()).anyMatch(warning -> warning.contains(bucket));
     S3Client client = CLUSTER.getClientWithoutRetries("sin");
     for (ThrowingCallable call :

@@ -39,9 +39,14 @@ public final class AdminMessages {
   /** Only release 0.1.0 answers with a false {@code isEnforced}; later ones answer 503 instead. */
   public record Revocation(boolean isEnforced) {}
 
-  /** A bucket and its settings. */
+  /** A bucket and its settings. {@code isLost} is present only if its home was removed. */
   public record BucketInfo(
-      String name, String homeRegion, boolean shipHomeFirst, boolean hasCors, boolean hasPolicy) {}
+      String name,
+      String homeRegion,
+      boolean shipHomeFirst,
+      boolean hasCors,
+      boolean hasPolicy,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isLost) {}
 
   /** All buckets. */
   public record BucketList(List<BucketInfo> buckets) {}
