@@ -24,6 +24,8 @@ HEADERS = {
     "Expires": "Tue, 01 Jan 2030 00:00:00 GMT",
     "Metadata": {"creator": "1"},
 }
+# Values that the parameters of boto3 cannot express.
+RAW_HEADERS = {"expires": "never", "x-amz-meta-title": "\u00c9t\u00e9"}
 CLIENT = create_client(ENDPOINT)
 
 
@@ -64,6 +66,22 @@ def put_multipart_object() -> None:
     CLIENT.upload_fileobj(io.BytesIO(os.urandom(9 * MIB)), OLD_BUCKET, "multipart")
 
 
+def check_raw_headers() -> None:
+    client = create_client(ENDPOINT)
+    for operation in ("PutObject", "CreateMultipartUpload"):
+        client.meta.events.register(
+            f"before-call.s3.{operation}", lambda params, **_: params["headers"].update(RAW_HEADERS)
+        )
+    sizes = {"raw-small": 1000, "raw-multipart": 9 * MIB}
+    for key, size in sizes.items():
+        client.upload_fileobj(io.BytesIO(os.urandom(size)), OLD_BUCKET, key)
+    assert_command(SYNC_COMMAND, 0, list(sizes))
+    for key in sizes:
+        response = CLIENT.head_object(Bucket=NEW_BUCKET, Key=key)
+        title = response["Metadata"]["title"].encode("latin-1").decode()
+        assert [response["ExpiresString"], title] == list(RAW_HEADERS.values()), response
+
+
 def main() -> None:
     write_profiles()
     (DIRECTORY / "examples").symlink_to(ROOT / "examples")
@@ -87,6 +105,7 @@ def main() -> None:
     )
     assert_command(SYNC_COMMAND, 0, ["multipart", "deleted", "retyped"])
     assert read_bucket(NEW_BUCKET) == read_bucket(OLD_BUCKET)
+    check_raw_headers()
     assert_command(CHECK_COMMAND, 0, [])
 
     content = CLIENT.get_object(Bucket=OLD_BUCKET, Key="retyped")["Body"].read()

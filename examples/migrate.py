@@ -36,6 +36,18 @@ METADATA_FIELDS = (
 )
 
 
+def extract_raw_headers(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
+    """boto3 rewrites Expires as a date, and refuses metadata that is not ASCII."""
+    headers = {f"x-amz-meta-{name}": value for name, value in params.pop("Metadata", {}).items()}
+    if "Expires" in params:
+        headers["Expires"] = params.pop("Expires")
+    context["raw_headers"] = headers
+
+
+def add_raw_headers(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
+    params["headers"].update(context["raw_headers"])
+
+
 class Bucket:
     def __init__(self, profile_name: str, name: str) -> None:
         config = Config(max_pool_connections=THREAD_COUNT, retries={"mode": "standard"})
@@ -45,6 +57,10 @@ class Bucket:
         self.client = boto3.Session(botocore_session=session).client(
             "s3", endpoint_url=endpoint_url, config=config
         )
+        events = self.client.meta.events
+        for operation in ("PutObject", "CreateMultipartUpload"):
+            events.register(f"provide-client-params.s3.{operation}", extract_raw_headers)
+            events.register(f"before-call.s3.{operation}", add_raw_headers)
         self.name = name
 
     def list_keys(self) -> Iterator[str]:
@@ -86,13 +102,16 @@ Action = Callable[[Bucket, Bucket, Entry], Outcome]
 
 
 def select_metadata(response: dict[str, Any]) -> dict[str, Any]:
-    return {name: response[name] for name in METADATA_FIELDS if response.get(name)}
+    # Newer versions of boto3 move an Expires header that is no date to ExpiresString.
+    raw_expires = response["ResponseMetadata"]["HTTPHeaders"].get("expires")
+    fields = response | {"Expires": response.get("ExpiresString", raw_expires)}
+    return {name: fields[name] for name in METADATA_FIELDS if fields.get(name)}
 
 
 def decode_headers(metadata: dict[str, Any]) -> dict[str, Any]:
     """boto3 decodes received headers as Latin-1, but encodes those that it sends as UTF-8."""
     return {
-        name: value.encode("latin-1").decode() if isinstance(value, str) else value
+        name: value.encode("latin-1").decode() if isinstance(value, str) else decode_headers(value)
         for name, value in metadata.items()
     }
 
