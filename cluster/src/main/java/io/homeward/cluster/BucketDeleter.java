@@ -160,6 +160,7 @@ final class BucketDeleter {
     }
     map.addDeletedBucketsBuilder()
         .setId(bucket.getId())
+        .setNameHash(bucket.getName().hashCode())
         .setHomeRegion(bucket.getHomeRegion())
         .setAttempt(bucket.getDeletion().getAttempt());
   }

@@ -6,20 +6,29 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.access.Withdrawals;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Shard;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and configures buckets. */
 final class BucketService implements BucketClient {
   private static final int MAX_BUCKET_COUNT = 10_000;
+
+  /** Keeps a key from having one Last-Modified in a deleted bucket and in its successor. */
+  private static final Duration RECREATION_DELAY = Duration.ofSeconds(1);
+
+  private record Creation(@Nullable Bucket bucket, long deletedBucketId) {}
 
   private final ClusterView view;
   private final MapUpdater updater;
@@ -63,7 +72,7 @@ final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
-    return addBucket(name, homeRegion)
+    return addBucket(name, homeRegion, /* awaitedBucketId= */ 0)
         .thenCompose(
             bucket -> {
               ClusterSnapshot snapshot = view.getSnapshot();
@@ -76,40 +85,59 @@ final class BucketService implements BucketClient {
             });
   }
 
-  private CompletableFuture<Bucket> addBucket(String name, String homeRegion) {
-    return updateMap(
-        map -> {
-          var snapshot = new ClusterSnapshot(map.build());
-          String home = homeRegion.isEmpty() ? map.getDefaultHomeRegion() : homeRegion;
-          require(
-              snapshot.getHomeRegionNames().contains(home)
-                  && snapshot.findRegion(home).orElseThrow().getState()
-                      == RegionState.REGION_STATE_ACTIVE,
-              Reason.INVALID_ARGUMENT,
-              "region=%s cannot be a bucket's home; the regions with an index are %s"
-                  .formatted(home, snapshot.getHomeRegionNames()));
-          require(
-              snapshot.findBucket(name).isEmpty(),
-              Reason.ALREADY_EXISTS,
-              "bucket=%s already exists".formatted(name));
-          require(
-              map.getBucketsCount() < MAX_BUCKET_COUNT,
-              Reason.LIMIT_EXCEEDED,
-              "A cluster holds at most %d buckets".formatted(MAX_BUCKET_COUNT));
-          // A counter could repeat an id after a forced resume of the map group.
-          Bucket bucket =
-              Bucket.newBuilder()
-                  .setId(random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE))
-                  .setName(name)
-                  .setHomeRegion(home)
-                  .setCreatedAtMillis(scheduler.getEpochMillis())
-                  .build();
-          map.addBuckets(bucket);
-          if (map.getFeatureVersion() >= FeatureVersion.V3) {
-            Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
-          }
-          return bucket;
-        });
+  /** Waits once for each deleted bucket of this name, other than {@code awaitedBucketId}. */
+  private CompletableFuture<Bucket> addBucket(
+      String name, String homeRegion, long awaitedBucketId) {
+    return updateMap(map -> tryAddBucket(map, name, homeRegion, awaitedBucketId))
+        .thenCompose(
+            creation ->
+                creation.bucket() != null
+                    ? completedFuture(creation.bucket())
+                    : Futures.sleep(scheduler, RECREATION_DELAY)
+                        .thenCompose(_ -> addBucket(name, homeRegion, creation.deletedBucketId())));
+  }
+
+  private Creation tryAddBucket(
+      ClusterMap.Builder map, String name, String homeRegion, long awaitedBucketId) {
+    var snapshot = new ClusterSnapshot(map.build());
+    String home = homeRegion.isEmpty() ? map.getDefaultHomeRegion() : homeRegion;
+    require(
+        snapshot.getHomeRegionNames().contains(home)
+            && snapshot.findRegion(home).orElseThrow().getState()
+                == RegionState.REGION_STATE_ACTIVE,
+        Reason.INVALID_ARGUMENT,
+        "region=%s cannot be a bucket's home; the regions with an index are %s"
+            .formatted(home, snapshot.getHomeRegionNames()));
+    require(
+        snapshot.findBucket(name).isEmpty(),
+        Reason.ALREADY_EXISTS,
+        "bucket=%s already exists".formatted(name));
+    require(
+        map.getBucketsCount() < MAX_BUCKET_COUNT,
+        Reason.LIMIT_EXCEEDED,
+        "A cluster holds at most %d buckets".formatted(MAX_BUCKET_COUNT));
+    long deletedBucketId =
+        map.getDeletedBucketsList().reversed().stream()
+            .filter(deleted -> deleted.getNameHash() == name.hashCode())
+            .mapToLong(DeletedBucket::getId)
+            .findFirst()
+            .orElse(awaitedBucketId);
+    if (deletedBucketId != awaitedBucketId) {
+      return new Creation(null, deletedBucketId);
+    }
+    // A counter could repeat an id after a forced resume of the map group.
+    Bucket bucket =
+        Bucket.newBuilder()
+            .setId(random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE))
+            .setName(name)
+            .setHomeRegion(home)
+            .setCreatedAtMillis(scheduler.getEpochMillis())
+            .build();
+    map.addBuckets(bucket);
+    if (map.getFeatureVersion() >= FeatureVersion.V3) {
+      Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+    }
+    return new Creation(bucket, deletedBucketId);
   }
 
   @Override

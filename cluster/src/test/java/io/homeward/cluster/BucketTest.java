@@ -115,6 +115,23 @@ class BucketTest {
   }
 
   @Test
+  void recreatesABucketOnlyOneSecondAfterEachDeletion() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.scheduler.await(cluster.getBuckets(1).deleteBucket(BUCKET_NAME));
+      long deletedMillis = cluster.scheduler.getEpochMillis();
+      BucketClient buckets = cluster.getBuckets(nodeId);
+      Bucket other = cluster.scheduler.await(buckets.createBucket("other-" + nodeId, ""));
+      Bucket recreated = cluster.scheduler.await(buckets.createBucket(BUCKET_NAME, ""));
+
+      assertThat(other.getCreatedAtMillis() - deletedMillis).isLessThan(1000);
+      assertThat(recreated.getCreatedAtMillis() - deletedMillis).isGreaterThanOrEqualTo(1000);
+    }
+  }
+
+  @Test
   void givesARecreatedBucketANewId() {
     SimulatedCluster cluster = createCluster(1);
 

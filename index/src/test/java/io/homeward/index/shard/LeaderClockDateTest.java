@@ -8,6 +8,8 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.DeleteObjects;
 import io.homeward.protocol.index.PutObject;
+import io.homeward.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,8 +25,7 @@ class LeaderClockDateTest {
   void keepsDateOfPreviousVersionAndMarksIt(boolean deletesBetweenPuts) {
     putObject("key", FAST_CLOCK_MILLIS);
     if (deletesBetweenPuts) {
-      var deletes = DeleteObjects.newBuilder().addObjects(DeleteObject.newBuilder().setKey("key"));
-      loadTable().deleteObjects(batch, new WriteTime(SLOW_CLOCK_MILLIS, true), 1, deletes.build());
+      deleteObject("key");
     }
 
     CommandResult second = putObject("key", SLOW_CLOCK_MILLIS);
@@ -36,12 +37,32 @@ class LeaderClockDateTest {
     assertThat(putObject("key", FAST_CLOCK_MILLIS + 1000).getIsDateAmbiguous()).isFalse();
   }
 
+  @Test
+  @KnownBug(failureMessage = "date in the recreated bucket")
+  void keepsDateOfVersionInDeletedBucket() {
+    putObject("key", FAST_CLOCK_MILLIS);
+    deleteObject("key");
+
+    assertThat(putObject(/* bucketId= */ 2, "key", SLOW_CLOCK_MILLIS).getModifiedMillis())
+        .as("date in the recreated bucket")
+        .isGreaterThanOrEqualTo(FAST_CLOCK_MILLIS);
+  }
+
+  private void deleteObject(String key) {
+    var deletes = DeleteObjects.newBuilder().addObjects(DeleteObject.newBuilder().setKey(key));
+    loadTable().deleteObjects(batch, new WriteTime(SLOW_CLOCK_MILLIS, true), 1, deletes.build());
+  }
+
   private CommandResult putObject(String key, long nowMillis) {
+    return putObject(/* bucketId= */ 1, key, nowMillis);
+  }
+
+  private CommandResult putObject(long bucketId, String key, long nowMillis) {
     return loadTable()
         .putObject(
             batch,
             new WriteTime(nowMillis, true),
-            1,
+            bucketId,
             PutObject.newBuilder().setKey(key).build(),
             false);
   }
