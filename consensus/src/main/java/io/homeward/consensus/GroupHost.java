@@ -34,6 +34,11 @@ public interface GroupHost {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Erases a group's entries from the logs of this node's earlier data directories. */
+  default CompletableFuture<Void> eraseOrphanedEntries(int groupId) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Returns the latest measurement. */
   default DiskSpace getDiskSpace() {
     return DiskSpace.NONE;

@@ -104,7 +104,10 @@ public final class MapService {
     }
     if (isRemoved && replica == null && !isDestroying && !hasErasedLog) {
       hasErasedLog = true;
-      CompletableFuture.allOf(host.deleteDivergedCopies(MAP_GROUP_ID), host.eraseDeletedEntries())
+      CompletableFuture.allOf(
+              host.deleteDivergedCopies(MAP_GROUP_ID),
+              host.eraseOrphanedEntries(MAP_GROUP_ID),
+              host.eraseDeletedEntries())
           .exceptionally(
               failure -> {
                 LOG.error("Cannot erase the access keys from the Raft log", failure);

@@ -6,6 +6,8 @@ import io.homeward.common.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -17,6 +19,7 @@ import java.util.UUID;
 record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) {
   private static final String POINTER_NAME = "log-location";
   private static final String LOG_NAME = "log";
+  private static final String OWNER_NAME = "owner";
 
   /** Returns whether a log has been created, on either device. */
   boolean hasLog() throws IOException {
@@ -27,10 +30,7 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
   /** Returns the log's directory, after moving the log if the setting has changed. */
   Path prepareDirectory() throws IOException {
     Path pointer = consensusDirectory.resolve(POINTER_NAME);
-    Optional<Path> external =
-        FileExistence.isPresent(pointer)
-            ? Optional.of(Path.of(Files.readString(pointer)))
-            : Optional.empty();
+    Optional<Path> external = findExternalDirectory();
     if (external.isPresent()) {
       if (!Files.isDirectory(external.get())) {
         throw new DiskException(
@@ -60,6 +60,47 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
     DurableFiles.syncPath(consensusDirectory);
     Directories.deleteIfExists(current);
     return parent.resolve(LOG_NAME);
+  }
+
+  /** Marks a log on another device as that of {@code nodeId}, since nodes may share the device. */
+  void recordOwner(int nodeId) throws IOException {
+    Optional<Path> external = findExternalDirectory();
+    if (external.isPresent() && !isOwnedBy(external.get(), nodeId)) {
+      PrivateFiles.write(external.get().resolve(OWNER_NAME), describeOwner(nodeId));
+    }
+  }
+
+  /** Returns the logs that earlier data directories of {@code nodeId} have left on the device. */
+  List<Path> listOrphanedLogs(int nodeId) throws IOException {
+    List<Path> logs = new ArrayList<>();
+    if (configuredDirectory.isPresent()) {
+      Optional<Path> currentName = findExternalDirectory().map(Path::getFileName);
+      for (Path child : Directories.listChildren(configuredDirectory.get())) {
+        if (!currentName.equals(Optional.of(child.getFileName()))
+            && isOwnedBy(child, nodeId)
+            && Files.isDirectory(child.resolve(LOG_NAME))) {
+          logs.add(child.resolve(LOG_NAME));
+        }
+      }
+    }
+    return logs;
+  }
+
+  private boolean isOwnedBy(Path directory, int nodeId) throws IOException {
+    Path file = directory.resolve(OWNER_NAME);
+    return Files.isRegularFile(file) && Files.readString(file).equals(describeOwner(nodeId));
+  }
+
+  /** The path tells apart the nodes of two clusters that have the same id. */
+  private String describeOwner(int nodeId) {
+    return nodeId + " " + consensusDirectory.toAbsolutePath();
+  }
+
+  private Optional<Path> findExternalDirectory() throws IOException {
+    Path pointer = consensusDirectory.resolve(POINTER_NAME);
+    return FileExistence.isPresent(pointer)
+        ? Optional.of(Path.of(Files.readString(pointer)))
+        : Optional.empty();
   }
 
   private static void copyLog(Path source, Path targetParent) throws IOException {

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,7 @@ public final class NodeDisk implements AutoCloseable {
   /** A second compaction would block every reader of the log behind the first one's write lock. */
   private final Object logErasureLock = new Object();
 
+  private final OptionalInt nodeId;
   private final SpareFile spareFile;
   private final Path directory;
   private final RocksResources resources;
@@ -54,6 +56,12 @@ public final class NodeDisk implements AutoCloseable {
 
   /** Touches no file. */
   public NodeDisk(Path directory, ConsensusSettings settings) {
+    this(directory, settings, OptionalInt.empty());
+  }
+
+  /** With {@code nodeId}, a log on another device is marked for {@link #eraseOrphanedEntries}. */
+  public NodeDisk(Path directory, ConsensusSettings settings, OptionalInt nodeId) {
+    this.nodeId = nodeId;
     this.directory = directory;
     resources = new RocksResources(settings);
     spareFile = new SpareFile(directory.resolve("spare"));
@@ -195,6 +203,19 @@ public final class NodeDisk implements AutoCloseable {
     getDivergedCopies().deleteCopies(getGroupDirectory(groupId));
   }
 
+  /** Erases one group's entries from the logs of this node's earlier data directories. */
+  public void eraseOrphanedEntries(int groupId) throws IOException {
+    for (Path path : logLocation.listOrphanedLogs(nodeId.orElseThrow())) {
+      try (var orphanedLog = new SharedLog(resources.getLogOptions(), path)) {
+        new GroupLog(orphanedLog, groupId).deleteAllEntries();
+        orphanedLog.eraseDeletedEntries();
+      } catch (IOException | UncheckedIOException e) {
+        LOG.error(
+            "Cannot erase groupId={} from the orphaned log in directory={}", groupId, path, e);
+      }
+    }
+  }
+
   DivergedCopies getDivergedCopies() {
     return new DivergedCopies(directory, resources.getLogOptions());
   }
@@ -265,6 +286,7 @@ public final class NodeDisk implements AutoCloseable {
   private Path prepareLog() throws DiskException {
     try {
       Path logDirectory = logLocation.prepareDirectory();
+      nodeId.ifPresent(this::recordLogOwner);
       var current = new LogSalvage(resources.getLogOptions(), logDirectory, ioErrorTimer);
       salvage = current;
       current.finishReplacement();
@@ -282,6 +304,15 @@ public final class NodeDisk implements AutoCloseable {
       return logDirectory;
     } catch (IOException e) {
       throw DiskException.wrap("The Raft log", e);
+    }
+  }
+
+  /** A failure must not keep the log from opening, so the next start repeats it. */
+  private void recordLogOwner(int ownerNodeId) {
+    try {
+      logLocation.recordOwner(ownerNodeId);
+    } catch (IOException e) {
+      LOG.warn("Cannot record the owner of the Raft log of directory={}", directory, e);
     }
   }
 

@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,7 +65,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     context
         .runBlocking(
             () -> {
-              var nodeDisk = new NodeDisk(directory, settings);
+              var nodeDisk = new NodeDisk(directory, settings, OptionalInt.of(nodeId));
               nodeDisk.finishErasures();
               disk.complete(nodeDisk);
             })
@@ -147,6 +148,13 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     return context
         .disk()
         .thenCompose(disk -> context.runBlocking(() -> disk.deleteDivergedCopies(groupId)));
+  }
+
+  @Override
+  public CompletableFuture<Void> eraseOrphanedEntries(int groupId) {
+    return context
+        .disk()
+        .thenCompose(disk -> context.runBlocking(() -> disk.eraseOrphanedEntries(groupId)));
   }
 
   @Override

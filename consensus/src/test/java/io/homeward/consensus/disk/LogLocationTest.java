@@ -1,5 +1,6 @@
 package io.homeward.consensus.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,11 +8,14 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.testkit.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +68,67 @@ class LogLocationTest {
     }
   }
 
+  @Test
+  void erasesOneGroupFromTheOrphanedLogsOfOnlyThisNode() throws IOException {
+    createOrphanedLog(1, "own-secret", "own-key-name");
+    createOrphanedLog(2, "other-secret");
+
+    try (NodeDisk disk = openDisk(Optional.of(device), OptionalInt.of(1))) {
+      appendEntry(disk, 0, "current-secret");
+      disk.eraseOrphanedEntries(0);
+    }
+
+    assertThat(readDeviceContent())
+        .doesNotContain("own-secret")
+        .contains("own-key-name", "other-secret", "current-secret");
+  }
+
+  @Test
+  @KnownBug(failureMessage = "key name in an orphaned log")
+  void erasesKeyNamesFromAnOrphanedLog() throws IOException {
+    createOrphanedLog(1, "own-secret", "own-key-name");
+
+    try (NodeDisk disk = openDisk(Optional.of(device), OptionalInt.of(1))) {
+      appendEntry(disk, 1, "own-key-name").deleteAllEntries();
+      disk.eraseDeletedEntries();
+    }
+
+    assertThat(readDeviceContent().contains("own-key-name"))
+        .as("key name in an orphaned log")
+        .isFalse();
+  }
+
+  /**
+   * Logs one of {@code contents} for each group id from 0, in a data directory that is then lost.
+   */
+  private void createOrphanedLog(int nodeId, String... contents) throws IOException {
+    Directories.deleteIfExists(directory);
+    try (NodeDisk disk = openDisk(Optional.of(device), OptionalInt.of(nodeId))) {
+      for (int groupId = 0; groupId < contents.length; groupId++) {
+        appendEntry(disk, groupId, contents[groupId]);
+      }
+    }
+    Directories.deleteIfExists(directory);
+  }
+
+  private static GroupLog appendEntry(NodeDisk disk, int groupId, String content)
+      throws IOException {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(1, 5));
+    entry.setData(ByteBuffer.wrap(content.getBytes(ISO_8859_1)));
+    GroupLog log = disk.openGroup(groupId, _ -> {}).getLog();
+    log.appendEntries(List.of(entry));
+    return log;
+  }
+
+  private String readDeviceContent() throws IOException {
+    var content = new StringBuilder();
+    for (Path file : FileDamage.listFiles(device, ".*")) {
+      content.append(Files.readString(file, ISO_8859_1));
+    }
+    return content.toString();
+  }
+
   private long readLastIndex(Optional<Path> logDirectory) throws IOException {
     try (NodeDisk disk = openDisk(logDirectory)) {
       return disk.openGroup(1, _ -> {}).readSummary().lastId().getIndex();
@@ -71,6 +136,10 @@ class LogLocationTest {
   }
 
   private NodeDisk openDisk(Optional<Path> logDirectory) {
+    return openDisk(logDirectory, OptionalInt.empty());
+  }
+
+  private NodeDisk openDisk(Optional<Path> logDirectory, OptionalInt nodeId) {
     ConsensusSettings defaults = ConsensusSettings.DEFAULTS;
     return new NodeDisk(
         directory,
@@ -80,6 +149,7 @@ class LogLocationTest {
             defaults.snapshotIntervalBytes(),
             defaults.blockCacheBytes(),
             defaults.writeBufferBytes(),
-            logDirectory));
+            logDirectory),
+        nodeId);
   }
 }
