@@ -154,6 +154,20 @@ class LostCommitsTest {
     assertResumeFencesADeletedBucket();
   }
 
+  @ParameterizedTest(name = "isMapReachable={0}")
+  @ValueSource(booleans = {true, false})
+  void servesNoReadOfADeletedBucketDuringTheRecovery(boolean isMapReachable) {
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    client.put(findKey(1), "deleted");
+    cluster.view.update(ClusterMap.Builder::clearBuckets);
+    cluster.view.setMapAvailable(isMapReachable);
+    cluster.consensus.setAvailable(2, false);
+
+    cluster.consensus.resumeGroup(1, cluster.consensus.getCommitCount(1), true);
+
+    cluster.assertStatus(client.startLookup(findKey(1)), IndexStatus.INDEX_STATUS_STALE_MAP);
+  }
+
   @Test
   void theMapsRegionAcceptsNoWriteUntilTheMapHasALeader() {
     cluster.view.setMapAvailable(false);

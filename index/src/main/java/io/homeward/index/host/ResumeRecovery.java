@@ -36,8 +36,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It waits until the other shards have done the same, so that a new session stays valid.
  * </ol>
  *
- * <p>Until then the shard serves reads, but no write and no session. A new leader continues from
- * the shard's header. Afterwards, each leader runs {@link BucketRecovery} whenever the map changes.
+ * <p>Until then the shard serves no write and no session, and reads only once it refuses old maps.
+ * A new leader continues from the shard's header. Afterwards, each leader runs {@link
+ * BucketRecovery} whenever the map changes.
  */
 final class ResumeRecovery implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(ResumeRecovery.class);
@@ -55,6 +56,7 @@ final class ResumeRecovery implements Cancellable {
   private final Cancellable mapSubscription;
   private final BucketRecovery buckets;
   private boolean isRunning;
+  private boolean hasFencedOldMaps;
   private boolean isRecoveringBuckets;
   private boolean isCancelled;
 
@@ -77,6 +79,7 @@ final class ResumeRecovery implements Cancellable {
   boolean defersRequest(ShardRequest request) {
     return isRunning
         && (request.getCommand().hasWrite()
+            || (!hasFencedOldMaps && request.getQuery().getBucketId() != 0)
             || switch (request.getQuery().getCatalog().getRequestCase()) {
               case OPEN_SESSION, RENEW_SESSION_ID, REGISTER_EXTENTS, UPDATE_EXTENTS -> true;
               default -> false;
@@ -104,6 +107,7 @@ final class ResumeRecovery implements Cancellable {
                 isRunning = false;
                 recoverBuckets();
               });
+      repeatUntilTrue(this::fenceOldMaps).thenRun(() -> hasFencedOldMaps = true);
     } else if (header.getResumeNumber() != 0) {
       recoverBuckets();
     }
@@ -114,6 +118,14 @@ final class ResumeRecovery implements Cancellable {
       isRecoveringBuckets = true;
       repeatUntilTrue(buckets::runStep).thenRun(() -> isRecoveringBuckets = false);
     }
+  }
+
+  /** Reads wait for this, but neither for the other shards nor for an absent leader of the map. */
+  private CompletableFuture<Boolean> fenceOldMaps() {
+    return Futures.completeOn(loop.router().getScheduler(), view.refresh())
+        .exceptionally(_ -> view.getSnapshot())
+        .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
+        .thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> fenceEarlierSessions() {
