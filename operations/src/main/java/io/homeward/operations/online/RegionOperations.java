@@ -125,7 +125,8 @@ public final class RegionOperations {
   private Progress fenceLostRegion(LostRemoval removal) {
     String name = removal.name();
     if (!context.getSnapshot().getShards(name).isEmpty()) {
-      removeLostHome(removal);
+      checkHomeRemoval(NodeSurvey.collect(context), removal);
+      context.cluster().removeLostHome(name).join();
     } else if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
           NodeSurvey.collect(context).getStates(name).isEmpty(),
@@ -152,21 +153,32 @@ public final class RegionOperations {
   }
 
   /** A home serves its buckets without the first one, so no region may still reach it. */
-  private void removeLostHome(LostRemoval removal) {
+  static void checkHomeRemoval(NodeSurvey survey, LostRemoval removal) {
     String name = removal.name();
-    NodeSurvey survey = NodeSurvey.collect(context);
     checkArgument(
         survey.getStates(name).isEmpty()
             && survey.states().values().stream()
                 .noneMatch(state -> state.containsRoundTripMicrosByRegion(name)),
         "region=%s is a home region that a node has reached in the last seconds, so it cannot be removed",
         name);
+    List<String> silentRegions =
+        survey.snapshot().getRegionNames().stream()
+            .filter(region -> !region.equals(name) && survey.getStates(region).isEmpty())
+            .toList();
+    // Silent homes are exempt, or two destroyed ones would block each other's removal.
+    checkArgument(
+        survey.snapshot().getHomeRegionNames().containsAll(silentRegions),
+        "regions=%s do not answer, and may still use the home region=%s. Wait until they answer; if they are gone for good, first remove those that are no homes",
+        silentRegions,
+        name);
     checkArgument(
         removal.acceptDataLoss() && removal.force(),
-        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns. Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys. Confirm with --accept-data-loss --force",
+        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns. Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys.%s Confirm with --accept-data-loss --force",
         name,
-        survey.snapshot().listBucketNames(name));
-    context.cluster().removeLostHome(name).join();
+        survey.snapshot().listBucketNames(name),
+        silentRegions.isEmpty()
+            ? ""
+            : " regions=%s do not answer either, and may still use it.".formatted(silentRegions));
   }
 
   private DataAtRisk getDataAtRisk(String name) {
