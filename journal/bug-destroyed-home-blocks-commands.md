@@ -24,6 +24,12 @@ empty one would delete a backup. Starting the five nodes with empty disks was tr
 **Test.** `NewShardTest.removesADestroyedSecondHome` failed before the fix. `LostHomeTest`, `LostHomeCleanupTest` and
 `LostHomeIT` cover the rest.
 
+## Open: two destroyed homes below feature version 3
+
+Found by an independent tester, a model that wrote none of the code. Each holds back the version that the other's removal
+needs. Raising it without every silent home was rejected: the older nodes of one that is only cut off would exit
+at its return. `LostHomeTest.removesOneOfTwoDestroyedHomesBelowFeatureVersion3` is an expected failure.
+
 ## What cannot be fixed
 
 A second home serves its buckets while the first is down, so it holds no lease from the map. It cannot tell

@@ -127,6 +127,24 @@ class LostHomeTest {
         .isEmpty();
   }
 
+  @Test
+  @KnownBug(failureMessage = "refusal to remove one of two destroyed homes")
+  void removesOneOfTwoDestroyedHomesBelowFeatureVersion3() {
+    ClusterMap.Builder map =
+        TestMaps.createMap(5, 1, "sin", "fra", "syd").toBuilder()
+            .setFeatureVersion(FeatureVersion.V2)
+            .setFormatVersion(FeatureVersion.V2);
+    map.getNodesBuilderList().subList(5, 15).forEach(node -> node.addRoles(Role.ROLE_INDEX));
+    for (String region : List.of("fra", "syd")) {
+      InitialMap.addShards(map, region, 1, InitialMap.getIndexNodes(map, region));
+    }
+    var cluster = new SimulatedCluster(map.build(), 1, node -> node.getRegion().equals("sin"));
+
+    assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("fra")))
+        .as("refusal to remove one of two destroyed homes")
+        .isNotEqualTo(Reason.INVALID_ARGUMENT);
+  }
+
   private static SimulatedCluster startClusterAndRemoveHome() {
     SimulatedCluster cluster = startCluster(FeatureVersion.V3);
     cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
