@@ -17,6 +17,9 @@ Each test fails without its fix, as does `ResumeConsentTest.aWitnessedCommitOfAn
 The second fix alone would block a shard without commands, which no witness had a position for. So a node now records
 that it has heard from a leader at all, and saves that within a second.
 
+An independent tester then found that the check after a resume still used one event loop, so a paused gateway reported no
+loss. Each loop now passes on its last commit (`reportsALostWriteThatOnlyAnotherEventLoopHasSeen`).
+
 ## What cannot be fixed
 
 Take remote nodes A and B, of which B is down when the home's disks are copied.

@@ -7,9 +7,12 @@ the closing in a resume before that last step acknowledged a write, which would 
 
 **Cause.** The resume refused only maps older than the newest, which still had the bucket.
 
-**Fix.** Before it accepts a write, the shard closes each bucket whose attempt is running in that map. Another home may
-have only its own copy, whose attempt may have failed since, so leaders reopen such a bucket once the map's leader
-confirms that. This also ends a wait: one closed bucket used to stop all writes of that home until the map had a leader.
+**Fix.** Before it accepts a write, the shard closes each bucket whose attempt the map's leader shows as running. Another
+home reopens buckets whenever that leader answers, so one closed bucket no longer stops all its writes until then.
+
+A first version also closed by the node's own copy. An independent tester showed that an attempt which had died with the
+first home then closed a live bucket for good (`anotherHomeKeepsABucketOpenWhoseDeletionDiedWithTheMap`). So without the
+map's leader, [the gap remains](bug-resume-fenced-with-a-stale-map.md).
 
 **Test.** `LostCommitsTest.closesABucketWhoseDeletionIsStillRunning`, which fails without the fix.
 

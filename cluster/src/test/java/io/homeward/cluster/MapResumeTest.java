@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,24 @@ class MapResumeTest {
   private String createKey() {
     var template = AccessKey.newBuilder().setIsAdmin(true).build();
     return cluster.scheduler.await(cluster.getAccessKeys(1).createKey(template)).getId();
+  }
+
+  /** Like a wiped node after gossip, the edge node has only the restored map. */
+  @Test
+  @KnownBug(failureMessage = "the map resumes with a wiped witness")
+  void aWipedNodeDoesNotReplaceTheMapsAbsentWitnesses() {
+    Backup backup = createBackup();
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("later", ""));
+    runGossip();
+    List.of(6, 7, 8, 9, EDGE_NODE_ID).forEach(cluster::killNode);
+    cluster.consensus.setAvailable(MAP_GROUP_ID, false);
+    resumeFrom(backup, false);
+    cluster.restartNodeWithMap(EDGE_NODE_ID, backup.map());
+    runGossip();
+
+    var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
+
+    assertThat(report.isSufficient()).as("the map resumes with a wiped witness").isFalse();
   }
 
   private void revokeKey(String keyId) {

@@ -86,6 +86,22 @@ class LateWitnessTest {
   }
 
   @Test
+  void reportsALostWriteThatOnlyAnotherEventLoopHasSeen(@TempDir Path otherDirectory)
+      throws IOException {
+    cluster.network.removeNode(8);
+    var endpoint = cluster.network.addNode(8, cluster.scheduler);
+    cluster.network.setDropFilter(message -> message.sourceNodeId() == 8);
+    var router = new IndexRouter(endpoint, cluster.view, cluster.health);
+    var witness = new CommitWitness(router, List.of(writer), endpoint, otherDirectory);
+
+    resumeUnwitnessed(countCommits() - 1, false);
+    cluster.network.setDropFilter(_ -> false);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(witness.getLossDetector().listLostShardIds()).containsExactly(SHARD_ID);
+  }
+
+  @Test
   void reportsNoForcedResume() {
     resumeUnwitnessed(countCommits() - 1, true);
 

@@ -218,12 +218,19 @@ class LostCommitsTest {
     assertThat(client.countOwnedBytes()).isZero();
   }
 
-  @ParameterizedTest(name = "isMapReachable={0}")
+  @ParameterizedTest(name = "isForced={0}")
   @ValueSource(booleans = {true, false})
-  void closesABucketWhoseDeletionIsStillRunning(boolean isMapReachable) {
-    if (!isMapReachable) {
-      isolateFromTheMap();
-    }
+  void anotherHomeKeepsABucketOpenWhoseDeletionDiedWithTheMap(boolean isForced) {
+    assertResumeKeepsTheObject(
+        () -> {
+          isolateFromTheMap();
+          cluster.view.update(map -> map.getBucketsBuilder(0).getDeletionBuilder().setAttempt(2));
+          resumeShards(countCommits(SHARD_IDS), isForced);
+        });
+  }
+
+  @Test
+  void closesABucketWhoseDeletionIsStillRunning() {
     Client client = cluster.new Client(GATEWAY_NODE_ID);
     Map<Integer, Integer> commitCounts = countCommits(List.of(1));
     cluster.view.update(map -> map.getBucketsBuilder(0).getDeletionBuilder().setAttempt(2));

@@ -68,6 +68,7 @@ public final class CommitWitness implements AutoCloseable {
                           > saved.getPositionsByShardIdCount()) {
                         saveCommits();
                       }
+                      requestRouters.forEach(this::forwardSupersededCommits);
                       lossDetector.verifyCommits();
                     }));
   }
@@ -100,6 +101,23 @@ public final class CommitWitness implements AutoCloseable {
                     (shardId, position) -> latest.merge(shardId, position, LogPositions::getLater));
               }
               return WitnessedCommits.newBuilder().putAllPositionsByShardId(latest).build();
+            });
+  }
+
+  private void forwardSupersededCommits(IndexRouter source) {
+    source
+        .getScheduler()
+        .execute(
+            () -> {
+              for (Shard shard : source.getClusterView().getSnapshot().getShards()) {
+                source
+                    .pollSupersededCommit(shard.getId())
+                    .ifPresent(
+                        commit ->
+                            router
+                                .getScheduler()
+                                .execute(() -> lossDetector.addCommit(shard.getId(), commit)));
+              }
             });
   }
 

@@ -186,6 +186,10 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return Optional.ofNullable(routes.findRoute(shardId)).flatMap(ShardRoute::findLastCommit);
   }
 
+  Optional<LogPosition> pollSupersededCommit(int shardId) {
+    return Optional.ofNullable(routes.findRoute(shardId)).flatMap(ShardRoute::pollSupersededCommit);
+  }
+
   QueueDelays getQueueDelays(String homeRegion) {
     return routes.getQueueDelays(homeRegion);
   }

@@ -34,6 +34,7 @@ final class ShardRoute {
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
   private @Nullable LogPosition lastCommit;
+  private @Nullable LogPosition supersededCommit;
   private long lastCommitReceivedNanos;
 
   /** The replica that was last asked to forward a poll, or 0 if the leader has answered since. */
@@ -61,6 +62,13 @@ final class ShardRoute {
    */
   Optional<LogPosition> findLastCommit() {
     return Optional.ofNullable(lastCommit);
+  }
+
+  /** Returns the last commit from before the latest resume, once. */
+  Optional<LogPosition> pollSupersededCommit() {
+    Optional<LogPosition> commit = Optional.ofNullable(supersededCommit);
+    supersededCommit = null;
+    return commit;
   }
 
   List<Integer> getHostNodeIds() {
@@ -99,6 +107,11 @@ final class ShardRoute {
       leaderNodeId = leader.getNodeId();
     }
     if (leader.hasLastCommit() && !isReordered(leader.getLastCommit(), sentNanos)) {
+      if (lastCommit != null
+          && lastCommit.getIndex() > 0
+          && lastCommit.getResumeId() != leader.getLastCommit().getResumeId()) {
+        supersededCommit = lastCommit;
+      }
       lastCommit = leader.getLastCommit();
       lastCommitReceivedNanos = receivedNanos;
     }

@@ -47,8 +47,16 @@ final class BucketRecovery {
     this.propose = propose;
   }
 
+  /**
+   * Closes and reopens buckets as the map's leader has them, and returns its map. This node's copy
+   * would not do: an attempt that died with the map's region would close a live bucket for good.
+   */
+  CompletableFuture<ClusterSnapshot> repeatAttempts() {
+    return reopenBuckets().thenCompose(newest -> closeBuckets(newest).thenApply(_ -> newest));
+  }
+
   /** Closes the buckets whose deletion may have found them closed and empty before the resume. */
-  CompletableFuture<?> closeBuckets(ClusterSnapshot snapshot) {
+  private CompletableFuture<?> closeBuckets(ClusterSnapshot snapshot) {
     return Futures.collectAll(
         snapshot.getBuckets().stream()
             .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
@@ -61,7 +69,7 @@ final class BucketRecovery {
    * Reopens the buckets whose deletion has failed, and returns the newest map. It reads the
    * attempts first, so that the map is not older than any of them.
    */
-  CompletableFuture<ClusterSnapshot> reopenBuckets() {
+  private CompletableFuture<ClusterSnapshot> reopenBuckets() {
     List<BucketAttempt> attempts = ShardQueries.listClosingAttempts(group.getLocalState());
     return refreshMap()
         .thenCompose(

@@ -148,8 +148,7 @@ final class ResumeRecovery implements Cancellable {
               return callAllShards(id -> loop.router().fenceSessionsBelow(id, incarnation));
             })
         // The lost commits may include a revocation, or the closing of a deleted bucket.
-        .thenCompose(_ -> reopenBuckets())
-        .thenCompose(map -> buckets.closeBuckets(map).thenApply(_ -> map))
+        .thenCompose(_ -> repeatAttempts())
         .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
         .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
         .thenApply(_ -> true);
@@ -160,12 +159,12 @@ final class ResumeRecovery implements Cancellable {
    * without the map's region. Only this step is retried, because each repetition of the earlier
    * ones uses up incarnations.
    */
-  private CompletableFuture<ClusterSnapshot> reopenBuckets() {
+  private CompletableFuture<ClusterSnapshot> repeatAttempts() {
     if (!isInMapRegion()) {
-      return buckets.reopenBuckets().exceptionally(_ -> view.getSnapshot());
+      return buckets.repeatAttempts().exceptionally(_ -> view.getSnapshot());
     }
     var newest = new CompletableFuture<ClusterSnapshot>();
-    repeatUntilTrue(() -> buckets.reopenBuckets().thenApply(newest::complete));
+    repeatUntilTrue(() -> buckets.repeatAttempts().thenApply(newest::complete));
     return newest;
   }
 
