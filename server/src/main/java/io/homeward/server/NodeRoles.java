@@ -28,8 +28,6 @@ import io.homeward.storage.disk.Disk;
 import io.homeward.storage.node.StorageNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -75,8 +73,8 @@ final class NodeRoles {
             loop.rpc(),
             loop.router(),
             storage,
-            createPlacementStore(FilePlacementStore.DIRECTORY_NAME),
-            createPlacementStore(PendingPlacements.DIRECTORY_NAME),
+            createPlacementStore(directories, FilePlacementStore.DIRECTORY_NAME),
+            createPlacementStore(directories, PendingPlacements.DIRECTORY_NAME),
             view,
             health,
             loop.random(),
@@ -86,17 +84,9 @@ final class NodeRoles {
     return storage::getDiskUsage;
   }
 
-  private FilePlacementStore createPlacementStore(String directoryName) {
-    return new FilePlacementStore(() -> findPlacementDirectory(directoryName));
-  }
-
-  /** Prefers a mounted data disk, which a rollback of the index's disk does not affect. */
-  private Path findPlacementDirectory(String directoryName) {
-    return config.storage().directories().stream()
-        .filter(path -> Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME)))
-        .findFirst()
-        .orElse(config.dataDirectory())
-        .resolve(directoryName);
+  private static FilePlacementStore createPlacementStore(
+      StorageDirectories directories, String directoryName) {
+    return new FilePlacementStore(() -> directories.findPlacementParent().resolve(directoryName));
   }
 
   void startIndex() {

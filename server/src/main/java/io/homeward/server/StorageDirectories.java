@@ -1,10 +1,12 @@
 package io.homeward.server;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.FileExistence;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.HistoryGuard;
+import io.homeward.server.config.ConfigurationException;
 import io.homeward.server.config.Section;
 import io.homeward.server.config.YamlFiles;
 import io.homeward.storage.StorageSettings;
@@ -12,6 +14,7 @@ import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.DiskSet;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -43,6 +46,8 @@ import org.slf4j.LoggerFactory;
 public final class StorageDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
   private static final String LIST_FILE_NAME = "storage-directories.yaml";
+  private static final String LIST_COMMENT =
+      "The directories that may hold this node's replicas or journal. Do not edit.";
   private static final String MOUNTS_FILE_NAME = "storage-mounts.yaml";
   private static final String MOUNTS_COMMENT =
       "The mount points of this node's storage directories.";
@@ -93,10 +98,13 @@ public final class StorageDirectories implements Closeable {
       indexDeviceId = Files.getAttribute(dataPath, "unix:dev");
     }
 
+    Set<Path> configuredPaths = new LinkedHashSet<>(replicaPaths);
+    configuredPaths.addAll(journalPaths);
+    replaceIfDamaged(LIST_FILE_NAME, LIST_COMMENT, configuredPaths);
+    replaceIfDamaged(MOUNTS_FILE_NAME, MOUNTS_COMMENT, Set.of());
     List<Path> knownPaths = readPaths(LIST_FILE_NAME);
     Set<Path> paths = new LinkedHashSet<>(knownPaths);
-    paths.addAll(replicaPaths);
-    paths.addAll(journalPaths);
+    paths.addAll(configuredPaths);
     paths.remove(dataPath);
     for (Path path : paths) {
       boolean isKnown = knownPaths.contains(path);
@@ -166,8 +174,9 @@ public final class StorageDirectories implements Closeable {
     }
     if (isNewDisk) {
       Set<Path> mounts = new LinkedHashSet<>(readPaths(MOUNTS_FILE_NAME));
-      mounts.removeAll(listBareMountPoints(path));
-      writePaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, mounts);
+      if (mounts.removeAll(listBareMountPoints(path))) {
+        writePaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, mounts);
+      }
       Files.delete(newDiskFile);
     }
     return Optional.of(directory);
@@ -218,7 +227,7 @@ public final class StorageDirectories implements Closeable {
     throw new FileSystemException(
         null,
         null,
-        "%s. Mount its disk or, if that was replaced, create the empty file %s. Then restart the node"
+        "%s. Mount its disk, and restart the node. If the disk is new, create the empty file %s after mounting it"
             .formatted(finding, path.resolve(NEW_DISK_FILE_NAME)));
   }
 
@@ -275,10 +284,7 @@ public final class StorageDirectories implements Closeable {
     for (StorageDirectory sibling : listSiblings()) {
       // Release 0.1.0 would start without the other directories.
       dataDirectory.raiseFormatVersion(FeatureVersion.V2);
-      addPaths(
-          LIST_FILE_NAME,
-          "The directories that may hold this node's replicas or journal. Do not edit.",
-          pathsByDirectory.getOrDefault(sibling, List.of()));
+      addPaths(LIST_FILE_NAME, LIST_COMMENT, pathsByDirectory.getOrDefault(sibling, List.of()));
       recordMountPoints(sibling.directory().getPath());
     }
   }
@@ -289,6 +295,21 @@ public final class StorageDirectories implements Closeable {
       addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(findPresentAncestor(path)));
     } catch (IOException e) {
       LOG.warn("Cannot record the mount points of storage directory={}: {}", path, e.toString());
+    }
+  }
+
+  private void replaceIfDamaged(String fileName, String comment, Set<Path> paths)
+      throws IOException {
+    try {
+      readPaths(fileName);
+    } catch (ConfigurationException | IOException e) {
+      // After a read error the file may be intact. The next read reports that error.
+      if (Throwables.getRootCause(e) instanceof IOException cause
+          && !(cause instanceof CharacterCodingException)) {
+        return;
+      }
+      LOG.error("Replacing the damaged file={} with paths={}: {}", fileName, paths, e.getMessage());
+      writePaths(fileName, comment, paths);
     }
   }
 
@@ -319,6 +340,17 @@ public final class StorageDirectories implements Closeable {
     return pathsByDirectory.keySet().stream()
         .filter(open -> !open.directory().equals(dataDirectory))
         .toList();
+  }
+
+  /**
+   * Prefers an open data disk that is still mounted: a rollback of the index does not affect it.
+   */
+  Path findPlacementParent() {
+    return replicaPaths.stream()
+        .filter(path -> pathsByDirectory.values().stream().anyMatch(paths -> paths.contains(path)))
+        .filter(path -> Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME)))
+        .findFirst()
+        .orElse(dataDirectory.getPath());
   }
 
   /** Returns whether a directory besides the data directory held data at the start. */

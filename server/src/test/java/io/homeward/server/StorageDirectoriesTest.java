@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageDirectoriesTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
@@ -41,6 +42,7 @@ class StorageDirectoriesTest {
   private long historyId = 7;
   private boolean isJoining;
   private boolean holdsData;
+  private Path placementParent;
   private List<String> faults;
 
   @BeforeEach
@@ -61,6 +63,7 @@ class StorageDirectoriesTest {
         isJoining = false;
       }
       holdsData = directories.holdsData();
+      placementParent = directories.findPlacementParent();
       Disk disk = directories.openDisk(() -> 0);
       List<String> names = Futures.startOn(scheduler, disk::listFiles).join();
       faults = disk.listFaults();
@@ -286,6 +289,7 @@ class StorageDirectoriesTest {
     assertThat(listFiles(settings)).isEmpty();
 
     assertThat(faults).singleElement().asString().startsWith(path + ":");
+    assertThat(placementParent).isEqualTo(root.resolve("b"));
     switch (absence) {
       case EMPTY -> assertThat(path).isEmptyDirectory();
       case MISSING -> assertThat(path).doesNotExist();
@@ -293,6 +297,22 @@ class StorageDirectoriesTest {
     }
     if (absence != Absence.MISSING) {
       MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage-directories.yaml", "storage-mounts.yaml"})
+  void replacesADamagedListAndStillExcludesAnEmptyDirectory(String fileName) throws IOException {
+    Map<String, String> settings = Map.of("directories", "a,b");
+    listFiles(settings);
+    Files.createFile(root.resolve("b/extents/replica-1-1-0"));
+    Files.move(root.resolve("a"), root.resolve("unmounted"));
+    Files.createDirectory(root.resolve("a"));
+    Files.write(dataPath.resolve(fileName), new byte[99]);
+
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+      assertThat(root.resolve("a")).isEmptyDirectory();
     }
   }
 
@@ -367,6 +387,7 @@ class StorageDirectoriesTest {
     Files.createSymbolicLink(root.resolve("a"), device);
     createUnboundDirectory("a");
     writePaths("storage-directories.yaml", "a");
+    Files.createFile(device.resolve(".new-disk"));
     // As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX.
     Path parent = root;
     while (parent.toString().length() < 3850) {
@@ -375,9 +396,10 @@ class StorageDirectoriesTest {
     String name = "x".repeat(4069 - parent.toString().length());
     dataPath = Files.move(dataPath, Files.createDirectories(parent).resolve(name));
 
-    assertThat(listFiles(Map.of("directories", "a"))).containsExactly("replica-1-1-0");
-
-    assertThat(faults).isEmpty();
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      assertThat(listFiles(Map.of("directories", "a"))).containsExactly("replica-1-1-0");
+      assertThat(faults).isEmpty();
+    }
     assertThat(dataPath.resolve("storage-mounts.yaml")).doesNotExist();
   }
 
