@@ -74,6 +74,22 @@ class CommitProtocolTest {
   }
 
   @Test
+  void commitsSoonAfterEachOfSeveralLeaderPauses() {
+    for (int i = 0; i < 6; i++) {
+      assertThat(timePutsDuringLeaderPause(Duration.ofMillis(2800)))
+          .isLessThan(Duration.ofMillis(1500));
+    }
+  }
+
+  @Test
+  void commitsDuringLeaderPauseAfterSlowAnswersHaveRaisedTheHedgeDelay() {
+    HOME_NODE_IDS.forEach(id -> cluster.processes.get(id).pause(Duration.ofMillis(2800)));
+    timeConcurrentPuts();
+
+    assertThat(timePutsDuringLeaderPause(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void appliesEachWriteOnceDespiteLossDuplicationAndElections() {
     cluster.network.setFaults(0.05, 0.3, Duration.ofMillis(50));
     scheduler.scheduleRepeatedly(
@@ -382,6 +398,27 @@ class CommitProtocolTest {
     assertThat(scheduler.await(control.isBucketEmpty(shardId, bucketId))).isFalse();
     cluster.assertStatus(
         client.startPut(client.createPut("key", "other")).answer(), INDEX_STATUS_BUCKET_CLOSED);
+  }
+
+  /** Returns after the paused node has resumed and answered its requests. */
+  private Duration timePutsDuringLeaderPause(Duration pause) {
+    int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
+    cluster.processes.get(leaderNodeId).pause(pause);
+    scheduler.schedule(
+        Duration.ofMillis(600), () -> cluster.consensus.electLeader(shardId, leaderNodeId % 5 + 1));
+    Duration elapsed = timeConcurrentPuts();
+    scheduler.runFor(pause);
+    return elapsed;
+  }
+
+  private Duration timeConcurrentPuts() {
+    long startNanos = scheduler.getNanoTime();
+    scheduler.await(
+        Futures.collectAll(
+            IntStream.range(0, 20)
+                .mapToObj(_ -> client.startPut(client.createPut("key", "value")).answer())
+                .toList()));
+    return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
   }
 
   private Duration timePut() {

@@ -24,6 +24,9 @@ final class ShardCall {
   private static final int NO_NODE = -1;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** The latency estimate can exceed a request's deadline, which would leave it one attempt. */
+  private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
   private final ShardRoute route;
@@ -81,7 +84,7 @@ final class ShardCall {
             Duration.ofNanos(deadlineNanos - sentNanos),
             /* isRedundant= */ true);
     scheduleAttempt(
-        route.getHedgeDelayNanos()
+        Math.min(route.getHedgeDelayNanos(), MAX_HEDGE_DELAY_NANOS)
             + requestClass.getExtraDelayNanos()
             + timedAttemptCount * RETRY_DELAY_NANOS);
     lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
@@ -108,15 +111,16 @@ final class ShardCall {
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
         RequestClass requestClass = RequestClass.classify(request);
         route.observeAnswer(nodeId, nowNanos);
+        // A forwarded request may have waited for an election, or for its node's pause to end.
         if (attempt == 1 && response.message().getLeader().getNodeId() == nodeId) {
           long lateNanos =
               nowNanos - sentNanos - route.getHedgeDelayNanos() - requestClass.getExtraDelayNanos();
           route
               .getQueueDelays()
               .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
-        }
-        if (requestClass == RequestClass.SMALL && attempt == 1) {
-          route.observeLatency(sentNanos, nowNanos);
+          if (requestClass == RequestClass.SMALL) {
+            route.observeLatency(sentNanos, nowNanos);
+          }
         }
         if (result.isDone()) {
           response.payload().release();
