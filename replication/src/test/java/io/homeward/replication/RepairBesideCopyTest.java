@@ -6,10 +6,12 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ReadResponse;
+import io.homeward.storage.Placements;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pending extent loses two replicas while a slow link carries its copy or its stream. */
@@ -83,6 +85,32 @@ class RepairBesideCopyTest {
     assertThat(cluster.getNodeIds(extentId)).hasSize(3).contains(12, 13).doesNotContain(11);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void copyContinuesFromReplacementsAfterThreeHoldersFailInTurn(
+      boolean isStreamed, boolean isCoded) {
+    int length = 30_000_000;
+    long longExtentId =
+        isCoded
+            ? writer.writeOpenExtent(
+                Placements.createWriterLayout(4, 2), length, 11, 12, 13, 14, 15, 16)
+            : writer.writeOpenExtent(length, 11, 12, 13);
+    TaskLease expectedLease = startCopy(longExtentId, length, isStreamed, 15);
+
+    for (int nodeId : List.of(11, 12, 13)) {
+      cluster.kill(nodeId);
+      cluster.runUntil(() -> !cluster.getNodeIds(longExtentId).contains(nodeId), 15);
+    }
+    cluster.runForSeconds(10);
+    assertThat(cluster.isAtHome(longExtentId)).isFalse();
+    cluster.network.setExtraDelay(_ -> Duration.ZERO);
+    cluster.runUntil(() -> cluster.isAtHome(longExtentId), 90);
+
+    assertThat(cluster.getRow(longExtentId).getLocation().getPlacement().getReplicasList())
+        .isEqualTo(expectedLease.getTargetsList());
+    writer.assertReadable(1, longExtentId, 0, length);
+  }
+
   private void removeAllSources() {
     List<Integer> nodeIds = cluster.getNodeIds(extentId);
     cluster.setState(node -> nodeIds.contains(node.getId()), NodeState.NODE_STATE_REMOVED);
@@ -90,23 +118,31 @@ class RepairBesideCopyTest {
   }
 
   /** Returns the copy's lease. */
-  private TaskLease repairDuringCopy(boolean isStreamed) {
+  private TaskLease startCopy(
+      long copiedExtentId, int length, boolean isStreamed, int readDelaySeconds) {
     cluster.network.setExtraDelay(
         message ->
             Duration.ofSeconds(
-                message.body() instanceof ReadResponse && DrainTest.crossesLink(message) ? 30 : 0));
+                message.body() instanceof ReadResponse && DrainTest.crossesLink(message)
+                    ? readDelaySeconds
+                    : 0));
     if (isStreamed) {
       var report =
           OpenExtentReport.newBuilder()
-              .setExtentId(extentId)
-              .setLength(EXTENT_BYTES)
+              .setExtentId(copiedExtentId)
+              .setLength(length)
               .setBytesPerSecond(EXTENT_BYTES);
       writer.catalog.reportOpenExtents(List.of(report.build()));
-      cluster.runUntil(() -> cluster.getRow(extentId).hasLease(), 5);
+      cluster.runUntil(() -> cluster.getRow(copiedExtentId).hasLease(), 5);
     }
-    writer.sealExtent(extentId, EXTENT_BYTES);
+    writer.sealExtent(copiedExtentId, length);
     cluster.runForSeconds(1);
-    TaskLease lease = cluster.getRow(extentId).getLease();
+    return cluster.getRow(copiedExtentId).getLease();
+  }
+
+  /** Returns the copy's lease. */
+  private TaskLease repairDuringCopy(boolean isStreamed) {
+    TaskLease lease = startCopy(extentId, EXTENT_BYTES, isStreamed, 30);
     cluster.network.setExtraDelay(_ -> Duration.ZERO);
 
     cluster.setState(

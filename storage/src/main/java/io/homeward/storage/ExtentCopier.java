@@ -28,7 +28,7 @@ public interface ExtentCopier {
    * @return the placement to swap in, with its packing
    */
   CompletableFuture<Placement> copyExtent(
-      ExtentLocation source,
+      CopySource source,
       List<ByteRange> liveRanges,
       Layout layout,
       List<Replica> targets,
@@ -57,7 +57,7 @@ public interface ExtentCopier {
    * Appends the logical {@code range} of a growing extent to {@code target}, whose replicas hold
    * the bytes before it and stay open. Only the last range may end within a stripe.
    */
-  CompletableFuture<Void> extendCopy(ExtentLocation source, ByteRange range, Placement target);
+  CompletableFuture<Void> extendCopy(CopySource source, ByteRange range, Placement target);
 
   /**
    * Closes the replicas of {@link #extendCopy}. It fails unless each still has {@code length}

@@ -10,9 +10,11 @@ import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.LeaseList;
 import io.homeward.protocol.extents.LeaseRef;
 import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ExtentLocation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Revokes the task leases that their workers no longer renew. Renewals are not logged, so a new
@@ -21,7 +23,13 @@ import java.util.Map;
 final class LeaseManager {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
-  private record Lease(LeaseRef reference, int workerNodeId, long renewedNanos, boolean isNeeded) {}
+  /** {@code repairedLocation} is null unless the extent was repaired beside this lease's copy. */
+  private record Lease(
+      LeaseRef reference,
+      int workerNodeId,
+      long renewedNanos,
+      boolean isNeeded,
+      @Nullable ExtentLocation repairedLocation) {}
 
   private final LeaderEnvironment environment;
   private final CatalogLog log;
@@ -38,7 +46,7 @@ final class LeaseManager {
     log.addListener(response -> response.getRowsList().forEach(this::track));
   }
 
-  /** Extends the leases, and lists those that have ended. */
+  /** Extends the leases, and lists those that have ended and the repaired sources of the rest. */
   CatalogResponse renew(LeaseList renewal) {
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
     for (LeaseRef reference : renewal.getLeasesList()) {
@@ -48,7 +56,14 @@ final class LeaseManager {
             reference.getExtentId(),
             reference.getLeaseId(),
             new Lease(
-                reference, lease.workerNodeId(), environment.getNanoTime(), lease.isNeeded()));
+                reference,
+                lease.workerNodeId(),
+                environment.getNanoTime(),
+                lease.isNeeded(),
+                lease.repairedLocation()));
+        if (lease.repairedLocation() != null) {
+          response.addLocations(lease.repairedLocation());
+        }
       } else {
         response.addEndedLeases(reference);
       }
@@ -102,7 +117,8 @@ final class LeaseManager {
               LeaseRef.newBuilder().setExtentId(extentId).setLeaseId(lease.getLeaseId()).build(),
               lease.getWorkerNodeId(),
               renewedNanos,
-              !ExtentRows.isFullyReleased(row)));
+              !ExtentRows.isFullyReleased(row),
+              lease.getRepairCount() > 0 ? row.getLocation() : null));
     }
   }
 }

@@ -15,9 +15,9 @@ import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.extents.LeaseRef;
 import io.homeward.protocol.extents.RelocationTask;
 import io.homeward.protocol.extents.StreamState;
-import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Packing;
 import io.homeward.protocol.storage.Placement;
+import io.homeward.storage.CopySource;
 import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
 import java.time.Duration;
@@ -36,7 +36,7 @@ final class StreamCopy {
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final ExtentCopier copier;
-  private final ExtentLocation source;
+  private final CopySource source;
   private final LeaseRef lease;
   private final Placement target;
   private final long intervalNanos;
@@ -48,13 +48,14 @@ final class StreamCopy {
       Scheduler scheduler,
       ShardRouter router,
       ExtentCopier copier,
+      CopySource source,
       RelocationTask task,
       LeaseRef lease) {
     this.scheduler = scheduler;
     this.router = router;
     this.copier = copier;
     this.lease = lease;
-    source = task.getSource();
+    this.source = source;
     target = ExtentRows.createTargetPlacement(task.getLease()).build();
     int hash = Hashing.murmur3_32_fixed().hashLong(lease.getExtentId()).asInt();
     intervalNanos =

@@ -15,6 +15,7 @@ import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.replication.placement.PlacementRecords;
+import io.homeward.storage.CopySource;
 import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
@@ -57,6 +58,7 @@ final class TaskRunner {
   private final PlacementRecords placements;
   private final MeterRegistry registry;
   private final Map<LeaseRef, CompletableFuture<?>> copiesByLease = new LinkedHashMap<>();
+  private final Map<LeaseRef, CopySource> sourcesByLease = new LinkedHashMap<>();
 
   TaskRunner(
       Scheduler scheduler,
@@ -102,6 +104,7 @@ final class TaskRunner {
         .thenApply(
             outcome -> {
               copiesByLease.remove(lease);
+              sourcesByLease.remove(lease);
               recordOutcome(task, copy, outcome);
               return outcome;
             });
@@ -119,7 +122,14 @@ final class TaskRunner {
         (shardId, leases) ->
             router
                 .callCatalog(shardId, CatalogRequest.newBuilder().setRenewLeases(leases).build())
-                .thenAccept(response -> response.getEndedLeasesList().forEach(this::cancelCopy)));
+                .thenAccept(this::handleRenewal));
+  }
+
+  private void handleRenewal(CatalogResponse response) {
+    response.getEndedLeasesList().forEach(this::cancelCopy);
+    for (ExtentLocation repaired : response.getLocationsList()) {
+      sourcesByLease.values().forEach(source -> source.updateReplicas(repaired));
+    }
   }
 
   void cancelAll() {
@@ -135,6 +145,8 @@ final class TaskRunner {
 
   private CompletableFuture<CompleteTask> copy(RelocationTask task, LeaseRef reference) {
     ExtentLocation source = task.getSource();
+    var copySource = new CopySource(source);
+    sourcesByLease.put(reference, copySource);
     TaskLease lease = task.getLease();
     CompleteTask.Builder completion =
         CompleteTask.newBuilder().setLease(reference).setEpoch(source.getEpoch());
@@ -143,7 +155,7 @@ final class TaskRunner {
           track(
               reference,
               copier.copyExtent(
-                  source,
+                  copySource,
                   task.getRangesList(),
                   lease.getLayout(),
                   lease.getTargetsList(),
@@ -168,7 +180,7 @@ final class TaskRunner {
       case TASK_KIND_STREAM ->
           track(
               reference,
-              new StreamCopy(scheduler, router, copier, task, reference)
+              new StreamCopy(scheduler, router, copier, copySource, task, reference)
                   .start(task.getSealedLength()),
               Function.identity());
       case TASK_KIND_UNSPECIFIED, UNRECOGNIZED ->

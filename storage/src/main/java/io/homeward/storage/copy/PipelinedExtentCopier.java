@@ -14,6 +14,7 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.rpc.RpcClient;
 import io.homeward.storage.CopyQueue;
+import io.homeward.storage.CopySource;
 import io.homeward.storage.ExtentCopier;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReplicaInspection;
@@ -64,12 +65,15 @@ public final class PipelinedExtentCopier implements ExtentCopier {
 
   @Override
   public CompletableFuture<Placement> copyExtent(
-      ExtentLocation source,
+      CopySource source,
       List<ByteRange> liveRanges,
       Layout layout,
       List<Replica> targets,
       WritePurpose purpose) {
-    checkArgument(!liveRanges.isEmpty(), "extentId=%s has no live ranges", source.getExtentId());
+    checkArgument(
+        !liveRanges.isEmpty(),
+        "extentId=%s has no live ranges",
+        source.getLocation().getExtentId());
     var ranges = new PackedRanges(liveRanges);
     long packedLength = ranges.getPackedLength();
     List<Unit> units = createRewriteUnits(source, ranges, layout, targets, REWRITE_READ_BYTES);
@@ -91,13 +95,12 @@ public final class PipelinedExtentCopier implements ExtentCopier {
             .setPacking(packing)
             .build();
     var result = new CompletableFuture<Placement>();
-    runTransfer(source, targets, purpose, units, result, placement);
+    runTransfer(source.getLocation(), targets, purpose, units, result, placement);
     return result;
   }
 
   @Override
-  public CompletableFuture<Void> extendCopy(
-      ExtentLocation source, ByteRange range, Placement target) {
+  public CompletableFuture<Void> extendCopy(CopySource source, ByteRange range, Placement target) {
     Layout layout = target.getLayout();
     List<Replica> targets = target.getReplicasList();
     // A stream's stripes are short, and each append costs a sync, so a unit takes several.
@@ -106,10 +109,10 @@ public final class PipelinedExtentCopier implements ExtentCopier {
         createRewriteUnits(source, new PackedRanges(List.of(range)), layout, targets, unitBytes);
     var result = new CompletableFuture<Void>();
     runTransfer(
-        source,
+        source.getLocation(),
         Transfer.createExtension(
             client,
-            source.getExtentId(),
+            source.getLocation().getExtentId(),
             targets,
             Placements.getReplicaLength(layout, range.getOffset()),
             units),
@@ -158,7 +161,7 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   }
 
   private List<Unit> createRewriteUnits(
-      ExtentLocation source,
+      CopySource source,
       PackedRanges ranges,
       Layout layout,
       List<Replica> targets,
@@ -181,18 +184,31 @@ public final class PipelinedExtentCopier implements ExtentCopier {
   }
 
   private CompletableFuture<ByteBuf> readPackedBytes(
-      ExtentLocation source, PackedRanges ranges, long startOffset, long endOffset) {
+      CopySource source, PackedRanges ranges, long startOffset, long endOffset) {
     // A coded source divides each read among its nodes.
     int maxReadBytes =
-        REWRITE_READ_BYTES * (Placements.isCoded(source.getPlacement().getLayout()) ? 2 : 1);
+        REWRITE_READ_BYTES
+            * (Placements.isCoded(source.getLocation().getPlacement().getLayout()) ? 2 : 1);
     long readBytes =
         Math.ceilDiv(endOffset - startOffset, Math.ceilDiv(endOffset - startOffset, maxReadBytes));
     List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
     for (long offset = startOffset; offset < endOffset; offset += readBytes) {
       List<ByteRange> logical = ranges.toLogical(offset, Math.min(endOffset, offset + readBytes));
-      parts.add(reader.readRanges(source, logical, ReadPriority.BACKGROUND));
+      parts.add(readRanges(source, logical));
     }
     return Buffers.collectAll(parts).thenApply(Buffers::concatenate);
+  }
+
+  /** Repeats a failed read if the source's replicas have changed since it started. */
+  private CompletableFuture<ByteBuf> readRanges(CopySource source, List<ByteRange> ranges) {
+    ExtentLocation location = source.getLocation();
+    return reader
+        .readRanges(location, ranges, ReadPriority.BACKGROUND)
+        .exceptionallyCompose(
+            failure ->
+                source.getLocation().getEpoch() == location.getEpoch()
+                    ? CompletableFuture.failedFuture(failure)
+                    : readRanges(source, ranges));
   }
 
   @Override

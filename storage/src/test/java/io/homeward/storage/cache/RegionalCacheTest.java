@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.CopySource;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
 import io.homeward.storage.StorageSettings;
@@ -37,7 +38,7 @@ class RegionalCacheTest {
             .getNode(1)
             .getCopier()
             .copyExtent(
-                extent,
+                new CopySource(extent),
                 List.of(Placements.createRange(0, data.length)),
                 REPLICATED,
                 cluster.createReplicas(REPLICATED, 1),

@@ -15,6 +15,7 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.storage.CopySource;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
 import io.homeward.storage.disk.BlockFormat;
@@ -58,7 +59,11 @@ class PipelinedExtentCopierTest {
         .getNode(1)
         .getCopier()
         .copyExtent(
-            source, ranges, layout, cluster.createReplicas(layout, 1), WRITE_PURPOSE_RELOCATION);
+            new CopySource(source),
+            ranges,
+            layout,
+            cluster.createReplicas(layout, 1),
+            WRITE_PURPOSE_RELOCATION);
   }
 
   private ExtentLocation copyHome(ExtentLocation source, List<ByteRange> ranges, boolean isCoded) {

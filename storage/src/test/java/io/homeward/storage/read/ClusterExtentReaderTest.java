@@ -12,6 +12,7 @@ import com.google.common.primitives.Bytes;
 import io.homeward.common.Futures;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.WritePurpose;
+import io.homeward.storage.CopySource;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
@@ -191,7 +192,7 @@ class ClusterExtentReaderTest {
             .getNode(1)
             .getCopier()
             .copyExtent(
-                pending,
+                new CopySource(pending),
                 List.of(Placements.createRange(0, large.length)),
                 REPLICATED,
                 cluster.createReplicas(REPLICATED, 1),
