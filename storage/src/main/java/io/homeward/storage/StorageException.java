@@ -19,17 +19,39 @@ public final class StorageException extends RuntimeException {
   private final Reason reason;
   private final int nodeId;
   private final int damagedSourceCount;
+  private final boolean isCutOff;
 
   public StorageException(Reason reason, int nodeId, String message) {
-    this(reason, nodeId, reason + ": " + message, reason == Reason.SOURCE_DAMAGED ? 1 : 0);
+    this(
+        reason,
+        nodeId,
+        reason + ": " + message,
+        reason == Reason.SOURCE_DAMAGED ? 1 : 0,
+        /* isCutOff= */ false);
   }
 
   private StorageException(
-      Reason reason, int nodeId, @Nullable String message, int damagedSourceCount) {
+      Reason reason,
+      int nodeId,
+      @Nullable String message,
+      int damagedSourceCount,
+      boolean isCutOff) {
     super(message, null, false, false);
     this.damagedSourceCount = damagedSourceCount;
     this.reason = reason;
     this.nodeId = nodeId;
+    this.isCutOff = isCutOff;
+  }
+
+  public static StorageException createCutOff(String region) {
+    Reason reason = Reason.SOURCE_UNREACHABLE;
+    return new StorageException(
+        reason, 0, reason + ": The only copies are in region=" + region, 0, /* isCutOff= */ true);
+  }
+
+  /** Returns whether the whole region with the only copies is silent. */
+  public boolean isCutOff() {
+    return isCutOff;
   }
 
   public Reason getReason() {
@@ -47,6 +69,6 @@ public final class StorageException extends RuntimeException {
   }
 
   public StorageException withDamagedSourceCount(int count) {
-    return new StorageException(reason, nodeId, getMessage(), count);
+    return new StorageException(reason, nodeId, getMessage(), count, isCutOff);
   }
 }

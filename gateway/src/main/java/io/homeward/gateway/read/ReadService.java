@@ -248,6 +248,7 @@ public final class ReadService {
     return new VersionReader(
         sources,
         admission.createDownload(access, selectedSpan.map(Span::length).orElse(0L)),
+        new ReadRetryPolicy(context, bucket.homeRegion(), intent),
         list,
         list.internFirstPage(lookup),
         selectedSpan,

@@ -24,6 +24,7 @@ public final class VersionReader implements ObjectReader {
 
   private final SourceReader sources;
   private final Download download;
+  private final ReadRetryPolicy retryPolicy;
   private final SharedFragmentList list;
   private final ObjectInfo info;
   private final Optional<PartInfo> part;
@@ -52,6 +53,7 @@ public final class VersionReader implements ObjectReader {
   VersionReader(
       SourceReader sources,
       Download download,
+      ReadRetryPolicy retryPolicy,
       SharedFragmentList list,
       LookupResult lookup,
       Optional<Span> span,
@@ -60,6 +62,7 @@ public final class VersionReader implements ObjectReader {
       PagePrefetcher laterPages) {
     this.sources = sources;
     this.download = download;
+    this.retryPolicy = retryPolicy;
     this.list = list;
     info = lookup.getInfo();
     part = lookup.getPartsList().stream().findFirst();
@@ -115,7 +118,7 @@ public final class VersionReader implements ObjectReader {
   @Override
   public CompletableFuture<ByteBuf> read() {
     long startNanos = download.getNanoTime();
-    return (hasStarted || isClosed ? readNextBytes() : startReading())
+    return (hasStarted || isClosed ? readWithRetries(startNanos) : startReading())
         .thenApply(
             bytes -> {
               if (position == 0) {
@@ -165,6 +168,19 @@ public final class VersionReader implements ObjectReader {
       skippedBytes -= fragment.getLength();
     }
     return readNextBytes();
+  }
+
+  /** A retry opens a new stream, which has none of the failed read-ahead and extent lookups. */
+  private CompletableFuture<ByteBuf> readWithRetries(long startNanos) {
+    return readNextBytes()
+        .exceptionallyCompose(
+            failure -> {
+              if (isClosed || !retryPolicy.allowsRetry(failure, startNanos)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              suspend(0);
+              return retryPolicy.awaitRetry().thenCompose(_ -> readWithRetries(startNanos));
+            });
   }
 
   private CompletableFuture<ByteBuf> readNextBytes() {

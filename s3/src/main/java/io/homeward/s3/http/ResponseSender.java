@@ -1,5 +1,6 @@
 package io.homeward.s3.http;
 
+import com.google.common.base.Throwables;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.s3.wire.AmzHeaders;
@@ -208,7 +209,7 @@ final class ResponseSender {
           .log(
               "A download failed with {} bytes left: {}",
               remainingLength,
-              Futures.unwrap(failure).toString());
+              Throwables.getCausalChain(Futures.unwrap(failure)));
       channel.close();
     }
   }

@@ -14,6 +14,7 @@ import io.homeward.protocol.storage.CancelReadsResponse;
 import io.homeward.protocol.storage.CheckBacklogRequest;
 import io.homeward.protocol.storage.CheckBacklogResponse;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.ReadFlow;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
@@ -69,6 +70,9 @@ public final class RegionalCache {
 
     /** The read that loads the entry for a client, until it ends. */
     @Nullable QueuedRead read;
+
+    /** The placement that the entry is loaded from, until that ends. */
+    @Nullable Placement source;
 
     @Nullable ByteBuf data;
     CacheFiles.@Nullable Address address;
@@ -165,6 +169,9 @@ public final class RegionalCache {
         parts.add(readEntry(entry, range));
       }
     }
+    Placement placement = request.getLocation().getPlacement();
+    boolean awaitsOtherPlacement =
+        entries.stream().anyMatch(entry -> entry.source != null && !entry.source.equals(placement));
     if (!gaps.isEmpty()) {
       loadEntries(request, gaps, newEntries);
     }
@@ -175,7 +182,7 @@ public final class RegionalCache {
                   pendingBytes -= byteCount - missingBytes;
                   return failure == null
                       ? ReadResponses.createSuccess(Buffers.concatenate(buffers))
-                      : describeFailure(request, failure);
+                      : describeFailure(request, failure, awaitsOtherPlacement);
                 });
     List<QueuedRead> reads =
         entries.stream().map(entry -> entry.read).filter(Objects::nonNull).distinct().toList();
@@ -183,9 +190,13 @@ public final class RegionalCache {
   }
 
   private static Envelope<ReadResponse> describeFailure(
-      CacheReadRequest request, Throwable failure) {
-    return request.getStreamId() != 0 && Futures.unwrap(failure) instanceof LinkOverloadException
-        ? ReadResponses.createFailure(ReadStatus.READ_STATUS_OVERLOADED)
+      CacheReadRequest request, Throwable failure, boolean awaitsOtherPlacement) {
+    if (request.getStreamId() != 0 && Futures.unwrap(failure) instanceof LinkOverloadException) {
+      return ReadResponses.createFailure(ReadStatus.READ_STATUS_OVERLOADED);
+    }
+    // Another reader's replicas may be retired, which says nothing about those of this request.
+    return awaitsOtherPlacement
+        ? ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE)
         : ReadResponses.describeFailure(failure);
   }
 
@@ -237,6 +248,7 @@ public final class RegionalCache {
 
   private void loadEntries(CacheReadRequest request, List<ByteRange> gaps, List<Entry> entries) {
     ExtentLocation extent = request.getLocation();
+    entries.forEach(entry -> entry.source = extent.getPlacement());
     CompletableFuture<Void> started;
     CompletableFuture<ByteBuf> loaded;
     if (request.getBackground()) {
@@ -258,7 +270,10 @@ public final class RegionalCache {
         .failWhenUnreachable(extent, loaded)
         .whenComplete(
             (data, failure) -> {
-              entries.forEach(entry -> entry.read = null);
+              for (Entry entry : entries) {
+                entry.read = null;
+                entry.source = null;
+              }
               if (failure != null) {
                 entries.forEach(this::removeEntry);
                 entries.forEach(entry -> entry.loaded.completeExceptionally(failure));

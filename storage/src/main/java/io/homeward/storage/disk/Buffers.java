@@ -50,6 +50,19 @@ public final class Buffers {
     return parts.size() == 1 ? parts.getFirst() : createComposite().addComponents(true, parts);
   }
 
+  /** Passes the outcome of {@code read} to {@code result}, or releases it if that is done. */
+  public static void forwardOutcome(
+      CompletableFuture<ByteBuf> read, CompletableFuture<ByteBuf> result) {
+    read.whenComplete(
+        (data, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          } else if (!result.complete(data)) {
+            data.release();
+          }
+        });
+  }
+
   /** Returns all buffers in order. At the first failure it fails, and releases the others. */
   public static CompletableFuture<List<ByteBuf>> collectAll(
       List<CompletableFuture<ByteBuf>> futures) {

@@ -13,6 +13,7 @@ import io.homeward.storage.ExtentReader.LocationResolver;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
+import io.homeward.storage.disk.Buffers;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Collection;
@@ -119,16 +120,8 @@ final class RelocatingReads {
       ExtentLocation extent, ByteRange range, long startNanos) {
     var result = new CompletableFuture<ByteBuf>();
     failWhenCutOff(result, extent, range, getCutOffDelay(startNanos));
-    reader
-        .readRanges(extent, List.of(range), ReadPriority.FOREGROUND, requests)
-        .whenComplete(
-            (data, failure) -> {
-              if (failure != null) {
-                result.completeExceptionally(failure);
-              } else if (!result.complete(data)) {
-                data.release();
-              }
-            });
+    Buffers.forwardOutcome(
+        reader.readRanges(extent, List.of(range), ReadPriority.FOREGROUND, requests), result);
     return result;
   }
 
@@ -145,11 +138,7 @@ final class RelocatingReads {
         delay,
         () -> {
           if (reader.isCutOff(reader.selectLocation(extent, Placements.getEndOffset(range)))) {
-            result.completeExceptionally(
-                new StorageException(
-                    Reason.SOURCE_UNREACHABLE,
-                    0,
-                    "The only copies are in region=" + extent.getRegion()));
+            result.completeExceptionally(StorageException.createCutOff(extent.getRegion()));
           }
         });
   }

@@ -5,6 +5,7 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
+import io.homeward.storage.disk.Buffers;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
@@ -56,14 +57,7 @@ public final class RouteMonitor {
                   }
                 });
     result.whenComplete((_, _) -> timer.cancel());
-    read.whenComplete(
-        (data, failure) -> {
-          if (failure != null) {
-            result.completeExceptionally(failure);
-          } else if (!result.complete(data)) {
-            data.release();
-          }
-        });
+    Buffers.forwardOutcome(read, result);
     return result;
   }
 

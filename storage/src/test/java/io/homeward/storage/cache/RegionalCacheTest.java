@@ -62,6 +62,18 @@ class RegionalCacheTest {
   }
 
   @Test
+  void readWithCurrentLocationSurvivesJoiningALoadFromRetiredReplicas() {
+    ExtentLocation outdated =
+        SimulatedStorageCluster.withReplicas(extent, cluster.createReplicas(REPLICATED, 14));
+    // The load from the retired replicas fails too late for a retry of an unchanged placement.
+    cluster.pauseNode(14, Duration.ofSeconds(4));
+    cluster.openStream(HOME_CLIENT, outdated, 0, 1000).readNext();
+    cluster.scheduler.runFor(Duration.ofMillis(10));
+
+    assertReadable(0, 1000);
+  }
+
+  @Test
   void copyHomeUsesBytesThatHomeHasRead() {
     assertReadable(0, data.length);
     cluster.scheduler.runFor(Duration.ofMinutes(2));
