@@ -24,5 +24,4 @@ absence, for a data and a journal disk. Without the fix, 6 of its 40 cases fail,
 
 **Cost.** A disk that is replaced or erased while the data directory survives stays unused until it is marked.
 
-**Limit.** A node cannot know of a disk that it has never seen mounted. So it accepts a bare mount point that is newly
-configured, or that 0.2.0 initialized and 0.3.0 has only seen bare.
+**Limit.** A node cannot know of a disk that it has never seen mounted. That case is [open](bug-unrecorded-mount-point-took-replicas.md).

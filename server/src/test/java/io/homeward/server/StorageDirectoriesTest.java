@@ -10,11 +10,13 @@ import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.replication.interim.PendingPlacements;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
+import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -425,6 +427,60 @@ class StorageDirectoriesTest {
     writePaths("storage-directories.yaml", "a", "b");
 
     assertThat(listFiles(Map.of("directories", "a,b"))).containsExactly("replica-1-1-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(failureMessage = "extents on the bare mount point")
+  void excludesABareMountPointWhoseDiskWasNeverMounted(boolean isInitializedByOlderRelease)
+      throws IOException {
+    listFiles(Map.of("directories", "b"));
+    Files.createDirectory(root.resolve("a"));
+    if (isInitializedByOlderRelease) {
+      DataDirectory.open(root.resolve("a"), "cluster", 1).close();
+      writePaths("storage-directories.yaml", "a", "b");
+    }
+
+    listFiles(Map.of("directories", "a,b"));
+
+    assertThat(root.resolve("a/extents")).as("extents on the bare mount point").doesNotExist();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "holds data of an unknown history")
+  void opensItsOwnDirectoryAfterJoiningInARollback() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    historyId = HistoryGuard.NO_HISTORY;
+    listFiles(settings);
+    // Release 0.2.0 joins and writes a replica without binding the directory to the history.
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    historyId = 7;
+
+    List<String> fileNames = listFiles(settings);
+
+    assertThat(faults).isEmpty();
+    assertThat(fileNames).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  @KnownBug(failureMessage = "placement records after the replacement")
+  void findsThePlacementRecordsAfterTheFirstDiskIsReplaced() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a,b");
+    listFiles(settings);
+    Files.move(root.resolve("a"), root.resolve("failed"));
+    listFiles(settings);
+    assertThat(placementParent).isEqualTo(root.resolve("b"));
+    Path recordPath = Path.of(PendingPlacements.DIRECTORY_NAME, "record");
+    MoreFiles.createParentDirectories(placementParent.resolve(recordPath));
+    Files.createFile(placementParent.resolve(recordPath));
+    Files.createFile(Files.createDirectory(root.resolve("a")).resolve(".new-disk"));
+
+    listFiles(settings);
+
+    assertThat(faults).isEmpty();
+    assertThat(placementParent.resolve(recordPath))
+        .as("placement records after the replacement")
+        .exists();
   }
 
   /** Writes a storage directory with one replica, as release 0.2.0 does. */
