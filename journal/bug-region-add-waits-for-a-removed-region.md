@@ -9,4 +9,4 @@ saying that names are never reused. Without that option, it keeps waiting. It ch
 
 **Why it is open.** No fix was attempted.
 
-**Test.** None.
+**Test.** `RegionRoutesTest.refusesToAddARemovedRegion`, an expected failure.

@@ -12,4 +12,4 @@ home's shards cannot confirm that, and the message does not name them.
 **Why it is open.** No fix was attempted. Reporting success would be wrong if the other home is only cut off, so the command
 should say that the removal is in effect, and which shards it awaits.
 
-**Test.** None.
+**Test.** `RegionRoutesTest.namesTheHomeThatDelaysARemoval`, an expected failure.
