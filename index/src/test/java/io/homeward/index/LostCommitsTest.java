@@ -10,6 +10,7 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.extents.SessionIds;
 import io.homeward.index.SimulatedIndex.Client;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.FindKeysRequest;
@@ -17,7 +18,10 @@ import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.PurgeObjects;
+import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.CallOptions;
@@ -262,6 +266,45 @@ class LostCommitsTest {
     Client client = restoreDeletedBucket(ClusterMap.Builder::clearBuckets);
 
     assertNoRows(client);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "bytes of parts at the erase deadline")
+  void releasesTheRestoredPartsOfADeletedBucketWithinAShortEraseDeadline() {
+    Duration eraseDeadline = Duration.ofSeconds(20);
+    SharedSettings.Builder settings =
+        SharedSettings.newBuilder()
+            .setGracePeriodMillis(5_000)
+            .setEraseDeadlineMillis(eraseDeadline.toMillis())
+            .setRepairDelayMillis(30_000)
+            .setSessionTimeoutMillis(30_000)
+            .setMultipartExpiryMillis(SimulatedIndex.MULTIPART_EXPIRY.toMillis());
+    cluster.view.update(map -> map.setSharedSettings(settings));
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+    var upload = UploadInfo.newBuilder().setKey("key").build();
+    String uploadId =
+        scheduler
+            .await(client.index.createUpload(client.sessionId, SimulatedIndex.BUCKET, upload))
+            .getUploadId();
+    var part =
+        PartInfo.newBuilder().setPartNumber(1).setSize(10).setMd5(SimulatedIndex.hash("part"));
+    var put =
+        PutPart.newBuilder()
+            .setKey("key")
+            .setUploadId(uploadId)
+            .setPart(part)
+            .addFragments(client.allocateFragment(10))
+            .build();
+    scheduler.await(client.index.putPart(client.sessionId, SimulatedIndex.BUCKET, put).answer());
+    cluster.view.update(LostCommitsTest::deleteBucket);
+
+    resumeShards(countCommits(SHARD_IDS), true);
+    scheduler.runFor(eraseDeadline);
+    long byteCountAtDeadline = client.countOwnedBytes();
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(client.countOwnedBytes()).isZero();
+    assertThat(byteCountAtDeadline).as("bytes of parts at the erase deadline").isZero();
   }
 
   @Test
