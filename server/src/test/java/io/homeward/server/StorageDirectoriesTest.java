@@ -319,6 +319,30 @@ class StorageDirectoriesTest {
   }
 
   @Test
+  void replacesAListThatIsNotValidUtf8() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    Files.write(dataPath.resolve("storage-directories.yaml"), new byte[] {(byte) 0xff});
+
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @Test
+  void keepsAListAfterAReadError() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Path listFile = dataPath.resolve("storage-directories.yaml");
+    // A symbolic link to itself cannot be read, but a rename can replace it.
+    Files.delete(listFile);
+    Files.createSymbolicLink(listFile, listFile);
+
+    assertThatThrownBy(() -> listFiles(settings)).hasMessageContaining(listFile.toString());
+
+    assertThat(listFile).isSymbolicLink();
+  }
+
+  @Test
   void acceptsOnlyTheMarkedReplacementDisk() throws IOException {
     Map<String, String> settings = Map.of("directories", "a,b");
     listFiles(settings);
