@@ -15,7 +15,8 @@ other three causes by reading the code.
 Each test fails without its fix, as does `ResumeConsentTest.aWitnessedCommitOfAnotherHistoryNeedsConsent`.
 
 The second fix alone would block a shard without commands, which no witness had a position for. So a node now records
-that it has heard from a leader at all, and saves that within a second.
+that it has heard from a leader at all, and saves that within a second. Earlier releases do not, so that fix needs
+feature version 3.
 
 An independent tester then found that the check after a resume still used one event loop, so a paused gateway reported no
 loss. Each loop now passes on its last commit (`reportsALostWriteThatOnlyAnotherEventLoopHasSeen`).
