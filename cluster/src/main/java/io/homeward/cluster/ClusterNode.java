@@ -181,6 +181,7 @@ public final class ClusterNode implements AutoCloseable {
               if (announcer.isEntryOutdated()) {
                 tasks.startUnlessRunning("announce this node", announcer::announceSelf);
               }
+              tasks.startUnlessRunning("contact the map's leader", view::contactLeaderOnce);
               tasks.startUnlessRunning("report an abandoned map", view::reportAbandonedMap);
               groups.confirmNewShards();
               groups.reconcileLedGroups();

@@ -161,6 +161,22 @@ public final class ClusterSnapshot implements PeerDirectory {
         || witnesses.stream().anyMatch(node -> !node.getRegion().equals(region));
   }
 
+  /**
+   * A new or wiped node is not among {@code informedNodes}, so its answer counts only if no node of
+   * another region is left to wait for. Earlier releases do not report whether they are informed.
+   */
+  public boolean areWitnessesSufficient(
+      String region, List<Node> answeredNodes, List<Node> informedNodes) {
+    return areWitnessesSufficient(
+            region, featureVersion() >= FeatureVersion.V3 ? informedNodes : answeredNodes)
+        || nodes.stream()
+            .allMatch(
+                node ->
+                    node.getRegion().equals(region)
+                        || answeredNodes.stream()
+                            .anyMatch(answered -> answered.getId() == node.getId()));
+  }
+
   /** Returns the nodes of all regions that have the index role and are not removed. */
   public List<Node> getIndexNodes() {
     return nodes.stream().filter(node -> node.getRolesList().contains(Role.ROLE_INDEX)).toList();

@@ -3,10 +3,10 @@ package io.homeward.cluster;
 import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,7 +142,6 @@ class MapResumeTest {
 
   /** Like a wiped node after gossip, the edge node has only the restored map. */
   @Test
-  @KnownBug(failureMessage = "the map resumes with a wiped witness")
   void aWipedNodeDoesNotReplaceTheMapsAbsentWitnesses() {
     Backup backup = createBackup();
     cluster.scheduler.await(cluster.getBuckets(1).createBucket("later", ""));
@@ -150,12 +149,27 @@ class MapResumeTest {
     List.of(6, 7, 8, 9, EDGE_NODE_ID).forEach(cluster::killNode);
     cluster.consensus.setAvailable(MAP_GROUP_ID, false);
     resumeFrom(backup, false);
+    cluster.stores.put(EDGE_NODE_ID, new InMemoryMapStore());
     cluster.restartNodeWithMap(EDGE_NODE_ID, backup.map());
     runGossip();
 
     var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
 
     assertThat(report.isSufficient()).as("the map resumes with a wiped witness").isFalse();
+  }
+
+  @Test
+  void oneIntactNodeSufficesAfterAPowerCut() {
+    Backup backup = createBackup();
+    List.of(6, 7, 8, 9, EDGE_NODE_ID).forEach(cluster::killNode);
+    cluster.consensus.setAvailable(MAP_GROUP_ID, false);
+    resumeFrom(backup, false);
+    cluster.restartNode(EDGE_NODE_ID);
+    runGossip();
+
+    var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
+
+    assertThat(report.isSufficient()).isTrue();
   }
 
   private void revokeKey(String keyId) {

@@ -242,6 +242,7 @@ public final class Heartbeats {
             .setOwnRegion(shorten.apply(table.createReport()));
     if (copy.getSnapshot().featureVersion() >= FeatureVersion.V3) {
       response.setSavedMapVersion(copy.getSavedVersion());
+      response.setHasMapLeaderContact(copy.hasLeaderContact());
       response.setIsCallerUnknown(copy.getSnapshot().findNode(sourceNodeId).isEmpty());
     }
     if (request.getIncludesRemoteRegions()) {

@@ -25,14 +25,18 @@ public final class FileMapStore implements MapStore {
   /** The name of the file with the history id. Release 0.1.0 wrote none. */
   public static final String HISTORY_FILE_NAME = IdentityFiles.HISTORY_FILE_NAME;
 
+  private static final String LEADER_CONTACT_FILE_NAME = "map-leader-contact";
+
   private final Path file;
   private final ChecksummedFile mapFile;
+  private final ChecksummedFile leaderContactFile;
   private volatile long savedVersion;
   private volatile LongConsumer historyListener = _ -> {};
 
   public FileMapStore(Path file) {
     this.file = file;
     mapFile = new ChecksummedFile(file);
+    leaderContactFile = new ChecksummedFile(file.resolveSibling(LEADER_CONTACT_FILE_NAME));
   }
 
   @Override
@@ -58,6 +62,16 @@ public final class FileMapStore implements MapStore {
   @Override
   public long getSavedVersion() {
     return savedVersion;
+  }
+
+  @Override
+  public boolean loadLeaderContact() {
+    return Files.exists(file.resolveSibling(LEADER_CONTACT_FILE_NAME));
+  }
+
+  @Override
+  public void saveLeaderContact() {
+    leaderContactFile.saveInBackground(() -> new byte[0]);
   }
 
   @Override

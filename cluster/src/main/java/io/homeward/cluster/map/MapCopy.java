@@ -34,6 +34,7 @@ public final class MapCopy implements PeerDirectory {
   private final ClusterMap initialMap;
   private volatile ClusterSnapshot snapshot;
   private volatile long historyId;
+  private volatile boolean hasLeaderContact;
   private volatile @Nullable ClusterMap foundingMap;
   private @Nullable ClusterMap abandonedMap;
 
@@ -49,6 +50,7 @@ public final class MapCopy implements PeerDirectory {
     checkCompatibility(map);
     if (InitialMap.isFounded(map)) {
       historyId = map.getHistoryId();
+      hasLeaderContact = store.loadLeaderContact();
       snapshot = new ClusterSnapshot(map);
     } else {
       historyId = store.loadHistoryId();
@@ -69,6 +71,23 @@ public final class MapCopy implements PeerDirectory {
   public synchronized void saveIfUnsaved() {
     if (isFounded() && store.getSavedVersion() < snapshot.getVersion()) {
       store.saveMap(snapshot.getMap());
+    }
+  }
+
+  /** Without such a contact, this copy may only repeat a restored map that gossip has brought. */
+  public boolean hasLeaderContact() {
+    return hasLeaderContact;
+  }
+
+  /** Returns whether the next answer of the map's leader would be recorded. */
+  boolean needsLeaderContact() {
+    return !hasLeaderContact && snapshot.featureVersion() >= FeatureVersion.V3;
+  }
+
+  synchronized void recordLeaderContact() {
+    if (needsLeaderContact()) {
+      hasLeaderContact = true;
+      store.saveLeaderContact();
     }
   }
 

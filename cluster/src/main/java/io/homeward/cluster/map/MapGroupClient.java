@@ -75,6 +75,11 @@ public final class MapGroupClient implements ClusterView {
     targetNodeId = nodeId;
   }
 
+  /** Makes a new or wiped node a witness of the map. */
+  public CompletableFuture<?> contactLeaderOnce() {
+    return copy.needsLeaderContact() ? refresh() : CompletableFuture.completedFuture(null);
+  }
+
   /** Sends the leader this node's copy from before a resume, if that had lost commits. */
   public CompletableFuture<?> reportAbandonedMap() {
     return copy.findAbandonedMap()
@@ -159,6 +164,7 @@ public final class MapGroupClient implements ClusterView {
                     .thenAccept(
                         isInstalled -> {
                           if (isInstalled) {
+                            copy.recordLeaderContact();
                             result.complete(getSnapshot());
                           } else {
                             nextTarget.complete(nodeId);

@@ -180,10 +180,11 @@ public final class MapService {
     return survey
         .installNewestCopy()
         .thenApply(
-            nodes ->
+            answers ->
                 new WitnessReport(
                     LogPosition.getDefaultInstance(),
-                    snapshot.areWitnessesSufficient(region, nodes)));
+                    snapshot.areWitnessesSufficient(
+                        region, answers.nodes(), answers.informedNodes())));
   }
 
   private boolean needsRecovery(Replica current) {

@@ -13,6 +13,12 @@ public interface MapStore {
   /** Returns the version of the map that is known to be durable, or 0. */
   long getSavedVersion();
 
+  /** Returns whether {@link #saveLeaderContact} has taken effect. */
+  boolean loadLeaderContact();
+
+  /** Starts to record, without blocking, that this node has had a map from the map's leader. */
+  void saveLeaderContact();
+
   long loadHistoryId();
 
   /**

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -33,8 +32,12 @@ import java.util.stream.Collectors;
  * key. Any thread may call.
  */
 public final class MapVersionSurvey {
+  /** {@code informedNodes} are those of {@code nodes} that have had a map from the map's leader. */
+  record Answers(List<Node> nodes, List<Node> informedNodes) {}
+
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
+  private static final HeartbeatResponse NO_RESPONSE = HeartbeatResponse.getDefaultInstance();
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
 
   /** How long the map's leader has before the index nodes are asked as well. */
@@ -88,12 +91,14 @@ public final class MapVersionSurvey {
    * version}.
    */
   public CompletableFuture<List<Node>> listLaggingNodes(List<Node> nodes, long version) {
-    return Futures.startOn(
-            client.getScheduler(), () -> collectVersions(nodes, MapVersionSurvey::getSavedVersion))
+    return Futures.startOn(client.getScheduler(), () -> collectResponses(nodes))
         .thenApply(
-            versions ->
+            responses ->
                 nodes.stream()
-                    .filter(node -> versions.getOrDefault(node.getId(), 0L) < version)
+                    .filter(
+                        node ->
+                            getSavedVersion(responses.getOrDefault(node.getId(), NO_RESPONSE))
+                                < version)
                     .toList());
   }
 
@@ -101,11 +106,14 @@ public final class MapVersionSurvey {
    * Installs the newest authentic copy that any node has, since the index nodes may have old disks.
    * Returns the nodes that answered, except those whose newer copy did not arrive. Never fails.
    */
-  CompletableFuture<List<Node>> installNewestCopy() {
+  CompletableFuture<Answers> installNewestCopy() {
     List<Node> nodes = copy.getSnapshot().getNodes();
-    return collectVersions(nodes, HeartbeatResponse::getMapVersion)
+    return collectResponses(nodes)
         .thenCompose(
-            versions -> {
+            responses -> {
+              Map<Integer, Long> versions = new TreeMap<>();
+              responses.forEach(
+                  (nodeId, response) -> versions.put(nodeId, response.getMapVersion()));
               Queue<Integer> nodeIds =
                   versions.keySet().stream()
                       .sorted(Comparator.<Integer, Long>comparing(versions::get).reversed())
@@ -115,7 +123,18 @@ public final class MapVersionSurvey {
                       _ ->
                           nodes.stream()
                               .filter(node -> versions.containsKey(node.getId()))
-                              .toList());
+                              .toList())
+                  .thenApply(
+                      answered ->
+                          new Answers(
+                              answered,
+                              answered.stream()
+                                  .filter(
+                                      node ->
+                                          responses
+                                              .getOrDefault(node.getId(), NO_RESPONSE)
+                                              .getHasMapLeaderContact())
+                                  .toList()));
             });
   }
 
@@ -147,9 +166,10 @@ public final class MapVersionSurvey {
   private CompletableFuture<ClusterSnapshot> fetchNewestCopy() {
     return installNewestCopy()
         .thenApply(
-            nodes -> {
+            answers -> {
               checkState(
-                  nodes.stream().anyMatch(node -> node.getRolesList().contains(Role.ROLE_INDEX)),
+                  answers.nodes().stream()
+                      .anyMatch(node -> node.getRolesList().contains(Role.ROLE_INDEX)),
                   "No index node answered");
               return copy.getSnapshot();
             });
@@ -159,23 +179,20 @@ public final class MapVersionSurvey {
     return response.hasSavedMapVersion() ? response.getSavedMapVersion() : response.getMapVersion();
   }
 
-  /** Returns the version of each node that answers, by node id. */
-  private CompletableFuture<Map<Integer, Long>> collectVersions(
-      List<Node> nodes, ToLongFunction<HeartbeatResponse> getVersion) {
+  /** Returns the response of each node that answers, by node id. */
+  private CompletableFuture<Map<Integer, HeartbeatResponse>> collectResponses(List<Node> nodes) {
     var request =
         HeartbeatRequest.newBuilder().setMapVersion(copy.getSnapshot().getVersion()).build();
-    Map<Integer, Long> versions = new TreeMap<>();
+    Map<Integer, HeartbeatResponse> responses = new TreeMap<>();
     return Futures.collectAll(
             nodes.stream()
                 .map(
                     node ->
                         client
                             .call(node.getId(), ClusterMethods.HEARTBEAT, request, OPTIONS)
-                            .thenAccept(
-                                response ->
-                                    versions.put(node.getId(), getVersion.applyAsLong(response)))
+                            .thenAccept(response -> responses.put(node.getId(), response))
                             .exceptionally(_ -> null))
                 .toList())
-        .thenApply(_ -> versions);
+        .thenApply(_ -> responses);
   }
 }

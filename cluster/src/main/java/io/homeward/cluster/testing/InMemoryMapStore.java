@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class InMemoryMapStore implements MapStore {
   private @Nullable ClusterMap savedMap;
   private boolean isWritable = true;
+  private boolean hasLeaderContact;
   private long savedHistoryId = HistoryGuard.NO_HISTORY;
 
   @Override
@@ -31,6 +32,16 @@ public final class InMemoryMapStore implements MapStore {
 
   public void setWritable(boolean isWritable) {
     this.isWritable = isWritable;
+  }
+
+  @Override
+  public boolean loadLeaderContact() {
+    return hasLeaderContact;
+  }
+
+  @Override
+  public void saveLeaderContact() {
+    hasLeaderContact |= isWritable;
   }
 
   @Override

@@ -53,20 +53,12 @@ public final class WitnessSurvey {
   private CompletableFuture<WitnessReport> askWitnesses(ClusterSnapshot snapshot) {
     return Futures.collectAll(snapshot.getNodes().stream().map(this::askWitness).toList())
         .thenApply(
-            _ -> new WitnessReport(lastCommit, areAnswersSufficient(snapshot), hasDivergedCommit));
-  }
-
-  /**
-   * A new or wiped node knows nothing of the shard, so its answer counts only if no node of another
-   * region is left to wait for. Earlier releases keep no record of a shard without commands.
-   */
-  private boolean areAnswersSufficient(ClusterSnapshot snapshot) {
-    String homeRegion = shard.getHomeRegion();
-    return snapshot.areWitnessesSufficient(
-            homeRegion,
-            snapshot.featureVersion() >= FeatureVersion.V3 ? informedNodes : answeredNodes)
-        || snapshot.getNodes().stream()
-            .allMatch(node -> node.getRegion().equals(homeRegion) || answeredNodes.contains(node));
+            _ ->
+                new WitnessReport(
+                    lastCommit,
+                    snapshot.areWitnessesSufficient(
+                        shard.getHomeRegion(), answeredNodes, informedNodes),
+                    hasDivergedCommit));
   }
 
   private CompletableFuture<Void> askWitness(Node node) {
