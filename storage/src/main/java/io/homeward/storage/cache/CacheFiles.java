@@ -1,11 +1,13 @@
 package io.homeward.storage.cache;
 
 import io.homeward.common.DirectMemoryLimit;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.storage.Placements;
 import io.homeward.storage.disk.BlockFile;
 import io.homeward.storage.disk.BlockFormat;
+import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.Disk.FileWriter;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -32,13 +35,11 @@ public final class CacheFiles {
   /** Bounds the memory of the index. */
   private static final int MAX_ENTRY_COUNT = 250_000;
 
+  /** A node with a stalled disk still answers probes, so its readers do not hedge. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
   /** Where one entry's bytes are. */
-  record Address(BlockFile file, long offset) {
-    CompletableFuture<ByteBuf> read(long entryOffset, long length) {
-      List<ByteRange> ranges = List.of(Placements.createRange(offset + entryOffset, length));
-      return file.readRanges(ranges, /* usesPageCache= */ true);
-    }
-  }
+  record Address(BlockFile file, long offset) {}
 
   private static final class CacheFile {
     final BlockFile blocks;
@@ -108,6 +109,22 @@ public final class CacheFiles {
             .whenComplete((_, _) -> data.release());
     file.lastOperation = written.handle((_, _) -> unwrittenBytes -= size);
     return written.thenApply(_ -> new Address(file.blocks, blockIndex * BlockFormat.PAYLOAD_SIZE));
+  }
+
+  /** Returns {@code length} bytes from {@code entryOffset} of the entry at {@code address}. */
+  CompletableFuture<ByteBuf> readBytes(Address address, long entryOffset, long length) {
+    List<ByteRange> ranges =
+        List.of(Placements.createRange(address.offset() + entryOffset, length));
+    var result = new CompletableFuture<ByteBuf>();
+    Buffers.forwardOutcome(address.file().readRanges(ranges, /* usesPageCache= */ true), result);
+    Futures.pollUntilDone(
+        scheduler,
+        result,
+        READ_TIMEOUT,
+        () ->
+            result.completeExceptionally(
+                new TimeoutException("A cache read exceeded timeout=" + READ_TIMEOUT)));
+    return result;
   }
 
   private CacheFile getActiveFile() {

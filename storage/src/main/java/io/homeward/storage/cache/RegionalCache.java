@@ -310,9 +310,8 @@ public final class RegionalCache {
     if (entry.address == null) {
       return entry.loaded.thenApply(_ -> requireNonNull(entry.data).retainedSlice(index, length));
     }
-    return entry
-        .address
-        .read(index, length)
+    return files
+        .readBytes(entry.address, index, length)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

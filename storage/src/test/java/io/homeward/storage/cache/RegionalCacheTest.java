@@ -105,6 +105,19 @@ class RegionalCacheTest {
   }
 
   @Test
+  void readsTheReplicasWhileCacheDisksHang() {
+    assertReadable(0, data.length);
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    IntStream.rangeClosed(1, 10).forEach(nodeId -> cluster.getDisk(nodeId).suspendOperations());
+    long startNanos = cluster.scheduler.getNanoTime();
+
+    assertReadable(0, data.length);
+
+    assertThat(Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void survivesLossOfEveryCacheNode() {
     IntStream.rangeClosed(1, 10).forEach(cluster::stopNode);
 
