@@ -141,6 +141,16 @@ class LateWitnessTest {
   }
 
   @Test
+  @KnownBug(failureMessage = "resumes with a wiped witness")
+  void aWipedNodeDoesNotCountBelowFeatureVersion3() throws IOException {
+    stopHomeAndWitness();
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+    startOtherWitness(8, List.of());
+
+    assertThat(askWitnesses(SHARD_ID).isSufficient()).as("resumes with a wiped witness").isFalse();
+  }
+
+  @Test
   void nodesWithoutARecordSufficeOnceNoneIsAbsent() throws IOException {
     stopHomeAndWitness();
     cluster.view.update(map -> map.removeNodes(6).removeNodes(5));
