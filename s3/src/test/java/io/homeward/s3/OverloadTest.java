@@ -161,7 +161,14 @@ class OverloadTest {
         new S3Server(S3Settings.DEFAULTS, server.loops, List.of(server.store), meters)) {
       int port = busyServer.bind(TestServer.ANY_PORT).getPort();
       var connected = new CompletableFuture<Void>();
-      eventLoop.execute(connected::join);
+      var blocked = new CompletableFuture<Void>();
+      eventLoop.execute(
+          () -> {
+            blocked.complete(null);
+            connected.join();
+          });
+      // A loop that is not blocked yet would accept the first connections alone.
+      blocked.get(1, TimeUnit.MINUTES);
       for (int i = 0; i < 100; i++) {
         connections.add(new RawConnection(port));
       }
