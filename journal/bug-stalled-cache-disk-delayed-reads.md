@@ -7,7 +7,8 @@ objects that it had cached took up to 11.7 s, although all replicas at home were
 for the link. A node with a stalled disk answers probes, and its disk counts as faulty only after 10 s.
 
 **Fix.** A read of a cache file fails after 2 s. The node drops the entry, and the gateway reads the replicas.
+With that alone, downloads still took 10.7 s, so further reads fail at once while one is overdue.
 
-**Test.** `RegionalCacheTest.readsTheReplicasWhileCacheDisksHang`.
+**Test.** `RegionalCacheTest.readsTheReplicasWhileCacheDisksHang` and `waitsForAHungCacheDiskOnlyOnce`.
 
 **Cost.** Cached bytes whose disk read takes over 2 s cross the link again.

@@ -66,6 +66,7 @@ public final class CacheFiles {
   private long unwrittenBytes;
   private long usedBytes;
   private int entryCount;
+  private int overdueReadCount;
   private long nextSequence;
 
   public CacheFiles(
@@ -113,17 +114,26 @@ public final class CacheFiles {
 
   /** Returns {@code length} bytes from {@code entryOffset} of the entry at {@code address}. */
   CompletableFuture<ByteBuf> readBytes(Address address, long entryOffset, long length) {
+    // Otherwise a download would wait for one timeout per entry.
+    if (overdueReadCount > 0) {
+      return CompletableFuture.failedFuture(
+          new TimeoutException("The cache's disk has overdueReadCount=" + overdueReadCount));
+    }
     List<ByteRange> ranges =
         List.of(Placements.createRange(address.offset() + entryOffset, length));
     var result = new CompletableFuture<ByteBuf>();
-    Buffers.forwardOutcome(address.file().readRanges(ranges, /* usesPageCache= */ true), result);
+    CompletableFuture<ByteBuf> read = address.file().readRanges(ranges, /* usesPageCache= */ true);
+    Buffers.forwardOutcome(read, result);
     Futures.pollUntilDone(
         scheduler,
         result,
         READ_TIMEOUT,
-        () ->
-            result.completeExceptionally(
-                new TimeoutException("A cache read exceeded timeout=" + READ_TIMEOUT)));
+        () -> {
+          overdueReadCount++;
+          read.whenComplete((_, _) -> overdueReadCount--);
+          result.completeExceptionally(
+              new TimeoutException("A cache read exceeded timeout=" + READ_TIMEOUT));
+        });
     return result;
   }
 

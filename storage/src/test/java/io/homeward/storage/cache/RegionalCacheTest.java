@@ -118,6 +118,21 @@ class RegionalCacheTest {
   }
 
   @Test
+  void waitsForAHungCacheDiskOnlyOnce() {
+    Runnable readEntries =
+        () -> IntStream.range(0, 5).forEach(index -> assertReadable(index * 500_000, 500_000));
+    readEntries.run();
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    IntStream.rangeClosed(1, 10).forEach(nodeId -> cluster.getDisk(nodeId).suspendOperations());
+    long startNanos = cluster.scheduler.getNanoTime();
+
+    readEntries.run();
+
+    assertThat(Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
   void survivesLossOfEveryCacheNode() {
     IntStream.rangeClosed(1, 10).forEach(cluster::stopNode);
 
