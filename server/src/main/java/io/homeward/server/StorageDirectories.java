@@ -64,6 +64,7 @@ public final class StorageDirectories implements Closeable {
   private final List<Path> journalPaths;
   private final Map<Object, StorageDirectory> directoriesByFileKey = new ConcurrentHashMap<>();
   private final Map<StorageDirectory, List<Path>> pathsByDirectory = new LinkedHashMap<>();
+  private final Map<String, List<Path>> unsavedPathsByFileName = new ConcurrentHashMap<>();
   private final List<DiskSet.Member> absentMembers = new ArrayList<>();
   private @Nullable Object indexDeviceId;
 
@@ -309,11 +310,20 @@ public final class StorageDirectories implements Closeable {
         return;
       }
       LOG.error("Replacing the damaged file={} with paths={}: {}", fileName, paths, e.getMessage());
-      writePaths(fileName, comment, paths);
+      try {
+        writePaths(fileName, comment, paths);
+      } catch (IOException writeFailure) {
+        LOG.warn("Cannot replace file={}: {}", fileName, writeFailure.toString());
+        unsavedPathsByFileName.put(fileName, List.copyOf(paths));
+      }
     }
   }
 
   private List<Path> readPaths(String fileName) throws IOException {
+    List<Path> unsavedPaths = unsavedPathsByFileName.get(fileName);
+    if (unsavedPaths != null) {
+      return unsavedPaths;
+    }
     Path file = dataDirectory.getPath().resolve(fileName);
     return FileExistence.isPresent(file)
         ? YamlFiles.read(file, KnownDirectories.class).paths()
@@ -334,6 +344,7 @@ public final class StorageDirectories implements Closeable {
         dataDirectory.getPath().resolve(fileName),
         comment,
         Section.EMPTY.with("paths", paths.stream().map(Path::toString).toList()));
+    unsavedPathsByFileName.remove(fileName);
   }
 
   private List<StorageDirectory> listSiblings() {

@@ -414,19 +414,34 @@ class StorageDirectoriesTest {
     createUnboundDirectory("a");
     writePaths("storage-directories.yaml", "a");
     Files.createFile(device.resolve(".new-disk"));
-    // As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX.
-    Path parent = root;
-    while (parent.toString().length() < 3850) {
-      parent = parent.resolve("x".repeat(200));
-    }
-    String name = "x".repeat(4069 - parent.toString().length());
-    dataPath = Files.move(dataPath, Files.createDirectories(parent).resolve(name));
+    makeDataDirectoryUnwritable();
 
     for (int startIndex = 0; startIndex < 2; startIndex++) {
       assertThat(listFiles(Map.of("directories", "a"))).containsExactly("replica-1-1-0");
       assertThat(faults).isEmpty();
     }
     assertThat(dataPath.resolve("storage-mounts.yaml")).doesNotExist();
+  }
+
+  @Test
+  void startsAlthoughADamagedListCannotBeReplaced() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    listFiles(settings);
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    Files.write(dataPath.resolve("storage-directories.yaml"), new byte[100]);
+    makeDataDirectoryUnwritable();
+
+    assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  /** As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX. */
+  private void makeDataDirectoryUnwritable() throws IOException {
+    Path parent = root;
+    while (parent.toString().length() < 3850) {
+      parent = parent.resolve("x".repeat(200));
+    }
+    String name = "x".repeat(4069 - parent.toString().length());
+    dataPath = Files.move(dataPath, Files.createDirectories(parent).resolve(name));
   }
 
   static final class SharedMemoryFactory implements TempDirFactory {
