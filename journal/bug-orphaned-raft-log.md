@@ -8,7 +8,7 @@ on its log disk after two erase deadlines, and after its decommission so was a v
 **Cause.** Each data directory has its own `raft-UUID` directory on that disk, so that an empty one adopts no earlier
 log. Nothing referred to the old directory any more.
 
-**Fixed: the secrets.** A node marks its log with its id and the path of its data, since nodes may share the disk.
+**Fixed: the secrets.** A node marks its log with its cluster, its id and the path of its data, since nodes may share the disk.
 At its removal it erases the map's entries from each of its orphaned logs. The shards' entries stay, for `shard import`.
 A log that was orphaned before this release has no mark, and is not erased.
 

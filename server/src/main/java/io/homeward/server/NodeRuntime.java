@@ -224,6 +224,7 @@ public final class NodeRuntime implements AutoCloseable {
             ? shutdown.add(
                 "consensus",
                 new RaftHost(
+                    initialMap.getClusterId(),
                     nodeId,
                     directory.prepareConsensusDirectory(),
                     directory.restrictSettings(config.consensus()),

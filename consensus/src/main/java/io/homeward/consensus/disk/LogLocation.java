@@ -62,22 +62,22 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
     return parent.resolve(LOG_NAME);
   }
 
-  /** Marks a log on another device as that of {@code nodeId}, since nodes may share the device. */
-  void recordOwner(int nodeId) throws IOException {
+  /** Marks a log on another device as that of {@code owner}, since nodes may share the device. */
+  void recordOwner(LogOwner owner) throws IOException {
     Optional<Path> external = findExternalDirectory();
-    if (external.isPresent() && !isOwnedBy(external.get(), nodeId)) {
-      PrivateFiles.write(external.get().resolve(OWNER_NAME), describeOwner(nodeId));
+    if (external.isPresent() && !isOwnedBy(external.get(), owner)) {
+      PrivateFiles.write(external.get().resolve(OWNER_NAME), describeOwner(owner));
     }
   }
 
-  /** Returns the logs that earlier data directories of {@code nodeId} have left on the device. */
-  List<Path> listOrphanedLogs(int nodeId) throws IOException {
+  /** Returns the logs that earlier data directories of {@code owner} have left on the device. */
+  List<Path> listOrphanedLogs(LogOwner owner) throws IOException {
     List<Path> logs = new ArrayList<>();
     if (configuredDirectory.isPresent()) {
       Optional<Path> currentName = findExternalDirectory().map(Path::getFileName);
       for (Path child : Directories.listChildren(configuredDirectory.get())) {
         if (!currentName.equals(Optional.of(child.getFileName()))
-            && isOwnedBy(child, nodeId)
+            && isOwnedBy(child, owner)
             && Files.isDirectory(child.resolve(LOG_NAME))) {
           logs.add(child.resolve(LOG_NAME));
         }
@@ -86,14 +86,13 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
     return logs;
   }
 
-  private boolean isOwnedBy(Path directory, int nodeId) throws IOException {
+  private boolean isOwnedBy(Path directory, LogOwner owner) throws IOException {
     Path file = directory.resolve(OWNER_NAME);
-    return Files.isRegularFile(file) && Files.readString(file).equals(describeOwner(nodeId));
+    return Files.isRegularFile(file) && Files.readString(file).equals(describeOwner(owner));
   }
 
-  /** The path tells apart the nodes of two clusters that have the same id. */
-  private String describeOwner(int nodeId) {
-    return nodeId + " " + consensusDirectory.toAbsolutePath();
+  private String describeOwner(LogOwner owner) {
+    return owner.clusterId() + " " + owner.nodeId() + " " + consensusDirectory.toAbsolutePath();
   }
 
   private Optional<Path> findExternalDirectory() throws IOException {

@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,7 +40,7 @@ public final class NodeDisk implements AutoCloseable {
   /** A second compaction would block every reader of the log behind the first one's write lock. */
   private final Object logErasureLock = new Object();
 
-  private final OptionalInt nodeId;
+  private final Optional<LogOwner> owner;
   private final SpareFile spareFile;
   private final Path directory;
   private final RocksResources resources;
@@ -56,12 +56,12 @@ public final class NodeDisk implements AutoCloseable {
 
   /** Touches no file. */
   public NodeDisk(Path directory, ConsensusSettings settings) {
-    this(directory, settings, OptionalInt.empty());
+    this(directory, settings, Optional.empty());
   }
 
-  /** With {@code nodeId}, a log on another device is marked for {@link #eraseOrphanedEntries}. */
-  public NodeDisk(Path directory, ConsensusSettings settings, OptionalInt nodeId) {
-    this.nodeId = nodeId;
+  /** With {@code owner}, a log on another device is marked for {@link #eraseOrphanedEntries}. */
+  public NodeDisk(Path directory, ConsensusSettings settings, Optional<LogOwner> owner) {
+    this.owner = owner;
     this.directory = directory;
     resources = new RocksResources(settings);
     spareFile = new SpareFile(directory.resolve("spare"));
@@ -205,7 +205,7 @@ public final class NodeDisk implements AutoCloseable {
 
   /** Erases one group's entries from the logs of this node's earlier data directories. */
   public void eraseOrphanedEntries(int groupId) throws IOException {
-    for (Path path : logLocation.listOrphanedLogs(nodeId.orElseThrow())) {
+    for (Path path : logLocation.listOrphanedLogs(owner.orElseThrow())) {
       try (var orphanedLog = new SharedLog(resources.getLogOptions(), path)) {
         new GroupLog(orphanedLog, groupId).deleteAllEntries();
         orphanedLog.eraseDeletedEntries();
@@ -286,7 +286,7 @@ public final class NodeDisk implements AutoCloseable {
   private Path prepareLog() throws DiskException {
     try {
       Path logDirectory = logLocation.prepareDirectory();
-      nodeId.ifPresent(this::recordLogOwner);
+      owner.ifPresent(this::recordLogOwner);
       var current = new LogSalvage(resources.getLogOptions(), logDirectory, ioErrorTimer);
       salvage = current;
       current.finishReplacement();
@@ -308,9 +308,9 @@ public final class NodeDisk implements AutoCloseable {
   }
 
   /** A failure must not keep the log from opening, so the next start repeats it. */
-  private void recordLogOwner(int ownerNodeId) {
+  private void recordLogOwner(LogOwner logOwner) {
     try {
-      logLocation.recordOwner(ownerNodeId);
+      logLocation.recordOwner(logOwner);
     } catch (IOException e) {
       LOG.warn("Cannot record the owner of the Raft log of directory={}", directory, e);
     }

@@ -10,6 +10,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.disk.LogOwner;
 import io.homeward.consensus.disk.NodeDisk;
 import io.homeward.consensus.jraft.JraftRuntime;
 import io.homeward.consensus.membership.MembershipMethods;
@@ -20,7 +21,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
    *     newer format. Only a restart of the process brings the replica back.
    */
   public RaftHost(
+      String clusterId,
       int nodeId,
       Path directory,
       ConsensusSettings settings,
@@ -65,7 +67,8 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     context
         .runBlocking(
             () -> {
-              var nodeDisk = new NodeDisk(directory, settings, OptionalInt.of(nodeId));
+              var nodeDisk =
+                  new NodeDisk(directory, settings, Optional.of(new LogOwner(clusterId, nodeId)));
               nodeDisk.finishErasures();
               disk.complete(nodeDisk);
             })

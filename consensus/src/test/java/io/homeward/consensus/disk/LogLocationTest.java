@@ -15,12 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LogLocationTest {
+  private static final LogOwner OWNER = new LogOwner("cluster", 1);
+
   @TempDir Path directory;
   @TempDir Path device;
 
@@ -70,25 +71,26 @@ class LogLocationTest {
 
   @Test
   void erasesOneGroupFromTheOrphanedLogsOfOnlyThisNode() throws IOException {
-    createOrphanedLog(1, "own-secret", "own-key-name");
-    createOrphanedLog(2, "other-secret");
+    createOrphanedLog(OWNER, "own-secret", "own-key-name");
+    createOrphanedLog(new LogOwner("cluster", 2), "other-secret");
+    createOrphanedLog(new LogOwner("other-cluster", 1), "foreign-secret");
 
-    try (NodeDisk disk = openDisk(Optional.of(device), OptionalInt.of(1))) {
+    try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(OWNER))) {
       appendEntry(disk, 0, "current-secret");
       disk.eraseOrphanedEntries(0);
     }
 
     assertThat(readDeviceContent())
         .doesNotContain("own-secret")
-        .contains("own-key-name", "other-secret", "current-secret");
+        .contains("own-key-name", "other-secret", "foreign-secret", "current-secret");
   }
 
   @Test
   @KnownBug(failureMessage = "key name in an orphaned log")
   void erasesKeyNamesFromAnOrphanedLog() throws IOException {
-    createOrphanedLog(1, "own-secret", "own-key-name");
+    createOrphanedLog(OWNER, "own-secret", "own-key-name");
 
-    try (NodeDisk disk = openDisk(Optional.of(device), OptionalInt.of(1))) {
+    try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(OWNER))) {
       appendEntry(disk, 1, "own-key-name").deleteAllEntries();
       disk.eraseDeletedEntries();
     }
@@ -101,9 +103,9 @@ class LogLocationTest {
   /**
    * Logs one of {@code contents} for each group id from 0, in a data directory that is then lost.
    */
-  private void createOrphanedLog(int nodeId, String... contents) throws IOException {
+  private void createOrphanedLog(LogOwner owner, String... contents) throws IOException {
     Directories.deleteIfExists(directory);
-    try (NodeDisk disk = openDisk(Optional.of(device), OptionalInt.of(nodeId))) {
+    try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(owner))) {
       for (int groupId = 0; groupId < contents.length; groupId++) {
         appendEntry(disk, groupId, contents[groupId]);
       }
@@ -136,10 +138,10 @@ class LogLocationTest {
   }
 
   private NodeDisk openDisk(Optional<Path> logDirectory) {
-    return openDisk(logDirectory, OptionalInt.empty());
+    return openDisk(logDirectory, Optional.empty());
   }
 
-  private NodeDisk openDisk(Optional<Path> logDirectory, OptionalInt nodeId) {
+  private NodeDisk openDisk(Optional<Path> logDirectory, Optional<LogOwner> owner) {
     ConsensusSettings defaults = ConsensusSettings.DEFAULTS;
     return new NodeDisk(
         directory,
@@ -150,6 +152,6 @@ class LogLocationTest {
             defaults.blockCacheBytes(),
             defaults.writeBufferBytes(),
             logDirectory),
-        nodeId);
+        owner);
   }
 }

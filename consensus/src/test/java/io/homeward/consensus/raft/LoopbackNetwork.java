@@ -62,7 +62,8 @@ final class LoopbackNetwork {
     InetSocketAddress address = rpc.start();
     peers.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
     var client = new PartitionedClient(nodeId, rpc.getClient(consensusLoop.getScheduler(0)));
-    var host = new RaftHost(nodeId, directory, settings, client, rpc, meters, onFatalError);
+    var host =
+        new RaftHost("cluster", nodeId, directory, settings, client, rpc, meters, onFatalError);
     return new Node(nodeId, loops, consensusLoop, rpc, host);
   }
 

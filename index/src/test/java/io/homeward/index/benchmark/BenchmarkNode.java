@@ -64,6 +64,7 @@ final class BenchmarkNode implements AutoCloseable {
     rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
     host =
         new RaftHost(
+            "cluster",
             nodeId,
             directory.resolve("node" + nodeId),
             ConsensusSettings.DEFAULTS,
