@@ -216,6 +216,8 @@ class OldBytesSimulationTest {
         .orElseThrow()
         .crash();
     cluster.dropRules.add(message -> message.body() instanceof AppendRequest);
+    // A worker that is the repair's target sends no append over the network.
+    cluster.dropRules.add(message -> message.body() instanceof ReadRequest);
     runFor(Duration.ofSeconds(8));
     assertThat(put).as("the commit waits for the repair").isNotDone();
     cluster.dropRules.clear();
