@@ -29,6 +29,21 @@ class BatchDeleteTest {
         .assertError(expectedStatus, expectedCode);
   }
 
+  /** {@code SlowDown} and {@code NoSuchBucket} would tell the client that no key was deleted. */
+  @ParameterizedTest
+  @CsvSource({
+    "SLOW_DOWN, UNAVAILABLE",
+    "UNAVAILABLE, SLOW_DOWN",
+    "NO_SUCH_BUCKET, UNAVAILABLE",
+    "UNAVAILABLE, NO_SUCH_BUCKET"
+  })
+  void reportsAnUnknownOutcomeBeforeARefusal(Reason firstReason, Reason secondReason) {
+    server.store.deleteFailuresByKey.put("a", firstReason);
+    server.store.deleteFailuresByKey.put("b", secondReason);
+
+    deleteObjects(TWO_OBJECTS).assertError(503, "ServiceUnavailable");
+  }
+
   @Test
   void reportsEachKeyIfAnyWasDeleted() {
     server.store.deleteFailuresByKey.put("a", Reason.UNAVAILABLE);

@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class DeleteOperations {
   private static final Set<String> OBJECT_ELEMENTS = Set.of("Key", "VersionId", "ETag");
 
-  private static final Set<S3Error> BATCH_ERRORS =
-      Set.of(
+  /** By precedence. The last two promise that nothing was deleted, and the first two do not. */
+  private static final List<S3Error> BATCH_ERRORS =
+      List.of(
           S3Error.SERVICE_UNAVAILABLE,
-          S3Error.SLOW_DOWN,
           S3Error.INTERNAL_ERROR,
+          S3Error.SLOW_DOWN,
           S3Error.NO_SUCH_BUCKET);
+
   private static final int MAX_IDENTIFIER_LENGTH = 256;
 
   private record NamedObject(String key, String versionId, @Nullable String entityTag) {}
@@ -111,10 +113,12 @@ final class DeleteOperations {
     if (outcomes.stream().anyMatch(outcome -> outcome.failure() == null)) {
       return;
     }
-    for (Outcome outcome : outcomes) {
-      S3Exception failure = outcome.failure();
-      if (failure != null && BATCH_ERRORS.contains(failure.getError())) {
-        throw failure;
+    for (S3Error error : BATCH_ERRORS) {
+      for (Outcome outcome : outcomes) {
+        S3Exception failure = outcome.failure();
+        if (failure != null && failure.getError() == error) {
+          throw failure;
+        }
       }
     }
   }
