@@ -9,11 +9,15 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.storage.ReadRequest;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
-/** A download of bytes at home has sent its status and its first bytes when a fault begins. */
+/** A download has sent its status and its first bytes when a fault begins. */
 class DownloadRetryTest {
   private static final int SENT_BYTES = 1000;
+
+  /** The first page of a fragment list, and those that are prefetched before the status is sent. */
+  private static final int HELD_PAGE_COUNT = 65;
 
   private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
   private final byte[] content = fixture.createContent(3_000_000);
@@ -59,6 +63,56 @@ class DownloadRetryTest {
 
       assertReadFailsWithin(reader, Duration.ofSeconds(4));
     }
+  }
+
+  @Test
+  void continuesAfterAPageLookupFailsDuringAnElection() {
+    byte[] expected = fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
+    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
+      fixture.scheduler.schedule(Duration.ofSeconds(5), fixture.index.nextLatencies::clear);
+
+      assertThat(fixture.readBytes(reader, 10))
+          .isEqualTo(Arrays.copyOfRange(expected, HELD_PAGE_COUNT, expected.length));
+    }
+  }
+
+  @Test
+  void failsIfPageLookupsKeepFailing() {
+    fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
+    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
+      assertReadFailsWithin(reader, Duration.ofSeconds(15));
+    }
+  }
+
+  @Test
+  void doesNotRepeatAPageLookupWhileHomeIsCutOff() {
+    fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
+    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
+      fixture.health.setRegionReachable("sin", false);
+
+      assertReadFailsWithin(reader, Duration.ofSeconds(4));
+    }
+  }
+
+  @Test
+  void doesNotRepeatAPageLookupOfAReplacedVersion() {
+    fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
+    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
+      fixture.index.nextLatencies.clear();
+      fixture.putObject("key", new byte[1]);
+
+      assertReadFailsWithin(reader, Duration.ofSeconds(5));
+    }
+  }
+
+  /** Each page has one byte. Every lookup after the open times out. */
+  private ObjectReader readHeldPagesWithoutLeader() {
+    fixture.index.maxFragmentsPerLookup = 1;
+    ObjectReader reader = fixture.openObject("key", new ByteSelection.All());
+    fixture.index.nextLatencies.addAll(Collections.nCopies(100, Duration.ofMinutes(1)));
+    fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime();
+    assertThat(fixture.readBytes(reader, HELD_PAGE_COUNT)).hasSize(HELD_PAGE_COUNT);
+    return reader;
   }
 
   private ObjectReader startDownload() {

@@ -6,6 +6,8 @@ import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.read.SharedFragmentList.SerializedPage;
 import io.homeward.objectapi.ByteSelection.Span;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.index.LookupResult;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -69,11 +71,13 @@ final class PagePrefetcher {
     CompletableFuture<Void> arrival =
         pages.isEmpty() ? fetchPage() : CompletableFuture.completedFuture(null);
     return arrival.handle(
-        (_, _) -> {
+        (_, failure) -> {
           SerializedPage page = pages.poll();
           if (page == null) {
-            throw Failures.createUnavailable(
-                "The object changed during the read, or its home region is unreachable.");
+            throw new ObjectStoreException(
+                Reason.UNAVAILABLE,
+                "The object changed during the read, or its home region is unreachable.",
+                failure == null ? null : Futures.unwrap(failure));
           }
           queuedBytes -= page.bytes().size();
           // After a failure, the next call tries again.

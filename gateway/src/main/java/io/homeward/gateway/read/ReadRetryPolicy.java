@@ -2,10 +2,13 @@ package io.homeward.gateway.read;
 
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.index.IndexException;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a download repeats a failed read. Once its status is sent, a failure can only
@@ -20,14 +23,22 @@ record ReadRetryPolicy(GatewayContext context, String homeRegion, ReadIntent int
   /** {@code startNanos} is when the download began to wait for these bytes. */
   boolean allowsRetry(Throwable failure, long startNanos) {
     return intent == ReadIntent.PREFETCH
-        && Futures.unwrap(failure).getCause() instanceof StorageException cause
-        && cause.getReason() == StorageException.Reason.SOURCE_UNREACHABLE
-        && !cause.isCutOff()
+        && isTransient(Futures.unwrap(failure).getCause())
         && !context.health().isRegionSilent(homeRegion)
         && context.getNanoTime() - startNanos < RETRY_PERIOD.toNanos();
   }
 
   CompletableFuture<Void> awaitRetry() {
     return Futures.sleep(context.getScheduler(), RETRY_DELAY);
+  }
+
+  /** The index is the cause if the lookup of a later page of the fragment list has failed. */
+  private static boolean isTransient(@Nullable Throwable cause) {
+    return switch (cause) {
+      case StorageException e ->
+          e.getReason() == StorageException.Reason.SOURCE_UNREACHABLE && !e.isCutOff();
+      case IndexException e -> e.getStatus() == IndexStatus.INDEX_STATUS_UNAVAILABLE;
+      case null, default -> false;
+    };
   }
 }
