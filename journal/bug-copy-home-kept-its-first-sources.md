@@ -17,4 +17,5 @@ reconstructing a coded extent's bytes although their replacement exists.
 **Limit.** Renewals are 2 s apart. If a third holder fails before the worker has learned of any repair, the copy restarts.
 
 **Test.** `RepairBesideCopyTest.copyContinuesFromReplacementsAfterThreeHoldersFailInTurn`, for copies and streams of
-replicated and coded extents.
+replicated and coded extents. If only streams keep their first sources, both of their cases fail: the extent arrives
+on other replicas than the first lease's targets.

@@ -38,7 +38,6 @@ keys until an index node of another home refuses them. They then erase the keys;
 had done so about 7 s after the partition ended. The other homes refuse them from the removal on.
 
 So the operator must stop its nodes first, and the command is refused while a node reports that it reaches the region.
-An independent tester, a model that wrote none of the code, isolated the first home instead: the removal passed, and a nearby
-region then acknowledged 10 writes that were lost. Now a nearby region that does not answer prevents it too (`RegionOperationsTest`).
+A nearby region that does not answer [prevents it too](bug-isolated-home-removed-a-running-home.md).
 Another home that does not answer is only named, or two destroyed homes would block each other.
 `LostHomeTest.revokesAKeyInARemovedHomeThatIsStillCutOff` is the expected failure.

@@ -18,8 +18,8 @@ The second fix alone would block a shard without commands, which no witness had 
 that it has heard from a leader at all, and saves that within a second. Earlier releases do not, so that fix needs
 feature version 3.
 
-An independent tester then found that the check after a resume still used one event loop, so a paused gateway reported no
-loss. Each loop now passes on its last commit (`reportsALostWriteThatOnlyAnotherEventLoopHasSeen`).
+The check after a resume [still used one event loop](bug-loss-check-used-one-event-loop.md), and the last fix
+[needs current rows](bug-lagging-rows-ignored-a-witness.md).
 
 ## What cannot be fixed
 

@@ -10,9 +10,8 @@ the closing in a resume before that last step acknowledged a write, which would 
 **Fix.** Before it accepts a write, the shard closes each bucket whose attempt the map's leader shows as running. Another
 home reopens buckets whenever that leader answers, so one closed bucket no longer stops all its writes until then.
 
-A first version also closed by the node's own copy. An independent tester showed that an attempt which had died with the
-first home then closed a live bucket for good (`anotherHomeKeepsABucketOpenWhoseDeletionDiedWithTheMap`). So without the
-map's leader, [the gap remains](bug-resume-fenced-with-a-stale-map.md).
+A first version also closed by the node's own copy, which [closed a live bucket](bug-unconfirmed-map-closed-a-live-bucket.md).
+So without the map's leader, [the gap remains](bug-resume-fenced-with-a-stale-map.md).
 
 **Test.** `LostCommitsTest.closesABucketWhoseDeletionIsStillRunning`, which fails without the fix.
 

@@ -226,6 +226,38 @@ class LateWitnessTest {
     assertThat(stoppedReplica.excludesCommit(commit)).isFalse();
   }
 
+  @Test
+  void findsACommitOfALostResume() throws IOException {
+    loseWitnessedResume();
+
+    assertThat(askWitnesses(SHARD_ID).hasDivergedCommit()).isTrue();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "resumes although a witness of a lost commit answers")
+  void findsACommitOfALostResumeAlthoughTheRowsLagBehindTheLog() throws IOException {
+    ShardStateMachine laggingReplica = loadStateMachine();
+    loseWitnessedResume();
+    stoppedReplica = laggingReplica;
+
+    assertThat(askWitnesses(SHARD_ID).hasDivergedCommit())
+        .as("resumes although a witness of a lost commit answers")
+        .isTrue();
+  }
+
+  /** Node 8 sees a resume, misses the rollback that loses it, and returns after a power cut. */
+  private void loseWitnessedResume() throws IOException {
+    int keptCount = countCommits();
+    SimulatedScheduler other = startOtherWitness(8, List.of());
+    resumeUnwitnessed(keptCount, false);
+    other.stop();
+    resumeUnwitnessed(keptCount, false);
+    logCommits(10);
+    stopHomeAndWitness();
+    waitForSaves();
+    startOtherWitness(8, List.of());
+  }
+
   /** Node 8 is down during the lost commits, and the node that saw them is down afterwards. */
   private WitnessReport surveyAfterRollback(int lostCommitCount) throws IOException {
     SimulatedScheduler other = startOtherWitness(8, List.of());

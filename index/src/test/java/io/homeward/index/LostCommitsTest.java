@@ -235,6 +235,20 @@ class LostCommitsTest {
 
   @Test
   void closesABucketWhoseDeletionIsStillRunning() {
+    assertResumeClosesABucketDuringItsDeletion();
+  }
+
+  /**
+   * The shards have the input of {@link #anotherHomeKeepsABucketOpenWhoseDeletionDiedWithTheMap}.
+   */
+  @Test
+  @KnownBug(failureMessage = "failure with status INDEX_STATUS_BUCKET_CLOSED")
+  void closesABucketWhoseDeletionIsStillRunningAlthoughTheMapHasNoLeader() {
+    isolateFromTheMap();
+    assertResumeClosesABucketDuringItsDeletion();
+  }
+
+  private void assertResumeClosesABucketDuringItsDeletion() {
     Client client = cluster.new Client(GATEWAY_NODE_ID);
     Map<Integer, Integer> commitCounts = countCommits(List.of(1));
     cluster.view.update(map -> map.getBucketsBuilder(0).getDeletionBuilder().setAttempt(2));

@@ -199,7 +199,10 @@ class OldBytesSimulationTest {
     await(connect(SimulatedCluster.HOME_REGION).readObject(KEY, new ByteSelection.All()));
   }
 
-  /** Dropped appends stand in for a repair of more bytes than can be copied within one deadline. */
+  /**
+   * Dropped reads and appends stand in for a repair of more bytes than can be copied within one
+   * deadline.
+   */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
   void commitsASlowPutAfterALongRepairWhenOneHolderCrashes(long seed) {
