@@ -63,7 +63,7 @@ record DivergedCopies(Path consensusDirectory, Options logOptions) {
     for (String name : List.of(IdentityFiles.IDENTITY_FILE_NAME, IdentityFiles.HISTORY_FILE_NAME)) {
       Path source = consensusDirectory.resolveSibling(name);
       if (FileExistence.isPresent(source)) {
-        PrivateFiles.write(target.resolve(name), Files.readString(source));
+        PrivateFiles.write(target.resolve(name), Files.readAllBytes(source));
       }
     }
   }

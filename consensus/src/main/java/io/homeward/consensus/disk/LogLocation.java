@@ -1,5 +1,7 @@
 package io.homeward.consensus.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
@@ -7,9 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where the shared log is: in the consensus directory, or on another device in a directory that the
@@ -17,6 +22,7 @@ import java.util.UUID;
  * empty data directory never adopts an earlier log.
  */
 record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) {
+  private static final Logger LOG = LoggerFactory.getLogger(LogLocation.class);
   private static final String POINTER_NAME = "log-location";
   private static final String LOG_NAME = "log";
   private static final String OWNER_NAME = "owner";
@@ -86,9 +92,16 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
     return logs;
   }
 
-  private boolean isOwnedBy(Path directory, LogOwner owner) throws IOException {
+  /** One damaged owner file must not hide the other logs on the device. */
+  private boolean isOwnedBy(Path directory, LogOwner owner) {
     Path file = directory.resolve(OWNER_NAME);
-    return Files.isRegularFile(file) && Files.readString(file).equals(describeOwner(owner));
+    try {
+      return Files.isRegularFile(file)
+          && Arrays.equals(Files.readAllBytes(file), describeOwner(owner).getBytes(UTF_8));
+    } catch (IOException e) {
+      LOG.error("Cannot read the owner of the Raft log in directory={}", directory, e);
+      return false;
+    }
   }
 
   private String describeOwner(LogOwner owner) {

@@ -86,6 +86,30 @@ class LogLocationTest {
   }
 
   @Test
+  void erasesAnOrphanedLogBesideAnOwnerFileThatIsNotValidUtf8() throws IOException {
+    createOrphanedLog(OWNER, "own-secret");
+    Path otherDirectory = Files.createDirectory(device.resolve("raft-other"));
+    Files.write(otherDirectory.resolve("owner"), new byte[] {(byte) 0xff});
+
+    try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(OWNER))) {
+      disk.eraseOrphanedEntries(0);
+    }
+
+    assertThat(readDeviceContent()).doesNotContain("own-secret");
+  }
+
+  @Test
+  void rewritesItsOwnerFileIfThatIsNotValidUtf8() throws IOException {
+    readLastIndex(Optional.of(device));
+    Path ownerFile = Directories.listChildren(device).getFirst().resolve("owner");
+    Files.write(ownerFile, new byte[] {(byte) 0xff});
+
+    new LogLocation(directory, Optional.of(device)).recordOwner(OWNER);
+
+    assertThat(ownerFile).content().startsWith("cluster 1 ");
+  }
+
+  @Test
   @KnownBug(failureMessage = "key name in an orphaned log")
   void erasesKeyNamesFromAnOrphanedLog() throws IOException {
     createOrphanedLog(OWNER, "own-secret", "own-key-name");
