@@ -3,6 +3,7 @@ package io.homeward.common;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,9 +12,12 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Writes small files that only their owner can read, and makes existing files private. */
 public final class PrivateFiles {
+  private static final Pattern TEMPORARY_NAME_PATTERN = Pattern.compile("\\..+[0-9]\\.tmp");
+
   private PrivateFiles() {}
 
   public static void write(Path file, String content) throws IOException {
@@ -30,9 +34,27 @@ public final class PrivateFiles {
     Files.createDirectories(directory);
     // A temporary file is created with mode 0600.
     Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
-    Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    try {
+      Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+      Files.move(temporaryFile, file, ATOMIC_MOVE);
+    } catch (IOException e) {
+      try {
+        Files.deleteIfExists(temporaryFile);
+      } catch (IOException deletionFailure) {
+        e.addSuppressed(deletionFailure);
+      }
+      throw e;
+    }
     DurableFiles.syncPath(directory);
+  }
+
+  /** Deletes what interrupted writes have left in {@code directory}. No write may be running. */
+  public static void deleteTemporaryFiles(Path directory) throws IOException {
+    for (Path child : MoreFiles.listFiles(directory)) {
+      if (TEMPORARY_NAME_PATTERN.matcher(child.getFileName().toString()).matches()) {
+        Files.deleteIfExists(child);
+      }
+    }
   }
 
   /** Removes the permissions of the group and of others from a file or directory. */

@@ -1,17 +1,16 @@
 package io.homeward.linksimulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.homeward.common.PrivateFiles;
 import io.homeward.linksimulator.LinkTable.Direction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,9 +131,7 @@ public final class LinkControl {
 
   private void write(LinkTable table) {
     try {
-      Path temporary = Files.createTempFile(file.toAbsolutePath().getParent(), "links", ".tmp");
-      JSON.writerWithDefaultPrettyPrinter().writeValue(temporary.toFile(), table);
-      Files.move(temporary, file, ATOMIC_MOVE);
+      PrivateFiles.write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(table));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write " + file + ": " + e.getMessage(), e);
     }

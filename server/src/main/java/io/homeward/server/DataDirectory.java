@@ -70,6 +70,7 @@ public final class DataDirectory implements Closeable {
         initialize(path, identity);
       }
       restrictToOwner(path);
+      deleteTemporaryFiles(path);
       return new DataDirectory(path, channel, identity);
     } catch (IOException | RuntimeException e) {
       channel.close();
@@ -150,6 +151,15 @@ public final class DataDirectory implements Closeable {
       // Unlike createDirectory, this tolerates a node that creates a shared parent concurrently.
       Files.createDirectories(directory);
       DurableFiles.syncPath(parent);
+    }
+  }
+
+  /** A crash can leave a temporary copy of the cluster map, which may hold access keys. */
+  private static void deleteTemporaryFiles(Path path) {
+    try {
+      PrivateFiles.deleteTemporaryFiles(path);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the temporary files in directory={}: {}", path, e.toString());
     }
   }
 

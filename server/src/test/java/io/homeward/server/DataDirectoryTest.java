@@ -33,6 +33,18 @@ class DataDirectoryTest {
   }
 
   @Test
+  void deletesTheTemporaryFilesOfInterruptedWrites() throws IOException {
+    DataDirectory.open(directory, "cluster-a", 7).close();
+    Path temporaryFile = Files.createTempFile(directory, ".cluster-map", ".tmp");
+    Path otherFile = Files.createFile(directory.resolve(".notes.tmp"));
+
+    DataDirectory.open(directory, "cluster-a", 7).close();
+
+    assertThat(temporaryFile).doesNotExist();
+    assertThat(otherFile).exists();
+  }
+
+  @Test
   void refusesTheDirectoryOfAnotherClusterOrNode() throws IOException {
     DataDirectory.open(directory, "cluster-a", 7).close();
 
