@@ -37,6 +37,11 @@ public enum SystemError {
     return String.valueOf(failure.getMessage()).contains(message);
   }
 
+  /** Returns whether the message of {@code failure} reports a full disk or an exhausted quota. */
+  public static boolean isOutOfSpace(Throwable failure) {
+    return ENOSPC.isReportedBy(failure) || EDQUOT.isReportedBy(failure);
+  }
+
   @SuppressWarnings("restricted") // The launcher enables native access.
   private static String readMessage(int number) {
     Linker linker = Linker.nativeLinker();

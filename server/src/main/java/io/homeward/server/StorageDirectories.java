@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.FileExistence;
 import io.homeward.common.Scheduler;
+import io.homeward.common.SystemError;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.ConfigurationException;
 import io.homeward.server.config.Section;
@@ -14,6 +15,7 @@ import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.DiskSet;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -85,7 +87,7 @@ public final class StorageDirectories implements Closeable {
   /**
    * Locks the directories, and binds them to {@code historyId} unless the node has none yet. One
    * that this node has used before never stops it. A mistake in the configuration of a new one
-   * does.
+   * does, but a full disk does not.
    */
   void openDirectories(long historyId) throws IOException {
     Path dataPath = normalize(dataDirectory.getPath());
@@ -107,6 +109,7 @@ public final class StorageDirectories implements Closeable {
     Set<Path> paths = new LinkedHashSet<>(knownPaths);
     paths.addAll(configuredPaths);
     paths.remove(dataPath);
+    boolean hasFullDisk = false;
     for (Path path : paths) {
       boolean isKnown = knownPaths.contains(path);
       try {
@@ -114,7 +117,10 @@ public final class StorageDirectories implements Closeable {
             .ifPresent(
                 found -> pathsByDirectory.computeIfAbsent(found, _ -> new ArrayList<>()).add(path));
       } catch (IOException e) {
+        boolean isFull = isOutOfSpace(e);
+        hasFullDisk |= isFull;
         if (!isKnown
+            && !isFull
             && (!(e instanceof FileSystemException) || e instanceof AccessDeniedException)) {
           throw e;
         }
@@ -122,11 +128,12 @@ public final class StorageDirectories implements Closeable {
       }
     }
     if (!replicaPaths.contains(dataPath)
+        && !hasFullDisk
         && Collections.disjoint(knownPaths, replicaPaths)
         && listReplicaDeviceIds().isEmpty()) {
       throw new IOException("None of storage.directories=" + replicaPaths + " is usable");
     }
-    recordDirectories();
+    recordDirectories(knownPaths);
     if (historyId == HistoryGuard.NO_HISTORY) {
       List<Path> boundPaths = new ArrayList<>(readPaths(LIST_FILE_NAME));
       boundPaths.add(dataPath);
@@ -137,9 +144,13 @@ public final class StorageDirectories implements Closeable {
     }
   }
 
+  private static boolean isOutOfSpace(IOException failure) {
+    return Throwables.getCausalChain(failure).stream().anyMatch(SystemError::isOutOfSpace);
+  }
+
   private void addAbsentMember(Path path, IOException cause) {
     LOG.error("Starting without the storage directory={}: {}", path, cause.toString());
-    absentMembers.add(createMember(List.of(path), null, String.valueOf(cause.getMessage())));
+    absentMembers.add(createMember(path, List.of(path), null, String.valueOf(cause.getMessage())));
   }
 
   /** Returns nothing for a directory that has left both the configuration and its path. */
@@ -281,11 +292,23 @@ public final class StorageDirectories implements Closeable {
   }
 
   /** Durably adds the open directories and their mount points to the known ones. */
-  private void recordDirectories() throws IOException {
+  private void recordDirectories(List<Path> knownPaths) {
     for (StorageDirectory sibling : listSiblings()) {
-      // Release 0.1.0 would start without the other directories.
-      dataDirectory.raiseFormatVersion(FeatureVersion.V2);
-      addPaths(LIST_FILE_NAME, LIST_COMMENT, pathsByDirectory.getOrDefault(sibling, List.of()));
+      List<Path> paths = Objects.requireNonNull(pathsByDirectory.get(sibling));
+      try {
+        // Release 0.1.0 would start without the other directories.
+        dataDirectory.raiseFormatVersion(FeatureVersion.V2);
+        addPaths(LIST_FILE_NAME, LIST_COMMENT, paths);
+      } catch (IOException | UncheckedIOException e) {
+        // A later start would not miss an unrecorded directory, so it is only read.
+        String message =
+            "It takes no new file until it is recorded in %s: %s. Free space in the data directory, and restart the node"
+                .formatted(LIST_FILE_NAME, Throwables.getRootCause(e).getMessage());
+        paths.stream()
+            .filter(path -> !knownPaths.contains(path))
+            .forEach(path -> addAbsentMember(path, new IOException(message, e)));
+        paths.retainAll(knownPaths);
+      }
       recordMountPoints(sibling.directory().getPath());
     }
   }
@@ -386,7 +409,7 @@ public final class StorageDirectories implements Closeable {
           int sharerCount = Math.max(1, Collections.frequency(replicaDeviceIds, open.deviceId()));
           open.disk()
               .setSpaceLimit(freeBytes -> (freeBytes - reservedBytes.getAsLong()) / sharerCount);
-          members.add(createMember(paths, open.disk(), ""));
+          members.add(createMember(normalize(open.directory().getPath()), paths, open.disk(), ""));
         });
     members.addAll(absentMembers);
     return new DiskSet(members, scheduler);
@@ -399,9 +422,9 @@ public final class StorageDirectories implements Closeable {
         .toList();
   }
 
-  private DiskSet.Member createMember(List<Path> paths, @Nullable Disk disk, String absenceCause) {
+  private DiskSet.Member createMember(Path directory, List<Path> paths, @Nullable Disk disk, String absenceCause) {
     return new DiskSet.Member(
-        paths.getFirst().toString(),
+        directory.toString(),
         disk,
         !Collections.disjoint(paths, replicaPaths),
         !Collections.disjoint(paths, journalPaths),

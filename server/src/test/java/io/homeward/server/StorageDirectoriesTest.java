@@ -44,6 +44,7 @@ class StorageDirectoriesTest {
   private long historyId = 7;
   private boolean isJoining;
   private boolean holdsData;
+  private boolean isWritable;
   private Path placementParent;
   private List<String> faults;
 
@@ -69,6 +70,7 @@ class StorageDirectoriesTest {
       Disk disk = directories.openDisk(() -> 0);
       List<String> names = Futures.startOn(scheduler, disk::listFiles).join();
       faults = disk.listFaults();
+      isWritable = disk.isWritable();
       return names;
     }
   }
@@ -432,6 +434,32 @@ class StorageDirectoriesTest {
     makeDataDirectoryUnwritable();
 
     assertThat(listFiles(settings)).containsExactly("replica-1-1-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "b"})
+  void writesNoNewFileToADirectoryUntilItIsRecorded(String oldName) throws IOException {
+    listFiles(Map.of("directories", oldName));
+    Files.createFile(root.resolve(oldName).resolve("extents/replica-2-2-0"));
+    createUnboundDirectory("a");
+    makeDataDirectoryUnwritable();
+    Map<String, String> settings = Map.of("directories", "a");
+
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      assertThat(listFiles(settings)).containsExactlyInAnyOrder("replica-1-1-0", "replica-2-2-0");
+      assertThat(faults)
+          .singleElement()
+          .asString()
+          .startsWith(root.resolve("a") + ":")
+          .contains("storage-directories.yaml");
+      assertThat(isWritable).isFalse();
+      assertThat(placementParent).isEqualTo(dataPath);
+    }
+
+    dataPath = Files.move(dataPath, root.resolve("data"));
+    listFiles(settings);
+    assertThat(faults).isEmpty();
+    assertThat(isWritable).isTrue();
   }
 
   /** As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX. */

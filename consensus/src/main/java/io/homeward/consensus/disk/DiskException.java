@@ -65,7 +65,7 @@ public final class DiskException extends IOException {
   /** Neither RocksDB nor the JDK reports {@code errno}, except as its message. */
   private static Kind classify(Throwable failure) {
     Throwable root = Throwables.getRootCause(failure);
-    if (SystemError.ENOSPC.isReportedBy(root) || SystemError.EDQUOT.isReportedBy(root)) {
+    if (SystemError.isOutOfSpace(root)) {
       return Kind.FULL;
     }
     boolean isCorruption =

@@ -48,8 +48,6 @@ public final class FileSystemDisk implements Disk {
   private static final int READER_THREAD_COUNT = 8;
   private static final String PROBE_FILE_NAME = "direct-io-probe";
   private static final OpenOption DIRECT = findDirectOption();
-  private static final List<SystemError> SPACE_ERRORS =
-      List.of(SystemError.ENOSPC, SystemError.EDQUOT);
   private static final List<SystemError> RESOURCE_ERRORS =
       List.of(SystemError.EMFILE, SystemError.ENFILE, SystemError.ENOMEM);
 
@@ -245,7 +243,7 @@ public final class FileSystemDisk implements Disk {
 
   private Throwable classifyFailure(Throwable failure) {
     MemoryExhaustion.inspectFailure(failure);
-    if (SPACE_ERRORS.stream().anyMatch(error -> error.isReportedBy(failure))) {
+    if (SystemError.isOutOfSpace(failure)) {
       return new DiskFullException(directory.toString());
     }
     return RESOURCE_ERRORS.stream().anyMatch(error -> error.isReportedBy(failure))
