@@ -61,6 +61,7 @@ public final class StorageDirectories implements Closeable {
   public record KnownDirectories(List<Path> paths) {}
 
   private final DataDirectory dataDirectory;
+  private final DeclaredMounts declaredMounts;
   private final Scheduler scheduler;
   private final List<Path> replicaPaths;
   private final List<Path> journalPaths;
@@ -71,7 +72,12 @@ public final class StorageDirectories implements Closeable {
   private @Nullable Object indexDeviceId;
 
   StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
+    this(dataDirectory, settings, DeclaredMounts.HOST, scheduler);
+  }
+
+  StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, DeclaredMounts declaredMounts, Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
+    this.declaredMounts = declaredMounts;
     this.scheduler = scheduler;
     replicaPaths =
         settings.directories().isEmpty()
@@ -92,6 +98,7 @@ public final class StorageDirectories implements Closeable {
   void openDirectories(long historyId) throws IOException {
     Path dataPath = normalize(dataDirectory.getPath());
     try {
+      declaredMounts.checkMounted(dataPath);
       var first = StorageDirectory.openDirectory(dataDirectory, scheduler);
       directoriesByFileKey.put(readFileKey(dataPath), first);
       pathsByDirectory.put(first, new ArrayList<>(List.of(dataPath)));
@@ -162,8 +169,11 @@ public final class StorageDirectories implements Closeable {
       if (!Files.exists(path.resolve(DataDirectory.IDENTITY_FILE_NAME))) {
         return Optional.empty();
       }
-    } else if (!isNewDisk) {
-      checkMounted(path, isKnown);
+    } else {
+      declaredMounts.checkMounted(path);
+      if (!isNewDisk) {
+        checkMounted(path, isKnown);
+      }
     }
     StorageDirectory directory =
         Files.exists(path) ? directoriesByFileKey.get(readFileKey(path)) : null;
@@ -245,21 +255,11 @@ public final class StorageDirectories implements Closeable {
 
   /** Returns the recorded mount points at or above {@code path} at which nothing is mounted. */
   private List<Path> listBareMountPoints(Path path) throws IOException {
-    Path ancestor = findPresentAncestor(path);
-    Path realPath = ancestor.toRealPath().resolve(ancestor.relativize(path));
-    List<Path> currentMounts = listMountPoints(ancestor);
+    Path realPath = FileExistence.resolveRealPath(path);
+    List<Path> currentMounts = listMountPoints(FileExistence.findPresentAncestor(path));
     return readPaths(MOUNTS_FILE_NAME).stream()
         .filter(mount -> realPath.startsWith(mount) && !currentMounts.contains(mount))
         .toList();
-  }
-
-  /** Returns {@code path} itself if it exists. */
-  private static Path findPresentAncestor(Path path) throws IOException {
-    Path ancestor = path;
-    while (!FileExistence.isPresent(ancestor)) {
-      ancestor = Objects.requireNonNull(ancestor.getParent());
-    }
-    return ancestor;
   }
 
   private static List<Path> listMountPoints(Path path) throws IOException {
@@ -316,7 +316,7 @@ public final class StorageDirectories implements Closeable {
   /** Only logs an error, since a full data directory must not stop the node or exclude a disk. */
   private void recordMountPoints(Path path) {
     try {
-      addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(findPresentAncestor(path)));
+      addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(FileExistence.findPresentAncestor(path)));
     } catch (IOException e) {
       LOG.warn("Cannot record the mount points of storage directory={}: {}", path, e.toString());
     }

@@ -18,6 +18,7 @@ import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
 import io.homeward.testkit.KnownBug;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,8 +60,9 @@ class StorageDirectoriesTest {
     Scheduler scheduler = loops.getScheduler(0);
     StorageSettings settings =
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
+    var mounts = new DeclaredMounts(root.resolve("etc"), root.resolve("mounts"));
     try (var data = DataDirectory.open(dataPath, "cluster", 1);
-        var directories = new StorageDirectories(data, settings, scheduler)) {
+        var directories = new StorageDirectories(data, settings, mounts, scheduler)) {
       directories.openDirectories(isJoining ? HistoryGuard.NO_HISTORY : historyId);
       if (isJoining) {
         directories.bindHistory(historyId);
@@ -500,6 +503,98 @@ class StorageDirectoriesTest {
   @ValueSource(booleans = {false, true})
   @KnownBug(failureMessage = "extents on the bare mount point")
   void excludesABareMountPointWhoseDiskWasNeverMounted(boolean isInitializedByOlderRelease)
+      throws IOException {
+    // The host declares no mount, so this is also the state of an ordinary directory.
+    assertBareMountPointExcluded(isInitializedByOlderRelease);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fstab, false",
+    "fstab, true",
+    "systemd/system/a.mount, false",
+    "systemd/system/a.mount, true"
+  })
+  void excludesADeclaredMountPointUntilItIsMounted(
+      String fileName, boolean isInitializedByOlderRelease) throws IOException {
+    String format = fileName.equals("fstab") ? "LABEL=a\t%s/ xfs nofail" : "[Mount]\nWhere=%s\n";
+    declareMounts(fileName, format.formatted(root.resolve("a")));
+
+    assertBareMountPointExcluded(isInitializedByOlderRelease);
+
+    assertThat(faults).singleElement().asString().contains("Nothing is mounted", fileName);
+    writeMountTable("a");
+    listFiles(Map.of("directories", "a,b"));
+    assertThat(faults).isEmpty();
+    assertThat(root.resolve("a/extents")).isDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disk 1/new", "link/new", "marked"})
+  void createsNothingBelowADeclaredMountPoint(String name) throws IOException {
+    Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(root.resolve("disk 1")));
+    Files.createFile(Files.createDirectory(root.resolve("marked")).resolve(".new-disk"));
+    declareMounts("fstab", "# \u00e9\n/dev/a %1$s/disk\\0401 xfs\r\n/dev/b %1$s/marked xfs".formatted(root));
+
+    listFiles(Map.of("directories", "b", "journal_directory", name));
+
+    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
+    assertThat(root.resolve("disk 1")).isEmptyDirectory();
+    assertThat(root.resolve("marked/extents")).doesNotExist();
+  }
+
+  @Test
+  void writesNoReplicaToADataDirectoryAtADeclaredMountPoint() throws IOException {
+    declareMounts("fstab", "/dev/a " + dataPath + " xfs");
+
+    listFiles(Map.of());
+
+    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
+    assertThat(isWritable).isFalse();
+  }
+
+  @Test
+  void opensDirectoriesThatNoMissingMountHolds() throws IOException {
+    Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(root.resolve("disk")));
+    declareMounts(
+        "fstab",
+        """
+        /dev/root / ext4
+        /dev/swap none swap
+        #/dev/a %1$s/a xfs
+         # %1$s/a
+        /dev/b %1$s/b xfs
+        /dev/c %1$s/c/child xfs
+        /dev/d %1$s/d xfs
+        /dev/e %1$s/link xfs
+        incomplete
+        %1$s/a
+        """
+            .formatted(root));
+    writeMountTable("d/mounted", "disk");
+
+    listFiles(Map.of("directories", "a,b2,c,d/mounted/new,link/new"));
+
+    assertThat(faults).isEmpty();
+  }
+
+  /** Writes a file of the host's configuration in ISO 8859-1, and mounts only the root. */
+  private void declareMounts(String fileName, String content) throws IOException {
+    Path file = root.resolve("etc").resolve(fileName);
+    MoreFiles.createParentDirectories(file);
+    Files.writeString(file, content, StandardCharsets.ISO_8859_1);
+    writeMountTable();
+  }
+
+  private void writeMountTable(String... names) throws IOException {
+    Files.write(
+        root.resolve("mounts"),
+        Stream.concat(Stream.of("/"), Stream.of(names))
+            .map(name -> "/dev/disk %s xfs rw 0 0".formatted(root.resolve(name)))
+            .toList());
+  }
+
+  private void assertBareMountPointExcluded(boolean isInitializedByOlderRelease)
       throws IOException {
     listFiles(Map.of("directories", "b"));
     Files.createDirectory(root.resolve("a"));
