@@ -84,9 +84,13 @@ final class NodeRoles {
     return storage::getDiskUsage;
   }
 
-  private static FilePlacementStore createPlacementStore(
+  static FilePlacementStore createPlacementStore(
       StorageDirectories directories, String directoryName) {
-    return new FilePlacementStore(() -> directories.findPlacementParent().resolve(directoryName));
+    return new FilePlacementStore(
+        () -> directories.findPlacementParent().resolve(directoryName),
+        directories.listPlacementParents().stream()
+            .map(parent -> parent.resolve(directoryName))
+            .toList());
   }
 
   void startIndex() {

@@ -37,6 +37,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +76,11 @@ public final class StorageDirectories implements Closeable {
     this(dataDirectory, settings, DeclaredMounts.HOST, scheduler);
   }
 
-  StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, DeclaredMounts declaredMounts, Scheduler scheduler) {
+  StorageDirectories(
+      DataDirectory dataDirectory,
+      StorageSettings settings,
+      DeclaredMounts declaredMounts,
+      Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
     this.declaredMounts = declaredMounts;
     this.scheduler = scheduler;
@@ -316,7 +321,10 @@ public final class StorageDirectories implements Closeable {
   /** Only logs an error, since a full data directory must not stop the node or exclude a disk. */
   private void recordMountPoints(Path path) {
     try {
-      addPaths(MOUNTS_FILE_NAME, MOUNTS_COMMENT, listMountPoints(FileExistence.findPresentAncestor(path)));
+      addPaths(
+          MOUNTS_FILE_NAME,
+          MOUNTS_COMMENT,
+          listMountPoints(FileExistence.findPresentAncestor(path)));
     } catch (IOException e) {
       LOG.warn("Cannot record the mount points of storage directory={}: {}", path, e.toString());
     }
@@ -387,6 +395,14 @@ public final class StorageDirectories implements Closeable {
         .orElse(dataDirectory.getPath());
   }
 
+  /** Returns the directories that {@link #findPlacementParent} may have selected at any start. */
+  List<Path> listPlacementParents() {
+    return Stream.concat(
+            Stream.of(dataDirectory), listSiblings().stream().map(StorageDirectory::directory))
+        .map(DataDirectory::getPath)
+        .toList();
+  }
+
   /** Returns whether a directory besides the data directory held data at the start. */
   boolean holdsData() {
     return listSiblings().stream().anyMatch(StorageDirectory::holdsData);
@@ -422,7 +438,8 @@ public final class StorageDirectories implements Closeable {
         .toList();
   }
 
-  private DiskSet.Member createMember(Path directory, List<Path> paths, @Nullable Disk disk, String absenceCause) {
+  private DiskSet.Member createMember(
+      Path directory, List<Path> paths, @Nullable Disk disk, String absenceCause) {
     return new DiskSet.Member(
         directory.toString(),
         disk,

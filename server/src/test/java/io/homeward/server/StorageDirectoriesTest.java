@@ -10,10 +10,14 @@ import io.homeward.cluster.FeatureVersion;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.extents.PlacementRecord;
+import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.replication.interim.PendingPlacements;
+import io.homeward.replication.placement.PlacementStore;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
+import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
 import io.homeward.testkit.KnownBug;
@@ -48,6 +52,7 @@ class StorageDirectoriesTest {
   private boolean holdsData;
   private boolean isWritable;
   private Path placementParent;
+  private PlacementStore placementStore;
   private List<String> faults;
 
   @BeforeEach
@@ -70,6 +75,8 @@ class StorageDirectoriesTest {
       }
       holdsData = directories.holdsData();
       placementParent = directories.findPlacementParent();
+      placementStore =
+          NodeRoles.createPlacementStore(directories, PendingPlacements.DIRECTORY_NAME);
       Disk disk = directories.openDisk(() -> 0);
       List<String> names = Futures.startOn(scheduler, disk::listFiles).join();
       faults = disk.listFaults();
@@ -534,7 +541,8 @@ class StorageDirectoriesTest {
   void createsNothingBelowADeclaredMountPoint(String name) throws IOException {
     Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(root.resolve("disk 1")));
     Files.createFile(Files.createDirectory(root.resolve("marked")).resolve(".new-disk"));
-    declareMounts("fstab", "# \u00e9\n/dev/a %1$s/disk\\0401 xfs\r\n/dev/b %1$s/marked xfs".formatted(root));
+    declareMounts(
+        "fstab", "# \u00e9\n/dev/a %1$s/disk\\0401 xfs\r\n/dev/b %1$s/marked xfs".formatted(root));
 
     listFiles(Map.of("directories", "b", "journal_directory", name));
 
@@ -624,25 +632,25 @@ class StorageDirectoriesTest {
     assertThat(fileNames).containsExactly("replica-1-1-0");
   }
 
-  @Test
-  @KnownBug(failureMessage = "placement records after the replacement")
-  void findsThePlacementRecordsAfterTheFirstDiskIsReplaced() throws IOException {
-    Map<String, String> settings = Map.of("directories", "a,b");
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b", "a"})
+  void findsThePlacementRecordsAfterTheFirstDiskIsReplaced(String names) throws IOException {
+    Map<String, String> settings = Map.of("directories", names);
     listFiles(settings);
     Files.move(root.resolve("a"), root.resolve("failed"));
     listFiles(settings);
-    assertThat(placementParent).isEqualTo(root.resolve("b"));
-    Path recordPath = Path.of(PendingPlacements.DIRECTORY_NAME, "record");
-    MoreFiles.createParentDirectories(placementParent.resolve(recordPath));
-    Files.createFile(placementParent.resolve(recordPath));
+    assertThat(placementParent).isEqualTo(names.equals("a") ? dataPath : root.resolve("b"));
+    ReplicaKey key = Placements.createKey(1, 1);
+    PlacementRecord record = PlacementRecord.newBuilder().setReplicaLength(1).build();
+    placementStore.saveRecord(key, record).join();
     Files.createFile(Files.createDirectory(root.resolve("a")).resolve(".new-disk"));
 
     listFiles(settings);
 
     assertThat(faults).isEmpty();
-    assertThat(placementParent.resolve(recordPath))
+    assertThat(placementStore.findRecord(key).join())
         .as("placement records after the replacement")
-        .exists();
+        .contains(record);
   }
 
   /** Writes a storage directory with one replica, as release 0.2.0 does. */

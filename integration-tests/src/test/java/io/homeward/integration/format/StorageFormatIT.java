@@ -15,6 +15,7 @@ import io.homeward.rpc.tls.PemCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -144,7 +145,7 @@ class StorageFormatIT {
     int recordCount = 0;
     try (Stream<Path> paths = Files.find(directory, 3, (path, _) -> path.endsWith(directoryName))) {
       for (Path path : paths.toList()) {
-        var store = new FilePlacementStore(() -> path);
+        var store = new FilePlacementStore(() -> path, List.of());
         for (ReplicaKey key : store.listNextKeys(Integer.MAX_VALUE).join()) {
           ExtentLocation location = store.findRecord(key).join().orElseThrow().getLocation();
           assertThat(location.getExtentId()).isEqualTo(key.getExtentId());
