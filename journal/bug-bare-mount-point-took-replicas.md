@@ -24,4 +24,4 @@ absence, for a data and a journal disk. Without the fix, 6 of its 40 cases fail,
 
 **Cost.** A disk that is replaced or erased while the data directory survives stays unused until it is marked.
 
-**Limit.** A node cannot know of a disk that it has never seen mounted. That case is [open](bug-unrecorded-mount-point-took-replicas.md).
+**Limit.** A disk that the node has never seen mounted is [a separate case](bug-unrecorded-mount-point-took-replicas.md).

@@ -136,7 +136,7 @@ public final class StorageDirectories implements Closeable {
             && (!(e instanceof FileSystemException) || e instanceof AccessDeniedException)) {
           throw e;
         }
-        addAbsentMember(path, e);
+        addAbsentMember(path, isFull ? createFullDiskFailure(e) : e);
       }
     }
     if (!replicaPaths.contains(dataPath)
@@ -158,6 +158,11 @@ public final class StorageDirectories implements Closeable {
 
   private static boolean isOutOfSpace(IOException failure) {
     return Throwables.getCausalChain(failure).stream().anyMatch(SystemError::isOutOfSpace);
+  }
+
+  private static IOException createFullDiskFailure(IOException cause) {
+    return new IOException(
+        Throwables.getRootCause(cause).getMessage() + ". Free space, and restart the node", cause);
   }
 
   private void addAbsentMember(Path path, IOException cause) {
@@ -246,7 +251,8 @@ public final class StorageDirectories implements Closeable {
     } else if (isKnown && !hasIdentity) {
       finding =
           Files.isDirectory(path)
-              ? "The directory has no " + DataDirectory.IDENTITY_FILE_NAME
+              ? "The directory has no %s, so its disk is unmounted or a later mount hides its files"
+                  .formatted(DataDirectory.IDENTITY_FILE_NAME)
               : "The directory is missing";
     } else {
       return;
