@@ -53,6 +53,7 @@ public final class ClusterNode implements AutoCloseable {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final long bootId;
+  private final MapCopy copy;
   private final MapGroupClient view;
   private final MapGossip gossip;
   private final MapUpdater updater;
@@ -85,6 +86,7 @@ public final class ClusterNode implements AutoCloseable {
       NodeEnvironment environment,
       RandomGenerator random) {
     this.self = self;
+    this.copy = copy;
     this.settings = settings;
     this.random = random;
     scheduler = client.getScheduler();
@@ -208,6 +210,10 @@ public final class ClusterNode implements AutoCloseable {
 
   public ClusterView getView() {
     return view;
+  }
+
+  public MapCopy getMapCopy() {
+    return copy;
   }
 
   public HealthBoard getHealth() {

@@ -9,6 +9,7 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MapResumeTest {
   private static final List<Integer> HOME_NODE_IDS = List.of(1, 2, 3, 4, 5);
   private static final int EDGE_NODE_ID = 10;
+  private static final List<Integer> EDGE_NODE_IDS = List.of(6, 7, 8, 9, EDGE_NODE_ID);
 
   private record Backup(int commitCount, ClusterMap map) {}
 
@@ -146,7 +148,7 @@ class MapResumeTest {
     Backup backup = createBackup();
     cluster.scheduler.await(cluster.getBuckets(1).createBucket("later", ""));
     runGossip();
-    List.of(6, 7, 8, 9, EDGE_NODE_ID).forEach(cluster::killNode);
+    EDGE_NODE_IDS.forEach(cluster::killNode);
     cluster.consensus.setAvailable(MAP_GROUP_ID, false);
     resumeFrom(backup, false);
     cluster.stores.put(EDGE_NODE_ID, new InMemoryMapStore());
@@ -161,7 +163,7 @@ class MapResumeTest {
   @Test
   void oneIntactNodeSufficesAfterAPowerCut() {
     Backup backup = createBackup();
-    List.of(6, 7, 8, 9, EDGE_NODE_ID).forEach(cluster::killNode);
+    EDGE_NODE_IDS.forEach(cluster::killNode);
     cluster.consensus.setAvailable(MAP_GROUP_ID, false);
     resumeFrom(backup, false);
     cluster.restartNode(EDGE_NODE_ID);
@@ -170,6 +172,117 @@ class MapResumeTest {
     var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
 
     assertThat(report.isSufficient()).isTrue();
+  }
+
+  @ParameterizedTest(name = "lostResumeCount={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void everyLateWitnessReportsALostBucket(int lostResumeCount) {
+    Backup backup = createBackup();
+    for (int count = 0; count < lostResumeCount; count++) {
+      resumeFrom(createBackup(), /* isForced= */ count == 1);
+    }
+    createBucketAndStopEdge();
+    resumeFrom(backup, false);
+    resumeFrom(createBackup(), false);
+    assertThat(listLossWitnessIds()).isEmpty();
+
+    // The first copy raises the resume's base_version, which must not hide the loss from the rest.
+    restartNodes(List.of(EDGE_NODE_ID));
+    restartNodes(EDGE_NODE_IDS);
+
+    assertThat(cluster.getSnapshot(EDGE_NODE_ID).findBucket("later")).isEmpty();
+    assertThat(listLossWitnessIds()).as("nodes that report the loss").isEqualTo(EDGE_NODE_IDS);
+  }
+
+  @Test
+  void aReportOutlastsRestartsUntilTheLossIsAccepted() {
+    Backup backup = createBackup();
+    createBucketAndStopEdge();
+    resumeFrom(backup, false);
+    restartNodes(EDGE_NODE_IDS);
+
+    createKey();
+    restartNodes(EDGE_NODE_IDS);
+    assertThat(listLossWitnessIds()).isEqualTo(EDGE_NODE_IDS);
+
+    EDGE_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).getMapCopy().acceptLoss());
+    createKey();
+    restartNodes(EDGE_NODE_IDS);
+    assertThat(listLossWitnessIds()).isEmpty();
+  }
+
+  @Test
+  void powerCutsRaiseNoReport() {
+    createBucketAndStopEdge();
+    resumeFrom(createBackup(), false);
+    createKey();
+    restartNodes(List.of(EDGE_NODE_ID));
+    cluster.killNode(EDGE_NODE_ID);
+    resumeFrom(createBackup(), false);
+    cluster.stores.put(6, new InMemoryMapStore());
+
+    restartNodes(EDGE_NODE_IDS);
+
+    assertThat(cluster.getSnapshot(EDGE_NODE_ID).getMap().getResumesCount()).isEqualTo(2);
+    assertThat(listLossWitnessIds()).isEmpty();
+  }
+
+  @Test
+  void aRollbackThatAWitnessRepairsRaisesNoReport() {
+    Backup backup = createBackup();
+    createBucketAndStopEdge();
+    restartNodes(List.of(EDGE_NODE_ID));
+    resumeFrom(backup, false);
+
+    restartNodes(EDGE_NODE_IDS);
+
+    assertThat(cluster.getSnapshot(6).findBucket("later")).isPresent();
+    assertThat(listLossWitnessIds()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "isFirstResumeForced={0}")
+  @ValueSource(booleans = {true, false})
+  void aForcedResumeAfterTheLostCommitsRaisesNoReport(boolean isFirstResumeForced) {
+    Backup backup = createBackup();
+    resumeFrom(backup, true);
+    createBucketAndStopEdge();
+    resumeFrom(backup, isFirstResumeForced);
+    resumeFrom(createBackup(), !isFirstResumeForced);
+
+    restartNodes(EDGE_NODE_IDS);
+
+    assertThat(cluster.getSnapshot(EDGE_NODE_ID).findBucket("later")).isEmpty();
+    assertThat(listLossWitnessIds()).isEmpty();
+  }
+
+  @Test
+  void anEarlierForcedResumeAcceptsNoLaterLoss() {
+    resumeFrom(createBackup(), true);
+    Backup backup = createBackup();
+    createBucketAndStopEdge();
+    resumeFrom(backup, false);
+
+    restartNodes(EDGE_NODE_IDS);
+
+    assertThat(listLossWitnessIds()).isEqualTo(EDGE_NODE_IDS);
+  }
+
+  private void createBucketAndStopEdge() {
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("later", ""));
+    runGossip();
+    EDGE_NODE_IDS.forEach(cluster::killNode);
+  }
+
+  private void restartNodes(List<Integer> nodeIds) {
+    nodeIds.forEach(cluster::restartNode);
+    runGossip();
+  }
+
+  private List<Integer> listLossWitnessIds() {
+    return IntStream.rangeClosed(1, EDGE_NODE_ID)
+        .filter(nodeId -> cluster.getNode(nodeId).getMapCopy().hasLostCommits())
+        .boxed()
+        .toList();
   }
 
   private void revokeKey(String keyId) {

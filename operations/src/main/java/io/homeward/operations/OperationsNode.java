@@ -2,6 +2,7 @@ package io.homeward.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.common.EventLoops;
 import io.homeward.index.client.LossDetector;
 import io.homeward.operations.api.AdminException;
@@ -100,7 +101,11 @@ public final class OperationsNode {
         OperationsMethods.ACCEPT_LOSS,
         context.rpc().getScheduler(),
         (_, request) -> {
-          lossDetector.acceptLoss(request.getGroupId());
+          if (request.getGroupId() == ClusterSnapshot.MAP_GROUP_ID) {
+            context.cluster().getMapCopy().acceptLoss();
+          } else {
+            lossDetector.acceptLoss(request.getGroupId());
+          }
           return CompletableFuture.completedFuture(ForceResumeResponse.getDefaultInstance());
         });
     rpcServer.register(

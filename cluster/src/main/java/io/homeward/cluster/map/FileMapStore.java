@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores the {@code ClusterMap} message, which carries the format version, in a {@link
@@ -26,6 +28,8 @@ public final class FileMapStore implements MapStore {
   public static final String HISTORY_FILE_NAME = IdentityFiles.HISTORY_FILE_NAME;
 
   private static final String LEADER_CONTACT_FILE_NAME = "map-leader-contact";
+  private static final String LOST_COMMITS_FILE_NAME = "map-lost-commits";
+  private static final Logger LOG = LoggerFactory.getLogger(FileMapStore.class);
 
   private final Path file;
   private final ChecksummedFile mapFile;
@@ -72,6 +76,25 @@ public final class FileMapStore implements MapStore {
   @Override
   public void saveLeaderContact() {
     leaderContactFile.saveInBackground(() -> new byte[0]);
+  }
+
+  @Override
+  public boolean loadLostCommits() {
+    return Files.exists(file.resolveSibling(LOST_COMMITS_FILE_NAME));
+  }
+
+  @Override
+  public void saveLostCommits(boolean hasLostCommits) {
+    Path markerFile = file.resolveSibling(LOST_COMMITS_FILE_NAME);
+    try {
+      if (hasLostCommits) {
+        PrivateFiles.write(markerFile, "");
+      } else {
+        Files.deleteIfExists(markerFile);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot save hasLostCommits={} to file={}", hasLostCommits, markerFile, e);
+    }
   }
 
   @Override

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The newest committed map that this node has seen. It needs no network, so it can be the peer
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * its data directory.
  */
 public final class MapCopy implements PeerDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(MapCopy.class);
+
   private final MapStore store;
   private final String clusterId;
   private final Listeners<ClusterSnapshot> listeners = new Listeners<>();
@@ -35,6 +39,7 @@ public final class MapCopy implements PeerDirectory {
   private volatile ClusterSnapshot snapshot;
   private volatile long historyId;
   private volatile boolean hasLeaderContact;
+  private volatile boolean hasLostCommits;
   private volatile @Nullable ClusterMap foundingMap;
   private @Nullable ClusterMap abandonedMap;
 
@@ -48,6 +53,7 @@ public final class MapCopy implements PeerDirectory {
     this.initialMap = initialMap;
     ClusterMap map = store.loadMap().orElse(initialMap);
     checkCompatibility(map);
+    hasLostCommits = store.loadLostCommits();
     if (InitialMap.isFounded(map)) {
       historyId = map.getHistoryId();
       hasLeaderContact = store.loadLeaderContact();
@@ -89,6 +95,19 @@ public final class MapCopy implements PeerDirectory {
       hasLeaderContact = true;
       store.saveLeaderContact();
     }
+  }
+
+  /**
+   * Returns whether the map's group has resumed without a version that this node had, and no
+   * operator has accepted that.
+   */
+  public boolean hasLostCommits() {
+    return hasLostCommits;
+  }
+
+  public synchronized void acceptLoss() {
+    hasLostCommits = false;
+    store.saveLostCommits(false);
   }
 
   public boolean isFounded() {
@@ -139,6 +158,12 @@ public final class MapCopy implements PeerDirectory {
       }
       if (MapResumes.findAbandoningResume(map, snapshot.getVersion()).isPresent()) {
         abandonedMap = snapshot.getMap();
+      }
+      if (MapResumes.isLostWithoutConsent(map, snapshot.getVersion())) {
+        LOG.error("The cluster map has resumed without its version={}", snapshot.getVersion());
+        hasLostCommits = true;
+        // The stored map is the only evidence, so the record must be durable before it is replaced.
+        store.saveLostCommits(true);
       }
       snapshot = new ClusterSnapshot(map);
       store.saveMap(map);

@@ -41,7 +41,9 @@ final class MapResumes {
     long version =
         Math.max(base.getVersion() + MIN_VERSION_SKIP, TimeUnit.MILLISECONDS.toMicros(epochMillis));
     ClusterMap.Builder map = base.toBuilder().setVersion(version);
-    if (Terms.getForcedResumeCount(term) != Terms.getForcedResumeCount(getLastResumeTerm(logged))) {
+    boolean isForced =
+        Terms.getForcedResumeCount(term) != Terms.getForcedResumeCount(getLastResumeTerm(logged));
+    if (isForced) {
       map.setRequiredVersion(version);
     }
     if (map.getResumesCount() == MAX_RESUME_COUNT) {
@@ -50,7 +52,9 @@ final class MapResumes {
     map.addResumesBuilder()
         .setTerm(term)
         .setBaseVersion(base.getVersion())
-        .setFirstVersion(version);
+        .setFirstVersion(version)
+        .setKeptVersion(base.getVersion())
+        .setIsForced(isForced);
     map.getAccessKeysBuilderList().stream()
         .filter(key -> key.getResumeVersion() == 0)
         .forEach(key -> key.setResumeVersion(version));
@@ -65,6 +69,15 @@ final class MapResumes {
     return map.getResumesList().stream()
         .filter(resume -> resume.getBaseVersion() < version && version < resume.getFirstVersion())
         .findFirst();
+  }
+
+  /** Returns whether {@code map} lacks {@code version}, although no forced resume followed it. */
+  static boolean isLostWithoutConsent(ClusterMap map, long version) {
+    List<MapResume> laterResumes =
+        map.getResumesList().stream().filter(resume -> version < resume.getFirstVersion()).toList();
+    return !laterResumes.isEmpty()
+        && laterResumes.getFirst().getKeptVersion() < version
+        && laterResumes.stream().noneMatch(MapResume::getIsForced);
   }
 
   /**

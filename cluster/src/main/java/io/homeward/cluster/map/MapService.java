@@ -212,13 +212,16 @@ public final class MapService {
               if (current.group().getLeadership().term() != term) {
                 return completedFuture(null);
               }
+              ClusterMap logged = current.stateMachine().getMap();
               ClusterMap first =
                   MapResumes.createFirstMap(
-                      current.stateMachine().getMap(),
-                      copy.getSnapshot().getMap(),
-                      term,
-                      scheduler.getEpochMillis());
-              return proposeSigned(current, MapReplacement.newBuilder().setMap(first));
+                      logged, copy.getSnapshot().getMap(), term, scheduler.getEpochMillis());
+              // A proposal that is still in flight must not be overwritten, and reported as lost.
+              return proposeSigned(
+                  current,
+                  MapReplacement.newBuilder()
+                      .setExpectedVersion(logged.getVersion())
+                      .setMap(first));
             })
         .whenComplete(
             (_, _) -> {

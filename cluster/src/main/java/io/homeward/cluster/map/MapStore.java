@@ -19,6 +19,11 @@ public interface MapStore {
   /** Starts to record, without blocking, that this node has had a map from the map's leader. */
   void saveLeaderContact();
 
+  boolean loadLostCommits();
+
+  /** Blocks while it records whether this node reports lost commits of the map. Never fails. */
+  void saveLostCommits(boolean hasLostCommits);
+
   long loadHistoryId();
 
   /**

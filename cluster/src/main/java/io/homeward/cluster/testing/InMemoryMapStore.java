@@ -11,6 +11,7 @@ public final class InMemoryMapStore implements MapStore {
   private @Nullable ClusterMap savedMap;
   private boolean isWritable = true;
   private boolean hasLeaderContact;
+  private boolean hasLostCommits;
   private long savedHistoryId = HistoryGuard.NO_HISTORY;
 
   @Override
@@ -42,6 +43,18 @@ public final class InMemoryMapStore implements MapStore {
   @Override
   public void saveLeaderContact() {
     hasLeaderContact |= isWritable;
+  }
+
+  @Override
+  public boolean loadLostCommits() {
+    return hasLostCommits;
+  }
+
+  @Override
+  public void saveLostCommits(boolean hasLostCommits) {
+    if (isWritable) {
+      this.hasLostCommits = hasLostCommits;
+    }
   }
 
   @Override

@@ -29,6 +29,17 @@ class FileMapStoreTest {
   }
 
   @Test
+  void keepsAReportOfLostCommitsUntilItIsAccepted() {
+    new FileMapStore(getFile()).saveLostCommits(true);
+    var copy = new MapCopy(new FileMapStore(getFile()), MAP);
+    assertThat(copy.hasLostCommits()).isTrue();
+
+    copy.acceptLoss();
+
+    assertThat(new MapCopy(new FileMapStore(getFile()), MAP).hasLostCommits()).isFalse();
+  }
+
+  @Test
   void ignoresACorruptFile() throws IOException {
     FileMapStore store = saveMap(MAP);
     byte[] content = Files.readAllBytes(getFile());

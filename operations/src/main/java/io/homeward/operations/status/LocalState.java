@@ -69,6 +69,9 @@ public final class LocalState {
             .setStoredBytes(disk.storedBytes())
             .setIsReadyForUploads(isReadyForUploads(/* homeSelector= */ ""))
             .setIsReadyForReads(isReadyForReads(/* homeSelector= */ ""));
+    if (cluster.getMapCopy().hasLostCommits()) {
+      state.addLostCommitShardIds(ClusterSnapshot.MAP_GROUP_ID);
+    }
     for (String region : snapshot.getRegionNames()) {
       cluster
           .getHealth()

@@ -171,6 +171,14 @@ final class Warnings {
   }
 
   private static String describeLostCommits(GroupStatus group) {
+    if (group.id() == ClusterSnapshot.MAP_GROUP_ID) {
+      return """
+          Group 0, the cluster map, has lost acknowledged writes: it resumed from old disks before \
+          a witness could object. Later buckets, keys and nodes may be missing, and deleted ones \
+          may be back. Repeat the lost changes, and end this warning with `homeward shard \
+          force-resume 0 --accept-data-loss`.\
+          """;
+    }
     return """
         Group %d has lost acknowledged writes: it resumed from old disks before a witness could \
         object, and may serve overwritten or deleted objects. Run `homeward lost-keys`, repeat \
