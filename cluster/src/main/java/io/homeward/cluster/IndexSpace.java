@@ -1,5 +1,6 @@
 package io.homeward.cluster;
 
+import io.homeward.protocol.cluster.Node;
 import java.util.List;
 
 /** Decides from the nodes' heartbeats whether a home region's index may grow. */
@@ -11,8 +12,14 @@ public final class IndexSpace {
 
   /** Returns whether more rows would endanger the quorum that deleting rows needs. */
   public static boolean isFull(ClusterSnapshot snapshot, ClusterHealth health, String homeRegion) {
-    return snapshot.getShards(homeRegion).stream()
-        .anyMatch(shard -> isFull(shard.getPlacement().getVoterNodeIdsList(), health));
+    return hasFullNode(snapshot.getNodes(homeRegion), health)
+        && snapshot.getShards(homeRegion).stream()
+            .anyMatch(shard -> isFull(shard.getPlacement().getVoterNodeIdsList(), health));
+  }
+
+  /** Spares each upload the visit of every shard. */
+  private static boolean hasFullNode(List<Node> nodes, ClusterHealth health) {
+    return nodes.stream().anyMatch(node -> health.getHealth(node.getId()).disk().isIndexFull());
   }
 
   private static boolean isFull(List<Integer> voterNodeIds, ClusterHealth health) {

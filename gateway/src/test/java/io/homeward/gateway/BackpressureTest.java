@@ -143,8 +143,8 @@ class BackpressureTest {
     fixture.scheduler.runFor(Duration.ofSeconds(2));
     assertThat(fixture.beginUpload("one", 0)).isCompleted();
 
+    // No time passes: all event loops share the health, so all must start refusing together.
     fixture.health.setDown(voters.get(1), Duration.ofSeconds(5));
-    fixture.scheduler.runFor(Duration.ofSeconds(2));
 
     assertThat(fixture.awaitFailure(fixture.beginUpload("two", 0))).isEqualTo(Reason.SLOW_DOWN);
   }

@@ -25,11 +25,9 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.NodeState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Starts a gateway's uploads and other writes, and keeps sessions and extents ready for them. */
 public final class UploadService {
@@ -41,7 +39,6 @@ public final class UploadService {
   private final Admission admission;
   private final HomeSessions sessions;
   private boolean isInService = true;
-  private Set<String> fullHomeRegions = Set.of();
 
   public UploadService(
       GatewaySettings settings,
@@ -110,7 +107,7 @@ public final class UploadService {
   /** Fails with {@code SLOW_DOWN} if the bucket's index has no room for more rows. */
   public CompletableFuture<Void> checkIndexSpace(BucketAccess access) {
     String homeRegion = access.bucket().getHomeRegion();
-    if (!fullHomeRegions.contains(homeRegion)) {
+    if (!IndexSpace.isFull(context.clusterView().getSnapshot(), context.health(), homeRegion)) {
       return CompletableFuture.completedFuture(null);
     }
     metrics.refusedUploads().increment();
@@ -148,10 +145,6 @@ public final class UploadService {
                 .findNode(context.nodeId())
                 .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
                 .isPresent();
-    fullHomeRegions =
-        homeRegions.stream()
-            .filter(region -> IndexSpace.isFull(snapshot, context.health(), region))
-            .collect(Collectors.toSet());
     sessions.listWriters().forEach(ChunkWriter::maintainExtents);
     RegionStatus nearest = regions.selectNearestRegion();
     List<String> preparedHomes = new ArrayList<>();

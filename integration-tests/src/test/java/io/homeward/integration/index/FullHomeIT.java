@@ -5,6 +5,7 @@ import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.integration.harness.TestFiles;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -45,7 +47,10 @@ class FullHomeIT {
       waitUntil("uploads to fill the disks", () -> assertSlowDown(() -> putClipsForever(client)));
       nodeNames.forEach(devices::fill);
 
-      waitUntil("empty uploads to be refused", () -> assertSlowDown(() -> putEmptyObject(client)));
+      // Full extent disks refuse empty uploads too, but not CreateMultipartUpload.
+      waitUntil(
+          "empty uploads to be refused",
+          () -> assertSlowDown(() -> putEmptyObject(client)).hasMessageContaining("index disks"));
       assertSlowDown(() -> client.createMultipartUpload(r -> r.bucket(BUCKET).key("parts")));
       assertThat(CLUSTER.run("status").output())
           .contains("Uploads to buckets in sin are refused", "index disk of sin-1");
@@ -101,8 +106,9 @@ class FullHomeIT {
         .toList();
   }
 
-  private static void assertSlowDown(ThrowingCallable request) {
-    assertThatThrownBy(request)
+  @CanIgnoreReturnValue
+  private static AbstractThrowableAssert<?, ?> assertSlowDown(ThrowingCallable request) {
+    return assertThatThrownBy(request)
         .isInstanceOfSatisfying(
             S3Exception.class,
             e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo("SlowDown"));
