@@ -103,8 +103,24 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
   List<String> listDivergedNodeNames(int groupId) {
     return findAwaitingReplica(groupId).stream()
         .flatMap(replica -> replica.getValue().getDivergedNodeIdsList().stream())
-        .map(nodeId -> snapshot.findNode(nodeId).map(Node::getName).orElse("node_id=" + nodeId))
+        .map(this::getNameOrId)
         .toList();
+  }
+
+  /** Returns the absent nodes that a group awaits. A restored log can name former voters. */
+  List<String> listAwaitedNodeNames(int groupId) {
+    Map<Integer, GroupState> replicas = getReplicas(groupId);
+    return replicas.values().stream()
+        .filter(replica -> replica.getState().equals(State.AWAITING_VOTERS.name()))
+        .flatMap(replica -> replica.getUnavailableNodeIdsList().stream())
+        .filter(nodeId -> !replicas.containsKey(nodeId))
+        .distinct()
+        .map(this::getNameOrId)
+        .toList();
+  }
+
+  private String getNameOrId(int nodeId) {
+    return snapshot.findNode(nodeId).map(Node::getName).orElse("node_id=" + nodeId);
   }
 
   /**

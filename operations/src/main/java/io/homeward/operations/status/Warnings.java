@@ -62,10 +62,14 @@ final class Warnings {
       if (group.leader() == null && !divergedNodeNames.isEmpty()) {
         warnings.add(describeDivergedGroup(group, divergedNodeNames));
       } else if (group.state().equals(State.AWAITING_VOTERS.name())) {
-        warnings.add(
+        List<String> awaitedNodeNames =
             group.unavailableVoters().isEmpty()
+                ? survey.listAwaitedNodeNames(group.id())
+                : group.unavailableVoters();
+        warnings.add(
+            awaitedNodeNames.isEmpty()
                 ? describeGroupWithoutLog(group)
-                : describeAwaitingGroup(group));
+                : describeAwaitingGroup(group, awaitedNodeNames));
       } else if (group.state().equals(State.AWAITING_WITNESS.name())) {
         warnings.add(describeUnwitnessedGroup(group));
       } else if (group.state().equals(State.AWAITING_CONSENT.name())) {
@@ -206,13 +210,13 @@ final class Warnings {
         .formatted(group.id());
   }
 
-  private static String describeAwaitingGroup(GroupStatus group) {
+  private static String describeAwaitingGroup(GroupStatus group, List<String> nodeNames) {
     return """
         Group %d resumes by itself once all its voters run; it waits for %s. If they are gone \
         for good, run `homeward shard force-resume %d --accept-data-loss`: acknowledged writes \
         that only those voters hold would be lost. Without the number, it resumes every group.\
         """
-        .formatted(group.id(), group.unavailableVoters(), group.id());
+        .formatted(group.id(), nodeNames, group.id());
   }
 
   static String describeSample(Totals totals) {

@@ -14,29 +14,43 @@ import org.junit.jupiter.api.Test;
 class GroupWithoutLogWarningTest {
   @Test
   void advisesMountingTheDisksIfAllVotersRun() {
+    assertThat(listWarnings(List.of()))
+        .singleElement()
+        .asString()
+        .contains("mount their data disks")
+        .doesNotContain("force-resume");
+  }
+
+  @Test
+  void advisesAForcedResumeIfARestoredLogAwaitsAFormerVoter() {
+    assertThat(listWarnings(List.of(9)))
+        .singleElement()
+        .asString()
+        .contains("it waits for [node_id=9]", "force-resume 1")
+        .doesNotContain("mount their data disks");
+  }
+
+  private static List<String> listWarnings(List<Integer> awaitedNodeIds) {
     NodeStateResponse state =
         NodeStateResponse.newBuilder()
-            .addGroups(GroupState.newBuilder().setGroupId(1).setState("AWAITING_VOTERS"))
+            .addGroups(
+                GroupState.newBuilder()
+                    .setGroupId(1)
+                    .setState("AWAITING_VOTERS")
+                    .addAllUnavailableNodeIds(awaitedNodeIds))
             .build();
     var survey =
         new NodeSurvey(
             new ClusterSnapshot(TestMaps.createMap(5, 1, "sin")),
             Map.of(1, state, 2, state, 3, state, 4, state, 5, state));
 
-    List<String> warnings =
-        Warnings.listWarnings(
-            survey,
-            Map.of(),
-            List.of(),
-            List.of(survey.describeGroup(1)),
-            List.of(),
-            Optional.empty(),
-            true);
-
-    assertThat(warnings)
-        .singleElement()
-        .asString()
-        .contains("mount their data disks")
-        .doesNotContain("force-resume");
+    return Warnings.listWarnings(
+        survey,
+        Map.of(),
+        List.of(),
+        List.of(survey.describeGroup(1)),
+        List.of(),
+        Optional.empty(),
+        true);
   }
 }
