@@ -209,7 +209,14 @@ public final class RollingRestart {
   }
 
   private long changeNode(Node node, UnaryOperator<Node.Builder> change) {
-    return changeNodes(entry -> entry.getId() == node.getId() ? change.apply(entry) : entry);
+    return changeNodes(restrictToPendingNode(node.getId(), change));
+  }
+
+  /** A cancellation may have cleared the node's marks since the step read the map. */
+  static UnaryOperator<Node.Builder> restrictToPendingNode(
+      int nodeId, UnaryOperator<Node.Builder> change) {
+    return entry ->
+        entry.getId() == nodeId && entry.getRestartBootId() != 0 ? change.apply(entry) : entry;
   }
 
   /** Returns a map version that has the change. */

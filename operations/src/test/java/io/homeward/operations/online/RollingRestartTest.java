@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.operations.status.NodeSurvey;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,5 +34,14 @@ class RollingRestartTest {
 
     assertThat(RollingRestart.findNodeObstacle(new NodeSurvey(snapshot, states)).isPresent())
         .isEqualTo(isInventoryPending);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksNoNodeAfterACancellation(boolean isCancelled) {
+    Node.Builder node = Node.newBuilder().setId(1).setRestartBootId(isCancelled ? 0 : 7);
+    var change = RollingRestart.restrictToPendingNode(1, entry -> entry.setIsRestartImminent(true));
+
+    assertThat(change.apply(node).getIsRestartImminent()).isEqualTo(!isCancelled);
   }
 }
