@@ -63,6 +63,7 @@ public final class StorageDirectories implements Closeable {
 
   private final DataDirectory dataDirectory;
   private final DeclaredMounts declaredMounts;
+  private final JoinToken joinToken;
   private final Scheduler scheduler;
   private final List<Path> replicaPaths;
   private final List<Path> journalPaths;
@@ -84,6 +85,7 @@ public final class StorageDirectories implements Closeable {
     this.dataDirectory = dataDirectory;
     this.declaredMounts = declaredMounts;
     this.scheduler = scheduler;
+    joinToken = new JoinToken(dataDirectory.getPath());
     replicaPaths =
         settings.directories().isEmpty()
             ? List.of(normalize(dataDirectory.getPath()))
@@ -198,6 +200,9 @@ public final class StorageDirectories implements Closeable {
         directory = StorageDirectory.openDirectory(sibling, scheduler);
         checkOrigin(path, directory, isKnown);
         directory.bindHistory(historyId);
+        if (historyId == HistoryGuard.NO_HISTORY && !directory.holdsData()) {
+          joinToken.markDirectory(path);
+        }
       } catch (IOException | RuntimeException e) {
         sibling.close();
         throw e;
@@ -216,11 +221,12 @@ public final class StorageDirectories implements Closeable {
 
   /**
    * Fails if {@code directory} may predate this node's history. A node that listed its directories
-   * before joining owns unbound data only at a path that release 0.2.0 added after a rollback.
+   * before joining owns unbound data only at a path that release 0.2.0 added after a rollback, or
+   * in a directory that was empty before the node joined on that release.
    */
   private void checkOrigin(Path path, StorageDirectory directory, boolean isKnown)
       throws IOException {
-    if (!directory.holdsUnboundData()) {
+    if (!directory.holdsUnboundData() || joinToken.isMarked(path)) {
       return;
     }
     List<Path> boundPaths = readPaths(BOUND_FILE_NAME);
@@ -416,6 +422,7 @@ public final class StorageDirectories implements Closeable {
 
   /** Binds the directories to the history that this node is about to join. */
   void bindHistory(long historyId) throws IOException {
+    joinToken.deleteToken();
     for (StorageDirectory sibling : listSiblings()) {
       sibling.bindHistory(historyId);
     }

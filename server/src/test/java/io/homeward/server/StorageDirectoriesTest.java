@@ -617,7 +617,6 @@ class StorageDirectoriesTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "holds data of an unknown history")
   void opensItsOwnDirectoryAfterJoiningInARollback() throws IOException {
     Map<String, String> settings = Map.of("directories", "a");
     historyId = HistoryGuard.NO_HISTORY;
@@ -630,6 +629,30 @@ class StorageDirectoriesTest {
 
     assertThat(faults).isEmpty();
     assertThat(fileNames).containsExactly("replica-1-1-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludesDataThatAnOlderReleaseWroteBesideAnotherDataDirectory(boolean joinsInARollback)
+      throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    historyId = HistoryGuard.NO_HISTORY;
+    listFiles(settings);
+    if (joinsInARollback) {
+      // The other data directory has marked the disk last.
+      dataPath = root.resolve("other-data");
+      listFiles(settings);
+      dataPath = root.resolve("data");
+    }
+    Files.createFile(root.resolve("a/extents/replica-1-1-0"));
+    Files.move(root.resolve("a"), root.resolve("unmounted"));
+    historyId = 8;
+    isJoining = !joinsInARollback;
+    listFiles(settings);
+    Files.move(root.resolve("unmounted"), root.resolve("a"));
+
+    assertThat(listFiles(settings)).isEmpty();
+    assertThat(faults).singleElement().asString().contains("unknown history");
   }
 
   @ParameterizedTest
