@@ -7,8 +7,9 @@ reached another loop, whose copy was older. A probe that filled and freed the di
 requests at the first refusal, saw the second one accepted 8 times.
 
 **Fix.** Each upload asks the node's health board, which all loops share. While no node of the home is full,
-that is one lookup per node.
+that is one lookup per node. The probe then saw no such disagreement in 30 cycles.
 
 **Tests.** `BackpressureTest.refusesUploadsOnceASecondVoterIsFullOrDown` lets no time pass after the news. Without
 the fix, the upload was admitted. `FullHomeIT` also requires now that the first refusal names the index disks:
-full extent disks answer `SlowDown` too, and could in principle be reported a heartbeat earlier.
+full extent disks answer `SlowDown` too, but not to CreateMultipartUpload, and were reported first in one of
+those 30 cycles.

@@ -51,6 +51,11 @@ public final class RollingRestart {
         });
   }
 
+  /** Returns whether an unfinished run has yet to see {@code node} restart. */
+  public static boolean isAwaitingRestart(Node node) {
+    return node.getRestartBootId() != 0 && node.getRestartBootId() != AWAITING_HEALTH_BOOT_ID;
+  }
+
   private Progress runStep(RestartStep step) {
     NodeSurvey survey = NodeSurvey.collect(context);
     List<Node> pending =

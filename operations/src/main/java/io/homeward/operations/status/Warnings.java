@@ -7,6 +7,7 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import io.homeward.operations.online.RollingRestart;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.replication.ReplicationStatus.Totals;
 import java.util.ArrayList;
@@ -52,8 +53,11 @@ final class Warnings {
     }
     survey.snapshot().getNodes().stream()
         .filter(Node::getIsRestartImminent)
+        .findFirst()
+        .map(node -> "keeps %s unready".formatted(node.getName()))
+        .or(() -> describePendingRestarts(survey.snapshot()))
         .map(Warnings::describeUnfinishedRestart)
-        .forEach(warnings::add);
+        .ifPresent(warnings::add);
     for (GroupStatus group : groups) {
       if (Objects.equals(group.hasLostCommits(), true)) {
         warnings.add(describeLostCommits(group));
@@ -136,12 +140,23 @@ final class Warnings {
     return warnings;
   }
 
-  private static String describeUnfinishedRestart(Node node) {
+  private static Optional<String> describePendingRestarts(ClusterSnapshot snapshot) {
+    List<String> nodeNames =
+        snapshot.getNodes().stream()
+            .filter(RollingRestart::isAwaitingRestart)
+            .map(Node::getName)
+            .toList();
+    return nodeNames.isEmpty()
+        ? Optional.empty()
+        : Optional.of("has yet to restart " + String.join(", ", nodeNames));
+  }
+
+  private static String describeUnfinishedRestart(String progress) {
     return """
-        A rolling restart keeps %s unready. If its command has ended, run it again, or run \
+        A rolling restart %s. If its command has ended, run it again, or run \
         `homeward rolling-restart --cancel`.\
         """
-        .formatted(node.getName());
+        .formatted(progress);
   }
 
   private static String describeTcpFallback(LinkStatus link) {

@@ -21,6 +21,18 @@ class RestartWarningTest {
     assertThat(listWarnings(map.build())).singleElement().asString().contains("sin-2", "--cancel");
   }
 
+  @Test
+  void namesTheNodesThatARunAwaitsBetweenTwoRestarts() {
+    ClusterMap.Builder map = TestMaps.createMap(5, 1, "sin").toBuilder();
+    map.getNodesBuilder(3).setRestartBootId(7);
+    map.getNodesBuilder(4).setRestartBootId(8);
+
+    assertThat(listWarnings(map.build()))
+        .singleElement()
+        .asString()
+        .contains("sin-4, sin-5", "--cancel");
+  }
+
   private static List<String> listWarnings(ClusterMap map) {
     var survey = new NodeSurvey(new ClusterSnapshot(map), Map.of());
     return Warnings.listWarnings(
