@@ -26,6 +26,11 @@ final class BucketDeleter {
     ABORTED
   }
 
+  /** {@code latestDateMillis} is the latest Last-Modified that any shard has reported. */
+  private record Proposal(Outcome outcome, long latestDateMillis) {
+    static final Proposal ABORT = new Proposal(Outcome.ABORTED, 0);
+  }
+
   private static final int MAX_DELETED_BUCKET_COUNT = 1024;
 
   private final ClusterView view;
@@ -69,7 +74,7 @@ final class BucketDeleter {
   CompletableFuture<?> abortAttempt(Bucket bucket) {
     return bucket.getDeletion().getIsReopening()
         ? reopenBucket(bucket)
-        : endAttempt(bucket, Outcome.ABORTED, () -> {});
+        : endAttempt(bucket, Proposal.ABORT, () -> {});
   }
 
   /** The first check keeps a bucket that is in use from ever being closed. */
@@ -109,14 +114,16 @@ final class BucketDeleter {
   private CompletableFuture<Outcome> runAttempt(Bucket bucket, Runnable precondition) {
     long attempt = bucket.getDeletion().getAttempt();
     return callShards(bucket, shardId -> shardControl.closeBucket(shardId, bucket.getId(), attempt))
-        .thenCompose(_ -> checkEmptiness(bucket))
-        .exceptionally(_ -> Outcome.ABORTED)
+        .thenApply(dates -> dates.stream().reduce(0L, Math::max))
+        .thenCompose(
+            millis -> checkEmptiness(bucket).thenApply(outcome -> new Proposal(outcome, millis)))
+        .exceptionally(_ -> Proposal.ABORT)
         .thenCompose(proposed -> endAttempt(bucket, proposed, precondition));
   }
 
   /** A failed {@code precondition} leaves the attempt to {@link #abortAttempt}. */
   private CompletableFuture<Outcome> endAttempt(
-      Bucket bucket, Outcome proposed, Runnable precondition) {
+      Bucket bucket, Proposal proposed, Runnable precondition) {
     return updater
         .updateMap(
             map -> {
@@ -130,7 +137,8 @@ final class BucketDeleter {
                     : reopenBucket(bucket).handle((_, _) -> outcome));
   }
 
-  private static Outcome decideAttempt(ClusterMap.Builder map, Bucket bucket, Outcome proposed) {
+  private static Outcome decideAttempt(ClusterMap.Builder map, Bucket bucket, Proposal proposal) {
+    Outcome proposed = proposal.outcome();
     int index = findIndex(map, bucket);
     if (index < 0) {
       return Outcome.DELETED;
@@ -142,7 +150,7 @@ final class BucketDeleter {
     }
     if (proposed == Outcome.DELETED) {
       map.removeBuckets(index);
-      recordDeletion(map, current);
+      recordDeletion(map, current, proposal.latestDateMillis());
     } else {
       map.setBuckets(
           index,
@@ -151,16 +159,19 @@ final class BucketDeleter {
     return proposed;
   }
 
-  private static void recordDeletion(ClusterMap.Builder map, Bucket bucket) {
+  private static void recordDeletion(ClusterMap.Builder map, Bucket bucket, long latestDateMillis) {
     if (map.getFeatureVersion() < FeatureVersion.V3) {
       return;
     }
     if (map.getDeletedBucketsCount() >= MAX_DELETED_BUCKET_COUNT) {
+      map.setEvictedDateMillis(
+          Math.max(map.getEvictedDateMillis(), map.getDeletedBuckets(0).getLatestDateMillis()));
       map.removeDeletedBuckets(0);
     }
     map.addDeletedBucketsBuilder()
         .setId(bucket.getId())
         .setNameHash(bucket.getName().hashCode())
+        .setLatestDateMillis(Math.max(latestDateMillis, bucket.getMinimumDateMillis()))
         .setHomeRegion(bucket.getHomeRegion())
         .setAttempt(bucket.getDeletion().getAttempt());
   }

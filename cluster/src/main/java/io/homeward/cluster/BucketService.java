@@ -116,12 +116,12 @@ final class BucketService implements BucketClient {
         map.getBucketsCount() < MAX_BUCKET_COUNT,
         Reason.LIMIT_EXCEEDED,
         "A cluster holds at most %d buckets".formatted(MAX_BUCKET_COUNT));
-    long deletedBucketId =
-        map.getDeletedBucketsList().reversed().stream()
+    List<DeletedBucket> predecessors =
+        map.getDeletedBucketsList().stream()
             .filter(deleted -> deleted.getNameHash() == name.hashCode())
-            .mapToLong(DeletedBucket::getId)
-            .findFirst()
-            .orElse(awaitedBucketId);
+            .toList();
+    long deletedBucketId =
+        predecessors.isEmpty() ? awaitedBucketId : predecessors.getLast().getId();
     if (deletedBucketId != awaitedBucketId) {
       return new Creation(null, deletedBucketId);
     }
@@ -132,6 +132,10 @@ final class BucketService implements BucketClient {
             .setName(name)
             .setHomeRegion(home)
             .setCreatedAtMillis(scheduler.getEpochMillis())
+            .setMinimumDateMillis(
+                predecessors.stream()
+                    .mapToLong(DeletedBucket::getLatestDateMillis)
+                    .reduce(map.getEvictedDateMillis(), Math::max))
             .build();
     map.addBuckets(bucket);
     if (map.getFeatureVersion() >= FeatureVersion.V3) {

@@ -14,9 +14,10 @@ public interface ShardControl {
 
   /**
    * Makes the shard reject reads and writes of the bucket. It has no effect if the shard has seen a
-   * higher {@code attempt}, or has reopened the bucket for this one.
+   * higher {@code attempt}, or has reopened the bucket for this one. Returns the latest
+   * Last-Modified of the bucket's objects that the shard has deleted since feature version 3, or 0.
    */
-  CompletableFuture<Void> closeBucket(int shardId, long bucketId, long attempt);
+  CompletableFuture<Long> closeBucket(int shardId, long bucketId, long attempt);
 
   /**
    * Ends {@code attempt}, even if its close has not arrived yet. It has no effect if the shard has

@@ -8,6 +8,7 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
 import java.time.Duration;
 import java.util.List;
@@ -129,6 +130,41 @@ class BucketTest {
       assertThat(other.getCreatedAtMillis() - deletedMillis).isLessThan(1000);
       assertThat(recreated.getCreatedAtMillis() - deletedMillis).isGreaterThanOrEqualTo(1000);
     }
+  }
+
+  @Test
+  void passesTheLatestDateOfAllShardsToEachSuccessor() {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
+    cluster.shards.setDeletedDate(1, BUCKET_ID, 2000);
+    cluster.shards.setDeletedDate(2, BUCKET_ID, 3000);
+    cluster.shards.setDeletedDate(3, BUCKET_ID, 1000);
+    BucketClient buckets = cluster.getBuckets(6);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.scheduler.await(buckets.deleteBucket(BUCKET_NAME));
+      Bucket recreated = cluster.scheduler.await(buckets.createBucket(BUCKET_NAME, ""));
+
+      assertThat(recreated.getMinimumDateMillis()).as("minimum date").isEqualTo(3000);
+    }
+    assertThat(cluster.scheduler.await(buckets.createBucket("other", "")).getMinimumDateMillis())
+        .isZero();
+  }
+
+  @Test
+  void keepsTheDateOfAnEvictedDeletionRecord() {
+    ClusterMap.Builder map = TestMaps.createMap(5, SHARD_COUNT, "sin", "usw").toBuilder();
+    map.addDeletedBucketsBuilder().setNameHash("evicted".hashCode()).setLatestDateMillis(3000);
+    IntStream.range(1, 1024).forEach(id -> map.addDeletedBucketsBuilder().setId(id));
+    var cluster = new SimulatedCluster(map.build(), 1);
+    cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
+    BucketClient buckets = cluster.getBuckets(6);
+
+    cluster.scheduler.await(buckets.deleteBucket(BUCKET_NAME));
+    Bucket recreated = cluster.scheduler.await(buckets.createBucket("evicted", ""));
+
+    assertThat(cluster.getSnapshot(6).getMap().getDeletedBuckets(0).getId()).isOne();
+    assertThat(recreated.getMinimumDateMillis()).isEqualTo(3000);
   }
 
   @Test

@@ -24,6 +24,7 @@ final class FakeShards implements ShardControl {
   double timeoutProbability;
   private final Map<ShardBucket, Attempt> attempts = new HashMap<>();
   private final Set<ShardBucket> occupied = new HashSet<>();
+  private final Map<ShardBucket, Long> deletedDates = new HashMap<>();
   private final Scheduler scheduler;
   private final RandomGenerator random;
 
@@ -37,6 +38,10 @@ final class FakeShards implements ShardControl {
     if (!getAttempt(shardId, bucketId).isClosed()) {
       occupied.add(new ShardBucket(shardId, bucketId));
     }
+  }
+
+  void setDeletedDate(int shardId, long bucketId, long modifiedMillis) {
+    deletedDates.put(new ShardBucket(shardId, bucketId), modifiedMillis);
   }
 
   boolean hasObject(long bucketId) {
@@ -54,13 +59,14 @@ final class FakeShards implements ShardControl {
   }
 
   @Override
-  public CompletableFuture<Void> closeBucket(int shardId, long bucketId, long attempt) {
-    return run(
+  public CompletableFuture<Long> closeBucket(int shardId, long bucketId, long attempt) {
+    return call(
         shardId,
         () -> {
           if (attempt > getAttempt(shardId, bucketId).number()) {
             attempts.put(new ShardBucket(shardId, bucketId), new Attempt(attempt, true));
           }
+          return deletedDates.getOrDefault(new ShardBucket(shardId, bucketId), 0L);
         });
   }
 

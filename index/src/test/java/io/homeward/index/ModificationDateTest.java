@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.object.ObjectInfo;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,35 @@ class ModificationDateTest {
     for (int i = 0; i < 5; i++) {
       assertThat(client.put("key", "version " + i).getIsDateAmbiguous()).isFalse();
     }
+  }
+
+  @Test
+  void aCloseReturnsTheLatestDateOfTheDeletedObjects() {
+    long modifiedMillis = client.put("key", "content").getLastModifiedMillis();
+    deleteObject();
+
+    var close =
+        client
+            .router
+            .getShardControl()
+            .closeBucket(cluster.getShardId("key"), BUCKET.bucketId(), 1);
+
+    assertThat(cluster.scheduler.await(close)).isEqualTo(modifiedMillis);
+  }
+
+  @Test
+  void datesNoObjectBeforeTheMinimumOfItsBucket() {
+    long minimumMillis = client.put("key", "content").getLastModifiedMillis() + 30_000;
+    cluster.view.update(map -> map.getBucketsBuilder(0).setMinimumDateMillis(minimumMillis));
+
+    ObjectInfo early = client.put("key", "content");
+    cluster.scheduler.runFor(Duration.ofSeconds(31));
+    ObjectInfo late = client.put("key", "content");
+
+    assertThat(early.getLastModifiedMillis()).isEqualTo(minimumMillis);
+    assertThat(early.getIsDateAmbiguous()).isTrue();
+    assertThat(late.getLastModifiedMillis()).isGreaterThan(minimumMillis);
+    assertThat(late.getIsDateAmbiguous()).isFalse();
   }
 
   private void deleteObject() {

@@ -48,6 +48,7 @@ public final class MapAccess {
             .addAllBuckets(next.getBucketsList())
             .clearDeletedBuckets()
             .addAllDeletedBuckets(next.getDeletedBucketsList())
+            .setEvictedDateMillis(next.getEvictedDateMillis())
             .setRequiredVersion(next.getRequiredVersion())
             .setEnforcedVersion(next.getEnforcedVersion())
             .clearRecentWithdrawals()

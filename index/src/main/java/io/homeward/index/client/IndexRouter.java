@@ -13,6 +13,7 @@ import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.index.IndexStatus;
@@ -162,8 +163,13 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   }
 
   CompletableFuture<Void> submitCommand(int shardId, Command.Builder command) {
+    return runCommand(shardId, command).thenApply(_ -> null);
+  }
+
+  CompletableFuture<CommandResult> runCommand(int shardId, Command.Builder command) {
     var request = ShardRequest.newBuilder().setShardId(shardId).setCommand(command).build();
-    return callShard(shardId, () -> request, createDeadlineNanos()).thenApply(_ -> null);
+    return callShard(shardId, () -> request, createDeadlineNanos())
+        .thenApply(response -> response.message().getCommandResult());
   }
 
   CompletableFuture<Envelope<ShardResponse>> callShard(

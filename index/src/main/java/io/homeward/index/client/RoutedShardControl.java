@@ -5,6 +5,7 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.RecentWithdrawals;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,10 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
   }
 
   @Override
-  public CompletableFuture<Void> closeBucket(int shardId, long bucketId, long attempt) {
-    return submit(shardId, Command.newBuilder().setCloseBucket(createAttempt(bucketId, attempt)));
+  public CompletableFuture<Long> closeBucket(int shardId, long bucketId, long attempt) {
+    Command.Builder command = Command.newBuilder().setCloseBucket(createAttempt(bucketId, attempt));
+    return Futures.startOn(router.getScheduler(), () -> router.runCommand(shardId, command))
+        .thenApply(CommandResult::getModifiedMillis);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.homeward.index.IndexQueue;
 import io.homeward.index.KeyHash;
 import io.homeward.index.PackedObjects;
 import io.homeward.index.PendingWrite;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AbortUpload;
 import io.homeward.protocol.index.CommandResult;
@@ -282,6 +283,11 @@ public final class ShardedIndexClient implements IndexClient {
     return Write.newBuilder()
         .setSessionId(sessionId)
         .setTracksDates(hasFeatureVersion3())
+        .setMinimumDateMillis(
+            getSnapshot()
+                .findBucket(bucket.bucketId())
+                .map(Bucket::getMinimumDateMillis)
+                .orElse(0L))
         .setBucketId(bucket.bucketId())
         .setMapVersion(bucket.mapVersion())
         .setPrincipalId(bucket.principalId());

@@ -47,6 +47,7 @@ final class ModificationDates {
     } else if (!isLaterSecond(time.nowMillis(), latestDeletedMillis)) {
       previousMillis = getDeletedMillis(readRow(store, rowKey), rowKey);
     }
+    previousMillis = Math.max(previousMillis, time.minimumDateMillis());
     info.setLastModifiedMillis(Math.max(time.nowMillis(), previousMillis))
         .setIsDateAmbiguous(time.tracksDates() && !isLaterSecond(time.nowMillis(), previousMillis));
   }
@@ -56,6 +57,11 @@ final class ModificationDates {
       return;
     }
     long modifiedMillis = deleted.getLastModifiedMillis();
+    long bucketId = RowKeys.getFirstNumber(rowKey);
+    if (modifiedMillis > readBucketMillis(batch, bucketId)) {
+      batch.put(
+          RowKeys.createKey(RowKeys.BUCKET_DATE, bucketId), Longs.toByteArray(modifiedMillis));
+    }
     DeletedDatesRow row = readRow(batch, rowKey);
     if (modifiedMillis <= getDeletedMillis(row, rowKey)) {
       return;
@@ -65,6 +71,11 @@ final class ModificationDates {
       latestDeletedMillis = modifiedMillis;
       batch.put(LATEST_DATE_KEY, Longs.toByteArray(modifiedMillis));
     }
+  }
+
+  /** Returns the latest date of the bucket's deleted objects, which bounds its successor's. */
+  static long readBucketMillis(KeyValueReader store, long bucketId) {
+    return readMillis(store, RowKeys.createKey(RowKeys.BUCKET_DATE, bucketId));
   }
 
   private static DeletedDatesRow addDeletion(

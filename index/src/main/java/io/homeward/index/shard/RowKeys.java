@@ -53,6 +53,9 @@ final class RowKeys {
    */
   static final byte DELETED_DATE = 0x0D;
 
+  /** Bucket id, to the latest modification time of its deleted objects. */
+  static final byte BUCKET_DATE = 0x0E;
+
   /** To a ResumeHistory. */
   static final byte RESUME_HISTORY = 0x20;
 

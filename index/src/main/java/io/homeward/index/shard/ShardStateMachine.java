@@ -95,7 +95,13 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
             .build();
       }
       case FENCE_SESSION_ID -> fences.fenceSession(batch, command.getFenceSessionId());
-      case CLOSE_BUCKET -> fences.setBucketClosed(batch, command.getCloseBucket(), true);
+      case CLOSE_BUCKET -> {
+        fences.setBucketClosed(batch, command.getCloseBucket(), true);
+        long bucketId = command.getCloseBucket().getBucketId();
+        return CommandResult.newBuilder()
+            .setModifiedMillis(ModificationDates.readBucketMillis(batch, bucketId))
+            .build();
+      }
       case REOPEN_BUCKET -> fences.setBucketClosed(batch, command.getReopenBucket(), false);
       case MINIMUM_MAP_VERSION ->
           fences.raiseMinimumMapVersion(
@@ -166,7 +172,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     }
     long bucketId = write.getBucketId();
     long nowMillis = context.epochMillis();
-    var time = new WriteTime(nowMillis, write.getTracksDates());
+    var time = new WriteTime(nowMillis, write.getTracksDates(), write.getMinimumDateMillis());
     fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
     return switch (write.getMutationCase()) {
       case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);

@@ -5,5 +5,10 @@ package io.homeward.index.shard;
  *
  * @param nowMillis the wall clock of the leader that logged the write
  * @param tracksDates {@code Write.tracks_dates}
+ * @param minimumDateMillis {@code Write.minimum_date_millis}
  */
-record WriteTime(long nowMillis, boolean tracksDates) {}
+record WriteTime(long nowMillis, boolean tracksDates, long minimumDateMillis) {
+  WriteTime(long nowMillis, boolean tracksDates) {
+    this(nowMillis, tracksDates, /* minimumDateMillis= */ 0);
+  }
+}

@@ -8,7 +8,6 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.DeleteObjects;
 import io.homeward.protocol.index.PutObject;
-import io.homeward.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,14 +37,20 @@ class LeaderClockDateTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "date in the recreated bucket")
   void keepsDateOfVersionInDeletedBucket() {
     putObject("key", FAST_CLOCK_MILLIS);
+    putObject("older", SLOW_CLOCK_MILLIS);
     deleteObject("key");
+    deleteObject("older");
+    var time = new WriteTime(SLOW_CLOCK_MILLIS, true, ModificationDates.readBucketMillis(batch, 1));
 
-    assertThat(putObject(/* bucketId= */ 2, "key", SLOW_CLOCK_MILLIS).getModifiedMillis())
+    CommandResult second = putObject(/* bucketId= */ 2, "key", time);
+
+    assertThat(second.getModifiedMillis())
         .as("date in the recreated bucket")
         .isGreaterThanOrEqualTo(FAST_CLOCK_MILLIS);
+    assertThat(second.getIsDateAmbiguous()).isTrue();
+    assertThat(ModificationDates.readBucketMillis(batch, 2)).isZero();
   }
 
   private void deleteObject(String key) {
@@ -54,17 +59,12 @@ class LeaderClockDateTest {
   }
 
   private CommandResult putObject(String key, long nowMillis) {
-    return putObject(/* bucketId= */ 1, key, nowMillis);
+    return putObject(/* bucketId= */ 1, key, new WriteTime(nowMillis, true));
   }
 
-  private CommandResult putObject(long bucketId, String key, long nowMillis) {
+  private CommandResult putObject(long bucketId, String key, WriteTime time) {
     return loadTable()
-        .putObject(
-            batch,
-            new WriteTime(nowMillis, true),
-            bucketId,
-            PutObject.newBuilder().setKey(key).build(),
-            false);
+        .putObject(batch, time, bucketId, PutObject.newBuilder().setKey(key).build(), false);
   }
 
   /** Every write starts from the rows alone, as after a restart. */
