@@ -411,7 +411,7 @@ public final class Topology {
     return region.getState() == RegionState.REGION_STATE_ACTIVE;
   }
 
-  private static boolean isFinal(RegionState state) {
+  public static boolean isFinal(RegionState state) {
     return state == RegionState.REGION_STATE_LOST || state == RegionState.REGION_STATE_REMOVED;
   }
 }

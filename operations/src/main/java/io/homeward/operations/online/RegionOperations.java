@@ -47,6 +47,10 @@ public final class RegionOperations {
     String name = request.name();
     NodeSurvey survey = NodeSurvey.collect(context);
     ClusterSnapshot snapshot = survey.snapshot();
+    checkArgument(
+        snapshot.findRegion(name).map(Region::getState).filter(Topology::isFinal).isEmpty(),
+        "region=%s has been removed, and names are never reused; use a new name",
+        name);
     int shardCount = snapshot.getShards(name).size();
     checkArgument(
         request.shardCount() == 0 || shardCount == 0 || request.shardCount() == shardCount,
@@ -136,7 +140,7 @@ public final class RegionOperations {
       topology.setRegionState(name, RegionState.REGION_STATE_LOST).join();
     }
     if (!context.getSnapshot().isAccessEnforced()) {
-      return Progress.createRunning("Fencing the gateways of %s in every shard.".formatted(name));
+      return Progress.createRunning(describeFencing(NodeSurvey.collect(context), name));
     }
     ReplicationStatus status = context.callReplication(ReplicationAdmin::getStatus).join();
     ReplicationStatus.Backlog backlog = status.backlogsByRegion().get(name);
@@ -150,6 +154,19 @@ public final class RegionOperations {
                 name,
                 status.totals().get().lostExtentCount(),
                 bucketNames.isEmpty() ? "" : ", besides all objects of buckets " + bucketNames));
+  }
+
+  /** Names the homes that cannot confirm the removal of {@code name}, which may be cut off only. */
+  private static String describeFencing(NodeSurvey survey, String name) {
+    String message = "Fencing the gateways of %s in every shard.".formatted(name);
+    List<String> silentHomes =
+        survey.snapshot().getHomeRegionNames().stream()
+            .filter(region -> survey.getStates(region).isEmpty())
+            .toList();
+    return silentHomes.isEmpty()
+        ? message
+        : "%s The removal is in effect, but the home regions=%s do not answer. If they are gone for good, remove them too."
+            .formatted(message, silentHomes);
   }
 
   /** A home serves its buckets without the first one, so no region may still reach it. */

@@ -25,7 +25,6 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.rpc.RpcClient;
-import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -40,7 +39,6 @@ import org.junit.jupiter.api.Test;
 /** The homes fra and syd are destroyed. The map has removed fra, which syd cannot confirm. */
 class RegionRoutesTest {
   @Test
-  @KnownBug(failureMessage = "region that the removal awaits")
   void namesTheHomeThatDelaysARemoval() throws IOException {
     HttpReply reply =
         callMethod(AdminMethods.FENCE_LOST_REGION, new LostRemoval("fra", true, true));
@@ -53,7 +51,6 @@ class RegionRoutesTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "Region fra has 0 of at least 3 storage nodes")
   void refusesToAddARemovedRegion() throws IOException {
     HttpReply reply = callMethod(AdminMethods.ADD_REGION, new NewRegion("fra", 1));
 
