@@ -14,6 +14,7 @@ import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.index.shard.UploadTable;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.protocol.index.FindKeysRequest;
+import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
@@ -27,7 +28,6 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
-import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.List;
@@ -123,17 +123,32 @@ class MultipartTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "owners of the extent")
   void theScanOfLostKeysFindsAnUnfinishedUpload() {
     putPart(1, 10);
-    assertThat(client.countOwnedBytes()).isEqualTo(10);
+    putPart(2, 10);
+    assertThat(client.countOwnedBytes()).isEqualTo(20);
 
-    var request = FindKeysRequest.newBuilder().addExtentIds(client.extentId).build();
-    assertThat(cluster.view.getSnapshot().getShards())
-        .flatMap(
-            shard -> scheduler.await(client.router.findKeys(shard.getId(), request)).getKeysList())
+    assertThat(findKeys(client.extentId, /* scansUploads= */ true))
         .as("owners of the extent")
-        .hasSize(1);
+        .containsExactly(
+            FoundKey.newBuilder()
+                .setBucketId(BUCKET.bucketId())
+                .setKey("key")
+                .setUploadId(uploadId)
+                .build());
+    assertThat(findKeys(client.extentId, /* scansUploads= */ false)).isEmpty();
+    assertThat(findKeys(client.extentId + 1, /* scansUploads= */ true)).isEmpty();
+
+    scheduler.await(client.index.abortUpload(client.sessionId, BUCKET, "key", uploadId));
+    assertThat(findKeys(client.extentId, /* scansUploads= */ true)).isEmpty();
+  }
+
+  private List<FoundKey> findKeys(long extentId, boolean scansUploads) {
+    var request =
+        FindKeysRequest.newBuilder().addExtentIds(extentId).setScansUploads(scansUploads).build();
+    return scheduler
+        .await(client.router.findKeys(cluster.getShardId("key"), request))
+        .getKeysList();
   }
 
   @Test

@@ -9,7 +9,9 @@ import io.homeward.extents.ExtentRows;
 import io.homeward.extents.ExtentTails;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
+import io.homeward.operations.api.AdminMessages.LostUpload;
 import io.homeward.operations.api.AdminMessages.PageRequest;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
@@ -30,11 +32,13 @@ import java.util.function.Predicate;
 public final class LostKeyFinder {
   private static final int STEPS_PER_PAGE = 20;
 
-  /** One pass over the objects of one shard. */
+  /** One pass over the objects or uploads of one shard. */
   private interface Scan {
-    /** Adds the next objects to {@code objects}, and returns the next cursor, empty at the end. */
-    ByteString readNext(ByteString cursor, List<LostKey> objects);
+    /** Adds the next matches to {@code findings}, and returns the next cursor, empty at the end. */
+    ByteString readNext(ByteString cursor, Findings findings);
   }
+
+  private record Findings(List<LostKey> objects, List<LostUpload> uploads) {}
 
   private final OperationsContext context;
 
@@ -42,26 +46,32 @@ public final class LostKeyFinder {
     this.context = context;
   }
 
-  /** Lists the objects in lost extents, and then those that lost commits have left dangling. */
+  /**
+   * Lists the objects in lost extents, then those that lost commits have left dangling, and then
+   * the unfinished uploads in lost extents.
+   */
   LostKeyPage listLostKeys(PageRequest page) {
-    List<Scan> scans =
-        createExtentScans(
-            context.callReplication(ReplicationAdmin::findLostBytes).join(),
-            context
-                .callReplication(admin -> admin.findLostBytes(row -> !ExtentRows.mayRecover(row)))
-                .join(),
-            /* removedNodeIds= */ Set.of());
+    ExtentTails tails = context.callReplication(ReplicationAdmin::findLostBytes).join();
+    ExtentTails finalTails =
+        context
+            .callReplication(admin -> admin.findLostBytes(row -> !ExtentRows.mayRecover(row)))
+            .join();
+    List<Shard> shards = listShards(/* removedNodeIds= */ Set.of());
+    List<Scan> scans = createExtentScans(shards, tails, finalTails, /* scansUploads= */ false);
     if (context.getSnapshot().featureVersion() >= FeatureVersion.V2) {
       for (Shard shard : context.getSnapshot().getShards()) {
         scans.add(
-            (cursor, objects) ->
+            (cursor, findings) ->
                 addObjects(
                     context
                         .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
                         .join(),
                     _ -> false,
-                    objects));
+                    findings));
       }
+    }
+    if (context.getSnapshot().featureVersion() >= FeatureVersion.V3) {
+      scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
     }
     return readPage(scans, page.cursor());
   }
@@ -71,24 +81,31 @@ public final class LostKeyFinder {
    * {@code removedNodeIds}.
    */
   public LostKeyPage listKeys(ExtentTails tails, Set<Integer> removedNodeIds, String cursor) {
-    return readPage(createExtentScans(tails, tails, removedNodeIds), cursor);
+    return readPage(
+        createExtentScans(listShards(removedNodeIds), tails, tails, /* scansUploads= */ false),
+        cursor);
+  }
+
+  private List<Shard> listShards(Set<Integer> removedNodeIds) {
+    return context.cluster().getView().refresh().join().listRemainingShards(removedNodeIds);
   }
 
   /** An object in {@code tails} may recover unless it also has bytes in {@code finalTails}. */
   private List<Scan> createExtentScans(
-      ExtentTails tails, ExtentTails finalTails, Set<Integer> removedNodeIds) {
+      List<Shard> shards, ExtentTails tails, ExtentTails finalTails, boolean scansUploads) {
     List<Scan> scans = new ArrayList<>();
-    for (Shard shard :
-        context.cluster().getView().refresh().join().listRemainingShards(removedNodeIds)) {
+    for (Shard shard : shards) {
       scans.add(
-          (cursor, objects) -> {
-            FoundKeys found = findKeys(shard, tails, cursor);
+          (cursor, findings) -> {
+            FoundKeys found = findKeys(shard, tails, scansUploads, cursor);
             Set<FoundKey> finalKeys =
                 finalTails.equals(tails)
                     ? Set.copyOf(found.getKeysList())
                     : collectKeys(
-                        start -> findKeys(shard, finalTails, start), cursor, found.getNextCursor());
-            return addObjects(found, key -> !finalKeys.contains(key), objects);
+                        start -> findKeys(shard, finalTails, scansUploads, start),
+                        cursor,
+                        found.getNextCursor());
+            return addObjects(found, key -> !finalKeys.contains(key), findings);
           });
     }
     return scans;
@@ -111,7 +128,8 @@ public final class LostKeyFinder {
     return keys;
   }
 
-  private FoundKeys findKeys(Shard shard, ExtentTails tails, ByteString cursor) {
+  private FoundKeys findKeys(
+      Shard shard, ExtentTails tails, boolean scansUploads, ByteString cursor) {
     if (tails.isEmpty()) {
       return FoundKeys.getDefaultInstance();
     }
@@ -119,6 +137,7 @@ public final class LostKeyFinder {
         FindKeysRequest.newBuilder()
             .addAllExtentIds(tails.getExtentIds())
             .putAllStartOffsets(tails.startOffsetsByExtentId())
+            .setScansUploads(scansUploads)
             .setCursor(cursor)
             .build();
     return context.startCall(() -> context.router().findKeys(shard.getId(), request)).join();
@@ -126,15 +145,21 @@ public final class LostKeyFinder {
 
   /** Returns the cursor that follows {@code found}. */
   private ByteString addObjects(
-      FoundKeys found, Predicate<FoundKey> mayRecover, List<LostKey> objects) {
+      FoundKeys found, Predicate<FoundKey> mayRecover, Findings findings) {
     ClusterSnapshot snapshot = context.getSnapshot();
     for (FoundKey key : found.getKeysList()) {
-      snapshot
-          .findBucket(key.getBucketId())
-          .map(
-              bucket ->
-                  new LostKey(bucket.getName(), key.getKey(), mayRecover.test(key) ? true : null))
-          .ifPresent(objects::add);
+      Bucket bucket = snapshot.findBucket(key.getBucketId()).orElse(null);
+      if (bucket == null) {
+        continue;
+      }
+      Boolean recoveryMark = mayRecover.test(key) ? true : null;
+      if (key.getUploadId().isEmpty()) {
+        findings.objects().add(new LostKey(bucket.getName(), key.getKey(), recoveryMark));
+      } else {
+        findings
+            .uploads()
+            .add(new LostUpload(bucket.getName(), key.getKey(), key.getUploadId(), recoveryMark));
+      }
     }
     return found.getNextCursor();
   }
@@ -144,15 +169,16 @@ public final class LostKeyFinder {
     int scanIndex = Integer.parseInt(cursorParts[0]);
     checkArgument(cursorParts.length == 2 && scanIndex >= 0, "cursor=%s is invalid", cursor);
     ByteString shardCursor = ByteString.fromHex(cursorParts[1]);
-    List<LostKey> objects = new ArrayList<>();
+    var findings = new Findings(new ArrayList<>(), new ArrayList<>());
     for (int stepCount = 0; stepCount < STEPS_PER_PAGE && scanIndex < scans.size(); stepCount++) {
-      shardCursor = scans.get(scanIndex).readNext(shardCursor, objects);
+      shardCursor = scans.get(scanIndex).readNext(shardCursor, findings);
       if (shardCursor.isEmpty()) {
         scanIndex++;
       }
     }
     return new LostKeyPage(
-        objects,
+        findings.objects(),
+        findings.uploads(),
         scanIndex < scans.size()
             ? scanIndex + ":" + HexFormat.of().formatHex(shardCursor.toByteArray())
             : null);

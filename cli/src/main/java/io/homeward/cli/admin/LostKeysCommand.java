@@ -7,13 +7,16 @@ import io.homeward.operations.api.AdminJson;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
+import io.homeward.operations.api.AdminMessages.LostUpload;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.replication.FsckReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 
@@ -22,7 +25,8 @@ import picocli.CommandLine.Command;
     name = "lost-keys",
     description = {
       "List the objects whose bytes are lost, one JSON object per line.",
-      "Those with may_recover are only unreadable, and return with their disks."
+      "Those with may_recover are only unreadable, and return with their disks.",
+      "Unfinished multipart uploads with such parts are named on standard error."
     })
 public final class LostKeysCommand extends AdminCommand {
   private static final Duration RECORDING_TIMEOUT = Duration.ofMinutes(1);
@@ -32,7 +36,7 @@ public final class LostKeysCommand extends AdminCommand {
   @Override
   void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
     FsckReport report = awaitRecordedLosses(client);
-    printLostKeys(client, output);
+    printLostKeys(client, output, this::printNotice);
     client.call(AdminMethods.LIST_BUCKETS, new Empty()).buckets().stream()
         .filter(bucket -> Objects.equals(bucket.isLost(), true))
         .forEach(
@@ -68,19 +72,35 @@ public final class LostKeysCommand extends AdminCommand {
     }
   }
 
-  static void printLostKeys(AdminClient client, PrintWriter output) throws IOException {
+  static void printLostKeys(AdminClient client, PrintWriter output, Consumer<String> printNotice)
+      throws IOException {
     printKeys(
-        cursor -> client.call(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor)), "", output);
+        cursor -> client.call(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor)),
+        "",
+        output,
+        printNotice);
   }
 
-  /** {@code fetchPage} receives a cursor. Each line starts with {@code prefix}. */
-  static void printKeys(Function<String, LostKeyPage> fetchPage, String prefix, PrintWriter output)
+  /**
+   * {@code fetchPage} receives a cursor. Each line starts with {@code prefix}. Uploads are notices,
+   * or a script that deletes the listed keys would delete intact objects.
+   */
+  static void printKeys(
+      Function<String, LostKeyPage> fetchPage,
+      String prefix,
+      PrintWriter output,
+      Consumer<String> printNotice)
       throws IOException {
     String cursor = "";
     while (cursor != null) {
       LostKeyPage page = fetchPage.apply(cursor);
       for (LostKey object : page.objects()) {
         output.println(prefix + AdminJson.MAPPER.writeValueAsString(object));
+      }
+      for (LostUpload upload : Objects.requireNonNullElse(page.uploads(), List.<LostUpload>of())) {
+        printNotice.accept(
+            "Abort this unfinished upload, or repeat its lost or unreadable parts: "
+                + AdminJson.MAPPER.writeValueAsString(upload));
       }
       cursor = page.nextCursor();
     }

@@ -50,7 +50,8 @@ abstract class RemoveLostCommand extends OperationCommand {
       LostKeysCommand.printKeys(
           cursor -> client.call(listMethod, new RiskRequest(getName(), cursor)),
           "At risk: ",
-          output);
+          output,
+          this::printNotice);
     } catch (AdminException e) {
       // A shard may be unavailable for good, which must not make the removal impossible.
       if (!isLossAccepted || e.getStatusCode() != AdminException.UNAVAILABLE) {
@@ -61,6 +62,6 @@ abstract class RemoveLostCommand extends OperationCommand {
     output.flush();
     checkConsent(isLossAccepted);
     super.run(client, output);
-    LostKeysCommand.printLostKeys(client, output);
+    LostKeysCommand.printLostKeys(client, output, this::printNotice);
   }
 }

@@ -21,7 +21,12 @@ import picocli.CommandLine;
 class LostKeysCommandTest {
   private static final String KEY_LINE = "{\"bucket\":\"clips\",\"key\":\"lost\"}";
 
+  private static final String UPLOAD_JSON =
+      "{\"bucket\":\"clips\",\"key\":\"intact\",\"upload_id\":\"01\"}";
+
   private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+  private String uploadsField = "";
 
   @Test
   void listsALossThatTheIndexRecordsLate() throws IOException, InterruptedException {
@@ -37,6 +42,16 @@ class LostKeysCommandTest {
     assertThat(output.toString().lines()).containsExactly(KEY_LINE);
   }
 
+  @Test
+  void namesAnUnfinishedUploadOnlyOnStandardError() throws IOException, InterruptedException {
+    uploadsField = ",\"uploads\":[%s]".formatted(UPLOAD_JSON);
+
+    runCommand("{\"unreachable\":[]}");
+
+    assertThat(output.toString()).isEmpty();
+    assertThat(errors.toString().lines()).singleElement().asString().endsWith(UPLOAD_JSON);
+  }
+
   /** The cluster lists the key only after a second fsck, whose report is complete. */
   private void runCommand(String firstReport) throws IOException, InterruptedException {
     var fsckCount = new AtomicInteger();
@@ -50,9 +65,10 @@ class LostKeysCommandTest {
     addRoute(
         server,
         "/api/lost-keys",
-        () -> "{\"objects\":[%s]}".formatted(fsckCount.get() == 2 ? KEY_LINE : ""));
+        () -> "{\"objects\":[%s]%s}".formatted(fsckCount.get() == 2 ? KEY_LINE : "", uploadsField));
     var endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
-    LostKeysCommand command = new CommandLine(new LostKeysCommand()).getCommand();
+    LostKeysCommand command =
+        new CommandLine(new LostKeysCommand()).setErr(new PrintWriter(errors)).getCommand();
 
     server.start();
     try {

@@ -54,6 +54,9 @@ final class ObjectLookup {
         .getExtentIdsList()
         .forEach(id -> offsets.put(id, request.getStartOffsetsOrDefault(id, 0)));
     var tails = new ExtentTails(offsets);
+    if (request.getScansUploads()) {
+      return UploadTable.findUploads(store, tails, request.getCursor(), ROWS_PER_KEY_SCAN);
+    }
     var found = FoundKeys.newBuilder();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT))) {
       cursor.seek(request.getCursor().toByteArray());

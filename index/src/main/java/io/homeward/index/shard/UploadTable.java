@@ -4,10 +4,12 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.extents.ExtentTails;
 import io.homeward.index.IndexException;
 import io.homeward.protocol.index.AbortUpload;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.CompleteUpload;
+import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.index.ObjectRow;
@@ -171,6 +173,40 @@ public final class UploadTable {
       }
     }
     return uploads;
+  }
+
+  /**
+   * Scans up to {@code maxRowCount} parts, and returns each upload with bytes in {@code tails}
+   * once.
+   */
+  static FoundKeys findUploads(
+      KeyValueReader store, ExtentTails tails, ByteString startCursor, int maxRowCount) {
+    var found = FoundKeys.newBuilder();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.PART))) {
+      cursor.seek(startCursor.toByteArray());
+      for (int rowCount = 0; cursor.isValid() && rowCount < maxRowCount; rowCount++) {
+        SegmentRow part = Rows.parseRow(SegmentRow.parser(), cursor.getValue());
+        if (part.getFragmentsList().stream().noneMatch(tails::overlaps)) {
+          cursor.next();
+          continue;
+        }
+        long number = RowKeys.getFirstNumber(cursor.getKey());
+        UploadRow upload =
+            Objects.requireNonNull(
+                Rows.findRow(store, UploadRow.parser(), RowKeys.createKey(RowKeys.UPLOAD, number)),
+                "A part lacks its upload row");
+        found
+            .addKeysBuilder()
+            .setBucketId(upload.getBucketId())
+            .setKey(upload.getInfo().getKey())
+            .setUploadId(upload.getInfo().getUploadId());
+        cursor.seek(RowKeys.createKey(RowKeys.PART, number + 1));
+      }
+      if (cursor.isValid()) {
+        found.setNextCursor(ByteString.copyFrom(cursor.getKey()));
+      }
+      return found.build();
+    }
   }
 
   public static long getNumber(UploadRow upload) {

@@ -90,8 +90,18 @@ public final class AdminMessages {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record LostKey(String bucket, String key, @Nullable Boolean mayRecover) {}
 
-  /** Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}. */
-  public record LostKeyPage(List<LostKey> objects, @Nullable String nextCursor) {}
+  /** An unfinished multipart upload with such bytes. An object with its key may be intact. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record LostUpload(
+      String bucket, String key, String uploadId, @Nullable Boolean mayRecover) {}
+
+  /**
+   * Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}.
+   *
+   * @param uploads absent in an answer of release 0.2.0
+   */
+  public record LostKeyPage(
+      List<LostKey> objects, @Nullable List<LostUpload> uploads, @Nullable String nextCursor) {}
 
   /** Adds a region. With a positive {@code shardCount} it also becomes a home region. */
   public record NewRegion(String name, int shardCount) {}
