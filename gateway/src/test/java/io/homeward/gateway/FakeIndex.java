@@ -167,7 +167,8 @@ final class FakeIndex implements IndexClient {
   @Override
   public CompletableFuture<List<IndexStatus>> deleteObjects(
       long sessionId, BucketRef bucket, List<DeleteObject> deletes) {
-    throw new UnsupportedOperationException();
+    return waitForAnswer(bucket)
+        .thenApply(_ -> deletes.stream().map(_ -> nextStatuses.remove()).toList());
   }
 
   @Override

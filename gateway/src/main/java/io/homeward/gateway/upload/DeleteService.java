@@ -52,8 +52,7 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
           int position = i;
           outcomesByIndex.put(
               indexes.get(i),
-              Failures.translate(
-                  statuses.thenAccept(all -> IndexException.checkStatus(all.get(position), ""))));
+              Failures.translate(statuses.thenAccept(all -> checkStatus(all.get(position)))));
         }
       }
     }
@@ -82,8 +81,21 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
   /** Throws the refusal of a whole write, so that a stale map or an expired session is noticed. */
   private static List<IndexStatus> checkWriteStatus(List<IndexStatus> statuses) {
     if (statuses.stream().allMatch(statuses.getFirst()::equals)) {
-      IndexException.checkStatus(statuses.getFirst(), "");
+      checkStatus(statuses.getFirst());
     }
     return statuses;
+  }
+
+  /** The index gives only a status for each key, but the client needs a message. */
+  private static void checkStatus(IndexStatus status) {
+    String description =
+        switch (status) {
+          case INDEX_STATUS_OK -> "";
+          case INDEX_STATUS_NO_SUCH_KEY -> "The key does not exist";
+          case INDEX_STATUS_PRECONDITION_FAILED -> "The object's ETag does not match the condition";
+          case INDEX_STATUS_OVERLOADED -> "The key's index shard is overloaded";
+          default -> "The key's index shard did not confirm the deletion: status=" + status;
+        };
+    IndexException.checkStatus(status, description);
   }
 }
