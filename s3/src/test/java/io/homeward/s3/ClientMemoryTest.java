@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -81,6 +82,25 @@ class ClientMemoryTest {
     otherClient.write(DELETE_DOCUMENT.substring(10));
     otherClient.readResponse().assertStatus(200);
     createDelete().setBody(DELETE_DOCUMENT).send().assertStatus(200);
+  }
+
+  @Test
+  void refusesABatchDeleteWhileTheKeysOfAnotherFillTheBudget() throws IOException {
+    String document = "<Delete>" + "<Object><Key>k</Key></Object>".repeat(1000) + "</Delete>";
+    var indexAnswer = new CompletableFuture<Void>();
+    server.store.deleteCompletion = indexAnswer;
+    RawConnection running = openConnection();
+    running.write(createDelete().setBody(document).encode());
+    waitUntil(() -> assertThat(server.store.deleteCount).hasValue(1000));
+    server.runOnLoop(() -> server.store.deleteCompletion = CompletableFuture.completedFuture(null));
+
+    RawResponse refusal = createDelete().setBody(document).send();
+    server.runOnLoop(() -> indexAnswer.complete(null));
+
+    refusal.assertError(503, "SlowDown");
+    assertThat(server.store.deleteCount).hasValue(1000);
+    running.readResponse().assertStatus(200);
+    createDelete().setBody(document).send().assertStatus(200);
   }
 
   private RawConnection startBody(RawRequest request) throws IOException {

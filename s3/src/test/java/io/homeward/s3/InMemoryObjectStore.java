@@ -65,6 +65,8 @@ final class InMemoryObjectStore implements ObjectStore {
 
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   final Map<String, Reason> deleteFailuresByKey = new ConcurrentHashMap<>();
+  final AtomicInteger deleteCount = new AtomicInteger();
+  volatile CompletableFuture<Void> deleteCompletion = completedFuture(null);
   final AtomicInteger openSinkCount = new AtomicInteger();
   final AtomicInteger openReaderCount = new AtomicInteger();
   volatile CompletableFuture<Void> largeReadReadiness = completedFuture(null);
@@ -234,7 +236,8 @@ final class InMemoryObjectStore implements ObjectStore {
       return fail(deleteFailuresByKey.get(key));
     }
     objects.remove(key);
-    return completedFuture(null);
+    deleteCount.incrementAndGet();
+    return deleteCompletion;
   }
 
   @Override

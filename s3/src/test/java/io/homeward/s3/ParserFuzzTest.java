@@ -278,6 +278,9 @@ class ParserFuzzTest {
       public void reserveMemory(String accessKeyId, long totalBytes) {}
 
       @Override
+      public void reserveAdditionalMemory(String accessKeyId, long byteCount) {}
+
+      @Override
       public void pinMemory() {}
 
       @Override

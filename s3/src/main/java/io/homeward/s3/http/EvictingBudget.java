@@ -102,6 +102,15 @@ final class EvictingBudget {
       }
     }
 
+    /** Lets the next resize make the reservation evictable again, as the newest of its account. */
+    void unpin() {
+      isPinned = false;
+    }
+
+    long getByteCount() {
+      return byteCount;
+    }
+
     /** Returns the memory to the budget. Later calls of any method have no effect. */
     void release() {
       isReleased = true;

@@ -124,6 +124,14 @@ final class Exchange implements RequestBody {
   }
 
   @Override
+  public void reserveAdditionalMemory(String accessKeyId, long byteCount) {
+    // Only an evictable reservation can be refused.
+    reservation.unpin();
+    reserveMemory(accessKeyId, reservation.getByteCount() + byteCount);
+    reservation.pin();
+  }
+
+  @Override
   public void pinMemory() {
     reservation.pin();
   }

@@ -35,6 +35,9 @@ final class DeleteOperations {
 
   private static final int MAX_IDENTIFIER_LENGTH = 256;
 
+  /** Each key holds about 650 bytes besides its text until the batch is answered. */
+  private static final int HEAP_BYTES_PER_KEY = 768;
+
   private record NamedObject(String key, String versionId, @Nullable String entityTag) {}
 
   private record Outcome(NamedObject object, @Nullable S3Exception failure) {}
@@ -71,6 +74,8 @@ final class DeleteOperations {
           "A batch must name 1 to %d objects, not %d",
           S3Limits.MAX_PAGE_ENTRY_COUNT, objects.size());
     }
+    long heapBytes = (long) objects.size() * HEAP_BYTES_PER_KEY;
+    context.body().reserveAdditionalMemory(context.caller().getAccessKeyId(), heapBytes);
     boolean isQuiet = Boolean.parseBoolean(root.getChildText("Quiet").trim());
     List<CompletableFuture<Deletion>> checks =
         objects.stream()

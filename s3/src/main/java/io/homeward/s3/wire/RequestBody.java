@@ -40,6 +40,9 @@ public interface RequestBody {
    */
   void reserveMemory(String accessKeyId, long totalBytes);
 
+  /** Adds to the memory of a request whose body is complete, or throws SlowDown. */
+  void reserveAdditionalMemory(String accessKeyId, long byteCount);
+
   /** Keeps other requests from taking the reserved memory. */
   void pinMemory();
 
