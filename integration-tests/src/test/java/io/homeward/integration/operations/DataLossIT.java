@@ -167,6 +167,16 @@ class DataLossIT {
     uploadPart("sin", uploadId, content);
     complete.run();
     assertThat(CLUSTER.getObject("sin", "video")).isEqualTo(content);
+
+    CLUSTER.putObject("sin", "clip", new byte[1]);
+    waitUntil(
+        "the report of lost extents to end",
+        () -> {
+          ClusterStatus status = operator.getStatus();
+          assertThat(status.lostExtentCount()).isZero();
+          assertThat(status.warnings()).noneMatch(warning -> warning.contains("are lost"));
+        });
+    assertThat(listLostKeys()).isEmpty();
   }
 
   private static String uploadPart(String location, String uploadId, byte[] content) {
