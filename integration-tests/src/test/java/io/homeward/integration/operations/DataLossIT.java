@@ -42,20 +42,21 @@ class DataLossIT {
     // The journal would restore a smaller object at the next start.
     CLUSTER.putObject("sin", "erased", createContent((1 << 20) + 300_000));
     JsonNode extent = CLUSTER.locate("erased").at("/extents/0");
-    String glob =
-        "replica-%x-*".formatted(Long.parseUnsignedLong(extent.required("id").asText(), 16));
+    String glob = "-%x-*".formatted(Long.parseUnsignedLong(extent.required("id").asText(), 16));
 
     for (JsonNode node : extent.required("nodes")) {
       Path directory = CLUSTER.getDataDirectory(node.asText()).resolve("extents");
       waitUntil(
-          "a sealed replica", () -> assertThat(directory).isDirectoryContaining("glob:**/" + glob));
+          "a sealed replica",
+          () -> assertThat(directory).isDirectoryContaining("glob:**/replica" + glob));
     }
     // One node at a time would let repair keep up.
     CLUSTER.killAll();
-    for (JsonNode node : extent.required("nodes")) {
+    // A repair may have copied the extent to other nodes since it was located.
+    for (String nodeName : CLUSTER.listNodeNames("sin")) {
       try (var files =
           Files.newDirectoryStream(
-              CLUSTER.getDataDirectory(node.asText()).resolve("extents"), glob)) {
+              CLUSTER.getDataDirectory(nodeName).resolve("extents"), "*" + glob)) {
         for (Path file : files) {
           Files.delete(file);
         }
