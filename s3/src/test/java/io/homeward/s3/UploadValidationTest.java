@@ -153,6 +153,27 @@ class UploadValidationTest {
     assertThat(server.store.lastCompletion.getPartsCount()).isEqualTo(10_000);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "gzip,br,aws-chunked|gzip,br",
+        "gzip, br,aws-chunked|gzip, br",
+        "aws-chunked, gzip,br|gzip,br",
+        "gzip , aws-chunked ,br|gzip ,br",
+        "x-aws-chunked,br|x-aws-chunked,br",
+        "aws-chunked|''"
+      })
+  void removesOnlyAwsChunkedFromContentEncoding(String header, String expected) {
+    startUnsignedChunks(9, "y/Q5Jg==")
+        .setHeader("content-encoding", header)
+        .send()
+        .assertStatus(200);
+
+    assertThat(server.store.objects.get("k").info().getMetadata().getContentEncoding())
+        .isEqualTo(expected);
+  }
+
   @Test
   void decodesUnsignedChunksInsideHttpChunks() {
     sendUnsignedChunks(9, "y/Q5Jw==").assertError(400, "BadDigest");
@@ -201,14 +222,17 @@ class UploadValidationTest {
   }
 
   private RawResponse sendUnsignedChunks(int declaredSize, String checksum) {
+    return startUnsignedChunks(declaredSize, checksum).send();
+  }
+
+  private RawRequest startUnsignedChunks(int declaredSize, String checksum) {
     String chunks = "4\r\n1234\r\n5\r\n56789\r\n0\r\nx-amz-checksum-crc32:" + checksum + "\r\n\r\n";
     return startPut()
         .setHeader("x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
         .setHeader("x-amz-decoded-content-length", declaredSize)
         .setHeader("x-amz-trailer", "x-amz-checksum-crc32")
         .setHeader("content-encoding", "gzip,aws-chunked")
-        .setChunkedBody(chunks)
-        .send();
+        .setChunkedBody(chunks);
   }
 
   private RawRequest startPut() {

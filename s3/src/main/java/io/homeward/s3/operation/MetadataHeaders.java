@@ -9,6 +9,7 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,15 +64,16 @@ final class MetadataHeaders {
     }
   }
 
-  /** The coding aws-chunked describes the request, not the object. */
+  /** The coding aws-chunked describes the request, not the object. The other text is kept. */
   private static String parseContentEncoding(HttpHeaders headers) {
     String codings = HeaderValues.getJoined(headers, HttpHeaderNames.CONTENT_ENCODING);
     if (!codings.contains("aws-chunked")) {
       return codings;
     }
-    return HeaderValues.splitList(codings).stream()
-        .filter(coding -> !coding.equals("aws-chunked"))
-        .collect(Collectors.joining(", "));
+    return Arrays.stream(codings.split(","))
+        .filter(coding -> !coding.strip().equals("aws-chunked"))
+        .collect(Collectors.joining(","))
+        .strip();
   }
 
   private static Map<String, String> parseUserMetadata(HttpHeaders headers) {
