@@ -393,6 +393,14 @@ final class InMemoryObjectStore implements ObjectStore {
     return describePart(partNumber, content);
   }
 
+  /** All uploads share their parts, so the result describes the latest upload. */
+  private Optional<ByteSelection.Span> findPartSpan(int partNumber) {
+    long offset =
+        parts.headMap(partNumber).values().stream().mapToLong(part -> part.bytes().size()).sum();
+    return Optional.ofNullable(parts.get(partNumber))
+        .map(part -> new ByteSelection.Span(offset, part.bytes().size()));
+  }
+
   private static PartInfo describePart(int partNumber, Content content) {
     return PartInfo.newBuilder()
         .setPartNumber(partNumber)
@@ -445,7 +453,10 @@ final class InMemoryObjectStore implements ObjectStore {
 
     Reader(StoredObject object, ByteSelection selection) {
       info = object.info();
-      span = selection.resolve(info.getSize());
+      span =
+          selection instanceof ByteSelection.Part(int partNumber) && info.getPartCount() > 0
+              ? findPartSpan(partNumber)
+              : selection.resolve(info.getSize());
       selected =
           span.map(
                   found ->

@@ -234,6 +234,34 @@ class SdkTest {
     assertThat(attributes.checksum().checksumCRC32()).isEqualTo(completed.checksumCRC32());
   }
 
+  /** The multipart client writes each part to a file at the offset that these headers give. */
+  @Test
+  void reportsOffsetOfEmptyLastPart() {
+    String uploadId =
+        client.createMultipartUpload(request -> request.bucket(BUCKET).key("k")).uploadId();
+    List<CompletedPart> parts =
+        List.of(uploadPart(uploadId, 1, "abc"), uploadPart(uploadId, 2, ""));
+    client.completeMultipartUpload(
+        request ->
+            request
+                .bucket(BUCKET)
+                .key("k")
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts)));
+
+    RawResponse firstPart = server.createRequest("GET", "/clips/k?partNumber=1").send();
+    RawResponse lastPart = server.createRequest("GET", "/clips/k?partNumber=2").send();
+
+    firstPart.assertStatus(206).assertHeader("content-range", "bytes 0-2/3");
+    assertThat(firstPart.headers()).doesNotContainKey("x-amz-content-range");
+    lastPart
+        .assertStatus(200)
+        .assertHeader("content-length", "0")
+        .assertHeader("x-amz-mp-parts-count", "2")
+        .assertHeader("x-amz-content-range", "bytes 3-2/3");
+    assertThat(lastPart.headers()).doesNotContainKey("content-range");
+  }
+
   @Test
   void managesBuckets() {
     client.createBucket(
@@ -277,6 +305,14 @@ class SdkTest {
         .extracting(UploadRate::getName)
         .containsExactly("ROOT");
     assertThat(UploadActivities.findLatencyMillis(activity, 0.99)).isPresent();
+  }
+
+  private CompletedPart uploadPart(String uploadId, int partNumber, String text) {
+    var response =
+        client.uploadPart(
+            request -> request.bucket(BUCKET).key("k").uploadId(uploadId).partNumber(partNumber),
+            RequestBody.fromString(text));
+    return CompletedPart.builder().partNumber(partNumber).eTag(response.eTag()).build();
   }
 
   private void putText(String key, String text) {

@@ -143,10 +143,11 @@ final class ReadOperations {
     headers.set(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     MetadataHeaders.writeContentHeaders(headers, info.getMetadata());
     if (isPartial) {
-      long lastOffset = span.offset() + span.length() - 1;
-      headers.set(
-          HttpHeaderNames.CONTENT_RANGE,
-          "bytes " + span.offset() + '-' + lastOffset + '/' + info.getSize());
+      headers.set(HttpHeaderNames.CONTENT_RANGE, formatContentRange(span, info));
+    } else if (span.offset() > 0) {
+      // Content-Range cannot describe an empty last part. The Java SDK's multipart client needs
+      // the offset of every part after the first, and also accepts it in this header.
+      headers.set("x-amz-content-range", formatContentRange(span, info));
     }
     if (!RangeHeader.isRange(selection)
         && context.getHeaders().contains(AmzHeaders.CHECKSUM_MODE, "ENABLED", true)) {
@@ -157,6 +158,11 @@ final class ReadOperations {
     }
     overrideHeaders(context.request(), access, headers);
     return response;
+  }
+
+  private static String formatContentRange(Span span, ObjectInfo info) {
+    long lastOffset = span.offset() + span.length() - 1;
+    return "bytes " + span.offset() + '-' + lastOffset + '/' + info.getSize();
   }
 
   /** The checksum is that of the bytes in the response: the whole object, or one of its parts. */
