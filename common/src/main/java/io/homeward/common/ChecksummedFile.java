@@ -19,10 +19,12 @@ public final class ChecksummedFile {
   private record Save(Supplier<byte[]> getContent, Runnable onSaved) {}
 
   private final Path file;
+  private final PathIdentity directoryIdentity;
   private final AtomicReference<@Nullable Save> unsavedContent = new AtomicReference<>();
 
   public ChecksummedFile(Path file) {
     this.file = file;
+    directoryIdentity = PathIdentity.trackOncePresent(file.toAbsolutePath().resolveSibling(""));
   }
 
   /** Returns nothing if the file is absent or its checksum is wrong. */
@@ -64,8 +66,15 @@ public final class ChecksummedFile {
     }
   }
 
-  /** Blocks until {@code content} is durable. */
+  /**
+   * Blocks until {@code content} is durable. It fails if the directory has been lost, because a
+   * node refuses to start on a data directory that has files but no identity.
+   */
   public void saveContent(byte[] content) throws IOException {
+    Optional<String> loss = directoryIdentity.findLoss();
+    if (loss.isPresent()) {
+      throw new IOException(loss.get());
+    }
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
     bytes.putInt(computeChecksum(ByteBuffer.wrap(content))).put(content);
     PrivateFiles.write(file, bytes.array());

@@ -18,6 +18,7 @@ public enum SystemError {
   ENFILE(23),
   EMFILE(24),
   ENOSPC(28),
+  EROFS(30),
   EDQUOT(122);
 
   private static final int MAX_MESSAGE_BYTES = 1024;

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
+import io.homeward.common.PathIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -32,6 +33,14 @@ final class Directories {
         .filter(name -> name.startsWith(prefix))
         .map(name -> Long.parseLong(name.substring(prefix.length())))
         .max(Comparator.naturalOrder());
+  }
+
+  /**
+   * Tracks an open RocksDB database by its lock file, which RocksDB holds open and never replaces.
+   * Unlike the directory's own identity, that also shows a deletion of only its content.
+   */
+  static PathIdentity trackDatabase(Path directory) {
+    return PathIdentity.trackExisting(directory.resolve("LOCK"));
   }
 
   static Path getParent(Path path) {

@@ -53,6 +53,11 @@ public final class DiskException extends IOException {
     return new DiskException(Kind.DAMAGED, subject + ": " + finding, null);
   }
 
+  /** Not {@link Kind#DAMAGED}: the files may return intact, and a reopening examines them. */
+  static DiskException createLoss(String subject, String finding) {
+    return new DiskException(Kind.UNEXPLAINED, subject + " is gone: " + finding, null);
+  }
+
   public Kind getKind() {
     return kind;
   }

@@ -2,11 +2,14 @@ package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Ints;
 import io.homeward.common.FileExistence;
+import io.homeward.common.PathIdentity;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.DiskSpace;
+import io.homeward.consensus.IdentityFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -43,6 +46,11 @@ public final class NodeDisk implements AutoCloseable {
   private final Optional<LogOwner> owner;
   private final SpareFile spareFile;
   private final Path directory;
+  private final PathIdentity directoryIdentity;
+
+  /** Absent unless {@link #directory} is in a node's data directory. */
+  private final Optional<Path> identityFile;
+
   private final RocksResources resources;
   private final LogLocation logLocation;
   private final IoErrorTimer ioErrorTimer;
@@ -54,7 +62,7 @@ public final class NodeDisk implements AutoCloseable {
   /** The damage that has closed the log, until it is repaired. */
   private @Nullable DiskException logDamage;
 
-  /** Touches no file. */
+  /** Changes no file. */
   public NodeDisk(Path directory, ConsensusSettings settings) {
     this(directory, settings, Optional.empty());
   }
@@ -63,6 +71,10 @@ public final class NodeDisk implements AutoCloseable {
   public NodeDisk(Path directory, ConsensusSettings settings, Optional<LogOwner> owner) {
     this.owner = owner;
     this.directory = directory;
+    directoryIdentity = PathIdentity.trackOncePresent(directory);
+    identityFile =
+        Optional.of(directory.resolveSibling(IdentityFiles.IDENTITY_FILE_NAME))
+            .filter(Files::exists);
     resources = new RocksResources(settings);
     spareFile = new SpareFile(directory.resolve("spare"));
     logLocation = new LogLocation(directory, settings.logDirectory());
@@ -88,6 +100,41 @@ public final class NodeDisk implements AutoCloseable {
             onFailure);
     groupsById.put(groupId, group);
     return group;
+  }
+
+  /**
+   * Stops the replicas whose files have been deleted, unmounted or hidden by a mount. Call it
+   * periodically: only a write of the log notices that by itself, and only for the log's files.
+   */
+  public void failLostFiles() {
+    failLogIfLost();
+    for (GroupDisk group : groupsById.values()) {
+      RocksKeyValueStore rows = group.findRows();
+      if (rows != null) {
+        rows.failIfLost();
+      }
+    }
+  }
+
+  /** A log on another device is useless without the snapshots and the pointer to it. */
+  private void failLogIfLost() {
+    SharedLog sharedLog = log;
+    Optional<DiskException> loss = findDirectoryLoss();
+    if (sharedLog != null) {
+      loss.ifPresentOrElse(sharedLog::fail, sharedLog::failIfLost);
+    }
+  }
+
+  /**
+   * A replica that reopens during a recursive deletion can keep its directory from being deleted.
+   * The identity file is gone then, without which the next start refuses the data directory.
+   */
+  private Optional<DiskException> findDirectoryLoss() {
+    return directoryIdentity
+        .findLoss()
+        .or(() -> identityFile.filter(Files::notExists).map(file -> "file=" + file + " is missing"))
+        .map(loss -> loss + ". Mount or replace its disk, and restart the node")
+        .map(loss -> DiskException.createLoss("The index's directory", loss));
   }
 
   /**
@@ -180,9 +227,13 @@ public final class NodeDisk implements AutoCloseable {
 
   private static DiskSpace measureDevice(Path path, long neededBytes) {
     File device = path.toFile();
+    long totalBytes = device.getTotalSpace();
+    if (totalBytes == 0) {
+      // The device has failed or is gone. As a full one, it could make its home refuse uploads.
+      return DiskSpace.NONE;
+    }
     long baseBytes =
-        Math.min(
-            MAX_BASE_RESERVE_BYTES, device.getTotalSpace() / DEVICE_BYTES_PER_BASE_RESERVE_BYTE);
+        Math.min(MAX_BASE_RESERVE_BYTES, totalBytes / DEVICE_BYTES_PER_BASE_RESERVE_BYTE);
     return new DiskSpace(device.getUsableSpace(), baseBytes + neededBytes, baseBytes);
   }
 
@@ -257,6 +308,7 @@ public final class NodeDisk implements AutoCloseable {
   }
 
   private synchronized SharedLog openLog() throws IOException {
+    failLogIfLost();
     SharedLog previous = log;
     if (previous != null) {
       DiskException failure = previous.findFailure();
@@ -270,6 +322,8 @@ public final class NodeDisk implements AutoCloseable {
     try {
       var opened = new SharedLog(resources.getLogOptions(), prepareLog());
       log = opened;
+      // Records the identity of a directory that the log has just created.
+      failLogIfLost();
       isLogBlocked = false;
       return opened;
     } catch (DiskException e) {
@@ -284,6 +338,11 @@ public final class NodeDisk implements AutoCloseable {
 
   /** Moves or repairs the log if it needs that, and returns its directory. */
   private Path prepareLog() throws DiskException {
+    Optional<DiskException> loss = findDirectoryLoss();
+    if (loss.isPresent()) {
+      // A new directory would be on the wrong device, or in a data directory without an identity.
+      throw loss.get();
+    }
     try {
       Path logDirectory = logLocation.prepareDirectory();
       owner.ifPresent(this::recordLogOwner);

@@ -1,6 +1,7 @@
 package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Longs;
+import io.homeward.common.PathIdentity;
 import io.homeward.consensus.store.EntryCursor;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
@@ -39,6 +40,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final Path directory;
   private final Consumer<DiskException> onFailure;
   private final RocksDB database;
+  private final PathIdentity identity;
   private final WriteOptions writeOptions;
   private final WriteBatch writeBatch;
   private final ReadOptions cacheOnlyOptions;
@@ -55,6 +57,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     this.directory = directory;
     this.onFailure = onFailure;
     database = RocksDB.open(options, directory.toString());
+    identity = Directories.trackDatabase(directory);
     writeOptions = new WriteOptions().setDisableWAL(true);
     writeBatch = new WriteBatch();
     cacheOnlyOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
@@ -212,6 +215,20 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     return isClosed
         ? List.of()
         : database.getLiveFilesMetaData().stream().map(TableFiles::getPath).toList();
+  }
+
+  /** Reports a failure if the files of the open store are gone. Any thread may call it. */
+  void failIfLost() {
+    identity
+        .findLoss()
+        // Tested after the stat, because a replica closes its rows before it moves or deletes them.
+        .filter(_ -> isOpen())
+        .map(loss -> DiskException.createLoss("The directory of the index's rows", loss))
+        .ifPresent(onFailure);
+  }
+
+  private synchronized boolean isOpen() {
+    return !isClosed;
   }
 
   private UncheckedIOException reportFailure(RocksDBException cause) {

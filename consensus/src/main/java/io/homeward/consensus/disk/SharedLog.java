@@ -2,6 +2,7 @@ package io.homeward.consensus.disk;
 
 import com.google.common.io.MoreFiles;
 import io.homeward.common.DurableFiles;
+import io.homeward.common.PathIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ final class SharedLog implements AutoCloseable {
 
   private final Path directory;
   private final RocksDB database;
+  private final PathIdentity identity;
   private final WriteOptions syncedWrite;
   private final Map<Integer, Consumer<DiskException>> listenersByGroupId =
       new ConcurrentHashMap<>();
@@ -67,6 +69,7 @@ final class SharedLog implements AutoCloseable {
     } catch (IOException | RocksDBException e) {
       throw DiskException.wrap(directory, e);
     }
+    identity = Directories.trackDatabase(directory);
     syncedWrite = new WriteOptions().setSync(true);
     byte[] version;
     try {
@@ -119,12 +122,24 @@ final class SharedLog implements AutoCloseable {
       call(
           opened -> {
             opened.write(syncedWrite, batch);
+            // The write and the sync also succeed on an unlinked file.
+            if (failIfLost()) {
+              throw new UncheckedIOException(describeFailure());
+            }
             return batch;
           });
     } finally {
       lastProgressNanos = System.nanoTime();
       pendingWriteCount.decrementAndGet();
     }
+  }
+
+  /** Ends this instance and returns true if its files are no longer at {@code directory}. */
+  boolean failIfLost() {
+    return identity
+        .findLoss()
+        .map(loss -> fail(DiskException.createLoss("The Raft log", loss)))
+        .isPresent();
   }
 
   /** Returns for how long writes have been pending without one completing. Never blocks. */

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.homeward.common.SystemError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Times a synced write to the device of the rows. Rows are buffered in memory, so without the log
- * on that device nothing else shows that it hangs. Any thread may call it.
+ * on that device nothing else shows that it hangs or has failed. Any thread may call it.
  */
 final class DeviceProbe {
   static final String FILE_NAME = "probe";
@@ -27,6 +28,7 @@ final class DeviceProbe {
   private final Path file;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Long writeStartNanos;
+  private volatile @Nullable Long firstErrorNanos;
 
   DeviceProbe(Path directory) {
     file = directory.resolve(FILE_NAME);
@@ -34,7 +36,15 @@ final class DeviceProbe {
 
   /** Returns for how long the current write has been running. */
   Duration getWriteStall() {
-    Long startNanos = writeStartNanos;
+    return measureTimeSince(writeStartNanos);
+  }
+
+  /** Returns for how long every write has failed with {@code EIO} or {@code EROFS}. */
+  Duration getErrorDuration() {
+    return measureTimeSince(firstErrorNanos);
+  }
+
+  private static Duration measureTimeSince(@Nullable Long startNanos) {
     return startNanos == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
@@ -44,8 +54,14 @@ final class DeviceProbe {
       writeStartNanos = System.nanoTime();
       try {
         Files.write(file, new byte[1], CREATE, WRITE, DSYNC);
+        firstErrorNanos = null;
       } catch (IOException e) {
-        // The replicas report the errors of their own files.
+        if (!SystemError.EIO.isReportedBy(e) && !SystemError.EROFS.isReportedBy(e)) {
+          // The replicas must go on with a full disk, so that rows can be deleted.
+          firstErrorNanos = null;
+        } else if (firstErrorNanos == null) {
+          firstErrorNanos = System.nanoTime();
+        }
         LOG.debug("Cannot write file={}", file, e);
       } finally {
         writeStartNanos = null;

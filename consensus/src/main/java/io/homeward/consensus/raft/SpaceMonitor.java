@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Measures the space on the device of a node's replicas, and counts their diverged copies. Any
- * thread may call it.
+ * Measures the space on the device of a node's replicas, checks that their files are still there,
+ * and counts their diverged copies. Any thread may call it.
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
@@ -32,6 +32,7 @@ final class SpaceMonitor {
   /** Blocks until {@link #stop}. */
   void run(NodeDisk disk) {
     do {
+      disk.failLostFiles();
       DiskSpace measured = disk.measureSpace();
       if (measured.isFull() && !space.isFull()) {
         LOG.warn(

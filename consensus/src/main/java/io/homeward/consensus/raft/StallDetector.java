@@ -40,6 +40,12 @@ final class StallDetector {
               + PROBE_TIMEOUT.toSeconds()
               + " s or more");
     }
+    if (host.deviceProbe().getErrorDuration().compareTo(PROBE_TIMEOUT) > 0) {
+      return Optional.of(
+          "Every write to the disk of the index's rows has failed for "
+              + PROBE_TIMEOUT.toSeconds()
+              + " s or more");
+    }
     if (System.nanoTime() - lastTickNanos > SCHEDULER_TIMEOUT.toNanos()) {
       return Optional.of(
           "The event loop has been blocked for " + SCHEDULER_TIMEOUT.toSeconds() + " s or more");

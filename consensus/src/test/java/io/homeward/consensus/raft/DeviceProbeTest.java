@@ -6,7 +6,8 @@ import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.GroupOptions;
-import java.io.IOException;
+import io.homeward.consensus.disk.FileDamage;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,15 +15,30 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeviceProbeTest {
   @Test
   void aHungDeviceOfTheRowsIsAFaultAlthoughTheLogWorks(
-      @TempDir Path directory, @TempDir Path logDirectory)
-      throws IOException, InterruptedException {
+      @TempDir Path directory, @TempDir Path logDirectory) throws Throwable {
     List<Path> fifos = List.of(directory.resolve(DeviceProbe.FILE_NAME));
     Fifos.createFifos(fifos);
+
+    assertFaultUntilRepair(directory, logDirectory, () -> Fifos.deleteFifos(fifos));
+  }
+
+  @Test
+  void lastingIoErrorsOnTheDeviceOfTheRowsAreAFault(
+      @TempDir Path directory, @TempDir Path logDirectory) throws Throwable {
+    Path probeFile = Files.createFile(directory.resolve(DeviceProbe.FILE_NAME));
+    FileDamage.makeUnreadable(probeFile);
+
+    assertFaultUntilRepair(directory, logDirectory, () -> FileDamage.restoreFile(probeFile));
+  }
+
+  private static void assertFaultUntilRepair(Path directory, Path logDirectory, Executable repair)
+      throws Throwable {
     var settings =
         new ConsensusSettings(
             Duration.ofMillis(500),
@@ -44,7 +60,7 @@ class DeviceProbeTest {
       try {
         awaitWithTimeout().until(readFault, fault -> fault.contains("index's rows"));
       } finally {
-        Fifos.deleteFifos(fifos);
+        repair.execute();
       }
 
       awaitWithTimeout().until(readFault, String::isEmpty);

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.homeward.common.DurableFiles;
 import io.homeward.common.MemoryExhaustion;
+import io.homeward.common.PathIdentity;
 import io.homeward.common.Scheduler;
 import io.homeward.common.SystemError;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -19,10 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +53,7 @@ public final class FileSystemDisk implements Disk {
   private final Path directory;
   private final Scheduler scheduler;
   private final boolean usesDirectIo;
-  private final @Nullable Object directoryKey;
+  private final PathIdentity directoryIdentity;
   private volatile LongUnaryOperator spaceLimit = LongUnaryOperator.identity();
   private final Executor urgentExecutor = createExecutor("disk-journal", 1);
   private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
@@ -77,7 +76,8 @@ public final class FileSystemDisk implements Disk {
     this.scheduler = scheduler;
     try {
       DurableFiles.createDirectories(this.directory);
-      directoryKey = readDirectoryKey();
+      directoryIdentity = PathIdentity.trackExisting(this.directory);
+      directoryIdentity.verifyUnchanged();
       usesDirectIo = prefersDirectIo && supportsDirectIo();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the storage directory=" + directory, e);
@@ -165,15 +165,9 @@ public final class FileSystemDisk implements Disk {
     return submit(
         readExecutor,
         () -> {
-          if (!Objects.equals(directoryKey, readDirectoryKey())) {
-            throw new IOException("Another directory has replaced directory=" + directory);
-          }
+          directoryIdentity.verifyUnchanged();
           return Math.max(0, spaceLimit.applyAsLong(directory.toFile().getUsableSpace()));
         });
-  }
-
-  private @Nullable Object readDirectoryKey() throws IOException {
-    return Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
   }
 
   @Override
