@@ -41,22 +41,25 @@ class DataLossIT {
 
     // The journal would restore a smaller object at the next start.
     CLUSTER.putObject("sin", "erased", createContent((1 << 20) + 300_000));
-    JsonNode extent = CLUSTER.locate("erased").at("/extents/0");
-    String glob = "-%x-*".formatted(Long.parseUnsignedLong(extent.required("id").asText(), 16));
+    String extentId = CLUSTER.locate("erased").at("/extents/0/id").asText();
+    String suffixGlob = "-%x-*".formatted(Long.parseUnsignedLong(extentId, 16));
 
-    for (JsonNode node : extent.required("nodes")) {
-      Path directory = CLUSTER.getDataDirectory(node.asText()).resolve("extents");
-      waitUntil(
-          "a sealed replica",
-          () -> assertThat(directory).isDirectoryContaining("glob:**/replica" + glob));
-    }
+    waitUntil(
+        "sealed replicas",
+        () -> {
+          for (JsonNode node : CLUSTER.locate("erased").requiredAt("/extents/0/nodes")) {
+            assertThat(CLUSTER.getDataDirectory(node.asText()).resolve("extents"))
+                .isDirectoryContaining("glob:**/replica" + suffixGlob);
+          }
+        });
     // One node at a time would let repair keep up.
     CLUSTER.killAll();
-    // A repair may have copied the extent to other nodes since it was located.
+    // After a hedged append, a compaction copies the sealed extent, possibly to other nodes.
     for (String nodeName : CLUSTER.listNodeNames("sin")) {
       try (var files =
           Files.newDirectoryStream(
-              CLUSTER.getDataDirectory(nodeName).resolve("extents"), "*" + glob)) {
+              CLUSTER.getDataDirectory(nodeName).resolve("extents"),
+              "{open,replica}" + suffixGlob)) {
         for (Path file : files) {
           Files.delete(file);
         }
