@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and configures buckets. */
@@ -27,6 +28,9 @@ final class BucketService implements BucketClient {
 
   /** Keeps a key from having one Last-Modified in a deleted bucket and in its successor. */
   private static final Duration RECREATION_DELAY = Duration.ofSeconds(1);
+
+  /** A date further ahead comes from a wrong clock, and would misdate every new object. */
+  private static final Duration MAX_INHERITED_DATE_LEAD = Duration.ofMinutes(15);
 
   private record Creation(@Nullable Bucket bucket, long deletedBucketId) {}
 
@@ -132,10 +136,7 @@ final class BucketService implements BucketClient {
             .setName(name)
             .setHomeRegion(home)
             .setCreatedAtMillis(scheduler.getEpochMillis())
-            .setMinimumDateMillis(
-                predecessors.stream()
-                    .mapToLong(DeletedBucket::getLatestDateMillis)
-                    .reduce(map.getEvictedDateMillis(), Math::max))
+            .setMinimumDateMillis(selectMinimumDate(map, predecessors))
             .build();
     map.addBuckets(bucket);
     if (map.getFeatureVersion() >= FeatureVersion.V3) {
@@ -255,5 +256,15 @@ final class BucketService implements BucketClient {
   private static int getBucketIndex(ClusterMap.Builder map, String name) {
     return MapEntries.getIndex(
         map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
+  }
+
+  private long selectMinimumDate(ClusterMap.Builder map, List<DeletedBucket> predecessors) {
+    long maxDateMillis = scheduler.getEpochMillis() + MAX_INHERITED_DATE_LEAD.toMillis();
+    return LongStream.concat(
+            LongStream.of(map.getEvictedDateMillis()),
+            predecessors.stream().mapToLong(DeletedBucket::getLatestDateMillis))
+        .filter(dateMillis -> dateMillis <= maxDateMillis)
+        .max()
+        .orElse(0);
   }
 }

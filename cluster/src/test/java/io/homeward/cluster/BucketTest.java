@@ -10,6 +10,7 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -149,6 +150,36 @@ class BucketTest {
     }
     assertThat(cluster.scheduler.await(buckets.createBucket("other", "")).getMinimumDateMillis())
         .isZero();
+  }
+
+  @Test
+  void passesOnADateThatIsMinutesAhead() {
+    assertThat(recreateAfterFutureDate(Duration.ofMinutes(10))).isPositive();
+  }
+
+  @Test
+  void doesNotPassOnTheDateOfAWrongClock() {
+    assertThat(recreateAfterFutureDate(Duration.ofDays(30))).isZero();
+  }
+
+  /** A client with the wrong date can get 304 for a new object. Inheriting it does more harm. */
+  @Test
+  @KnownBug(failureMessage = "minimum date of the successor")
+  void passesOnADateThatIsAnHourAhead() {
+    assertThat(recreateAfterFutureDate(Duration.ofHours(1)))
+        .as("minimum date of the successor")
+        .isPositive();
+  }
+
+  /** Returns the minimum date of a bucket whose predecessor had a date {@code offset} from now. */
+  private static long recreateAfterFutureDate(Duration offset) {
+    SimulatedCluster cluster = createCluster(1);
+    cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
+    cluster.shards.setDeletedDate(
+        1, BUCKET_ID, cluster.scheduler.getEpochMillis() + offset.toMillis());
+    BucketClient buckets = cluster.getBuckets(6);
+    cluster.scheduler.await(buckets.deleteBucket(BUCKET_NAME));
+    return cluster.scheduler.await(buckets.createBucket(BUCKET_NAME, "")).getMinimumDateMillis();
   }
 
   @Test
