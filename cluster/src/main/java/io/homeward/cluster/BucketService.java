@@ -30,7 +30,7 @@ final class BucketService implements BucketClient {
   private static final Duration RECREATION_DELAY = Duration.ofSeconds(1);
 
   /** A date further ahead comes from a wrong clock, and would misdate every new object. */
-  private static final Duration MAX_INHERITED_DATE_LEAD = Duration.ofMinutes(15);
+  private static final Duration MAX_INHERITED_DATE_LEAD = Duration.ofSeconds(5);
 
   private record Creation(@Nullable Bucket bucket, long deletedBucketId) {}
 

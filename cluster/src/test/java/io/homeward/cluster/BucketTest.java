@@ -153,20 +153,21 @@ class BucketTest {
   }
 
   @Test
-  void passesOnADateThatIsMinutesAhead() {
-    assertThat(recreateAfterFutureDate(Duration.ofMinutes(10))).isPositive();
+  void passesOnADateThatIsSecondsAhead() {
+    assertThat(recreateAfterFutureDate(Duration.ofSeconds(5))).isPositive();
   }
 
   @Test
   void doesNotPassOnTheDateOfAWrongClock() {
     assertThat(recreateAfterFutureDate(Duration.ofDays(30))).isZero();
+    assertThat(recreateAfterFutureDate(Duration.ofMinutes(10))).isZero();
   }
 
   /** A client with the wrong date can get 304 for a new object. Inheriting it does more harm. */
   @Test
   @KnownBug(failureMessage = "minimum date of the successor")
-  void passesOnADateThatIsAnHourAhead() {
-    assertThat(recreateAfterFutureDate(Duration.ofHours(1)))
+  void passesOnADateThatIsMinutesAhead() {
+    assertThat(recreateAfterFutureDate(Duration.ofMinutes(3)))
         .as("minimum date of the successor")
         .isPositive();
   }
