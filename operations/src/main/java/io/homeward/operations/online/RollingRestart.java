@@ -2,6 +2,7 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.FeatureVersion;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
@@ -178,7 +179,7 @@ public final class RollingRestart {
   /** A restart uses up one of the two tolerated failures, so nothing else may be failing. */
   private Optional<String> findObstacle(NodeSurvey survey) {
     // The survey precedes the totals, so they include what a finished inventory has reported.
-    return findNodeObstacle(survey)
+    return findNodeObstacle(survey, context.cluster().getHealth())
         .or(
             () ->
                 Evacuation.fetchTotals(context).underReplicatedExtentCount() > 0
@@ -186,7 +187,7 @@ public final class RollingRestart {
                     : Optional.empty());
   }
 
-  static Optional<String> findNodeObstacle(NodeSurvey survey) {
+  static Optional<String> findNodeObstacle(NodeSurvey survey, ClusterHealth health) {
     List<String> absentNames =
         survey.snapshot().getNodes().stream()
             .filter(node -> survey.findState(node.getId()).isEmpty())
@@ -194,6 +195,13 @@ public final class RollingRestart {
             .toList();
     if (!absentNames.isEmpty()) {
       return Optional.of("Waiting for %s to run.".formatted(String.join(", ", absentNames)));
+    }
+    for (Node node : survey.snapshot().getNodes()) {
+      if (health.getHealth(node.getId()).disk().isStorageFailed()) {
+        return Optional.of(
+            "Waiting for %s to have a usable storage disk; `homeward status` names the fault."
+                .formatted(node.getName()));
+      }
     }
     if (!survey.describeGroups().stream()
         .allMatch(group -> group.state().equals(GroupStatus.HEALTHY))) {

@@ -3,19 +3,42 @@ package io.homeward.operations.online;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.NodeHealth;
+import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.operations.status.NodeSurvey;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingRestartTest {
+  private final InMemoryClusterHealth health = new InMemoryClusterHealth();
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void waitsForTheInventoryOfAStartedNode(boolean isInventoryPending) {
+    assertThat(findNodeObstacle(isInventoryPending).isPresent()).isEqualTo(isInventoryPending);
+  }
+
+  @Test
+  void waitsWhileANodeHasNoUsableStorageDisk() {
+    DiskUsage disk = InMemoryClusterHealth.HEALTHY.disk().withFaults(true, List.of());
+    health.setHealth(2, new NodeHealth(Liveness.ALIVE, 1, Duration.ZERO, disk));
+
+    assertThat(findNodeObstacle(/* isInventoryPending= */ false))
+        .hasValueSatisfying(obstacle -> assertThat(obstacle).contains("storage disk", "sin-2"));
+  }
+
+  private Optional<String> findNodeObstacle(boolean isInventoryPending) {
     var snapshot = new ClusterSnapshot(TestMaps.createMap(5, 1, "sin"));
     Map<Integer, NodeStateResponse> states = new TreeMap<>();
     for (int nodeId = 1; nodeId <= 5; nodeId++) {
@@ -32,8 +55,7 @@ class RollingRestartTest {
       states.put(nodeId, state.build());
     }
 
-    assertThat(RollingRestart.findNodeObstacle(new NodeSurvey(snapshot, states)).isPresent())
-        .isEqualTo(isInventoryPending);
+    return RollingRestart.findNodeObstacle(new NodeSurvey(snapshot, states), health);
   }
 
   @ParameterizedTest
