@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 
 /** Writes small files that only their owner can read, and makes existing files private. */
 public final class PrivateFiles {
-  private static final Pattern TEMPORARY_NAME_PATTERN = Pattern.compile("\\..+[0-9]\\.tmp");
+  /** The JDK puts a random 64-bit number into each name. */
+  private static final Pattern TEMPORARY_NAME_PATTERN = Pattern.compile("\\..+[0-9]{12}\\.tmp");
 
   private PrivateFiles() {}
 

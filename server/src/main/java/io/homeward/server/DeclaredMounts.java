@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,11 @@ record DeclaredMounts(Path configurationDirectory, Path mountTableFile) {
 
   private static final Logger LOG = LoggerFactory.getLogger(DeclaredMounts.class);
   private static final Pattern TABLE_PATTERN = Pattern.compile("(?m)^\\h*[^#\\s]\\S*\\h+(/\\S*)");
+
+  /** The kernel separates fields by one space, and a mount's source can be empty. */
+  private static final Pattern CURRENT_TABLE_PATTERN = Pattern.compile("(?m)^\\S* (/\\S*)");
+
+  private static final int MAX_LINK_DEPTH = 8;
   private static final Pattern UNIT_PATTERN = Pattern.compile("(?m)^\\h*Where\\h*=\\h*(/.*\\S)");
   private static final Pattern ESCAPE_PATTERN = Pattern.compile("\\\\([0-7]{3})");
 
@@ -36,9 +42,11 @@ record DeclaredMounts(Path configurationDirectory, Path mountTableFile) {
   void checkMounted(Path path) throws IOException {
     // First, because this triggers an automount.
     Path realPath = FileExistence.resolveRealPath(path);
-    List<Path> currentMounts =
-        readMountPoints(mountTableFile, TABLE_PATTERN).stream()
-            .filter(realPath::startsWith)
+    List<Path> allMounts = readMountPoints(mountTableFile, CURRENT_TABLE_PATTERN);
+    List<Path> currentMounts = allMounts.stream().filter(realPath::startsWith).toList();
+    List<Path> unrelatedMounts =
+        allMounts.stream()
+            .filter(mount -> !path.startsWith(mount) && !realPath.startsWith(mount))
             .toList();
     if (currentMounts.isEmpty()) {
       // The host has no such table, or the process runs in a chroot.
@@ -47,12 +55,12 @@ record DeclaredMounts(Path configurationDirectory, Path mountTableFile) {
     for (Path file : listDeclarationFiles()) {
       Pattern pattern = file.endsWith("fstab") ? TABLE_PATTERN : UNIT_PATTERN;
       for (Path mount : readMountPoints(file, pattern)) {
-        // Resolving an unrelated mount point could block on its file system.
-        if (!path.startsWith(mount) && !realPath.startsWith(mount)) {
-          continue;
-        }
-        Path realMount = FileExistence.resolveRealPath(mount);
-        if (realPath.startsWith(realMount)
+        Path realMount =
+            path.startsWith(mount)
+                ? FileExistence.resolveRealPath(mount)
+                : resolveLinks(mount, unrelatedMounts, /* depth= */ 0);
+        if (realMount != null
+            && realPath.startsWith(realMount)
             && currentMounts.stream().noneMatch(current -> current.startsWith(realMount))) {
           throw new FileSystemException(
               null,
@@ -62,6 +70,26 @@ record DeclaredMounts(Path configurationDirectory, Path mountTableFile) {
         }
       }
     }
+  }
+
+  /** Returns null for a path that enters {@code unrelatedMounts}, where any access could block. */
+  private static @Nullable Path resolveLinks(Path path, List<Path> unrelatedMounts, int depth)
+      throws IOException {
+    Path resolved = Path.of("/");
+    for (Path name : path) {
+      resolved = resolved.resolve(name).normalize();
+      if (depth > MAX_LINK_DEPTH || unrelatedMounts.contains(resolved)) {
+        return null;
+      }
+      if (Files.isSymbolicLink(resolved)) {
+        Path target = resolved.resolveSibling(Files.readSymbolicLink(resolved));
+        resolved = resolveLinks(target, unrelatedMounts, depth + 1);
+        if (resolved == null) {
+          return null;
+        }
+      }
+    }
+    return resolved;
   }
 
   private List<Path> listDeclarationFiles() {

@@ -36,7 +36,7 @@ class DataDirectoryTest {
   void deletesTheTemporaryFilesOfInterruptedWrites() throws IOException {
     DataDirectory.open(directory, "cluster-a", 7).close();
     Path temporaryFile = Files.createTempFile(directory, ".cluster-map", ".tmp");
-    Path otherFile = Files.createFile(directory.resolve(".notes.tmp"));
+    Path otherFile = Files.createFile(directory.resolve(".backup2026.tmp"));
 
     DataDirectory.open(directory, "cluster-a", 7).close();
 

@@ -472,14 +472,35 @@ class StorageDirectoriesTest {
     assertThat(isWritable).isTrue();
   }
 
-  /** As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX. */
+  @Test
+  void readsAFullDiskOfTheEarlierReleaseAndBindsItLater() throws IOException {
+    createUnboundDirectory("a");
+    Path fullPath = moveToUnwritablePath(root.resolve("a"));
+
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      assertThat(listFiles(Map.of("directories", fullPath.toString())))
+          .containsExactly("replica-1-1-0");
+      assertThat(faults).isEmpty();
+      assertThat(fullPath.resolve("history")).hasContent(Long.toHexString(HistoryGuard.NO_HISTORY));
+    }
+
+    Files.move(fullPath, root.resolve("a"));
+    assertThat(listFiles(Map.of("directories", "a"))).containsExactly("replica-1-1-0");
+    assertThat(root.resolve("a/history")).hasContent(Long.toHexString(historyId));
+  }
+
   private void makeDataDirectoryUnwritable() throws IOException {
+    dataPath = moveToUnwritablePath(dataPath);
+  }
+
+  /** As on a full disk, reads succeed and writes fail: a temporary file's path exceeds PATH_MAX. */
+  private Path moveToUnwritablePath(Path directory) throws IOException {
     Path parent = root;
     while (parent.toString().length() < 3850) {
       parent = parent.resolve("x".repeat(200));
     }
     String name = "x".repeat(4069 - parent.toString().length());
-    dataPath = Files.move(dataPath, Files.createDirectories(parent).resolve(name));
+    return Files.move(directory, Files.createDirectories(parent).resolve(name));
   }
 
   static final class SharedMemoryFactory implements TempDirFactory {
@@ -549,6 +570,30 @@ class StorageDirectoriesTest {
     assertThat(faults).singleElement().asString().contains("Nothing is mounted");
     assertThat(root.resolve("disk 1")).isEmptyDirectory();
     assertThat(root.resolve("marked/extents")).doesNotExist();
+  }
+
+  @Test
+  void excludesAMountPointThatIsDeclaredThroughALink() throws IOException {
+    Files.createDirectory(root.resolve("disk"));
+    Files.createSymbolicLink(root.resolve("link"), Path.of("disk"));
+    Files.createSymbolicLink(root.resolve("cycle"), Path.of("cycle"));
+    declareMounts("fstab", "/dev/b %1$s/cycle xfs\n/dev/a %1$s/link xfs".formatted(root));
+
+    listFiles(Map.of("directories", "b,disk/new"));
+
+    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
+    assertThat(root.resolve("disk")).isEmptyDirectory();
+  }
+
+  @Test
+  void recognizesAMountWithAnEmptySource() throws IOException {
+    declareMounts("fstab", "/dev/a %s/a xfs".formatted(root));
+    Files.writeString(
+        root.resolve("mounts"), "/dev/root / ext4 rw 0 0\n %s/a tmpfs rw 0 0\n".formatted(root));
+
+    listFiles(Map.of("directories", "b,a"));
+
+    assertThat(faults).isEmpty();
   }
 
   @Test
