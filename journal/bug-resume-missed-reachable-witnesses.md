@@ -19,7 +19,7 @@ that it has heard from a leader at all, and saves that within a second. Earlier 
 feature version 3.
 
 The check after a resume [still used one event loop](bug-loss-check-used-one-event-loop.md), and the last fix
-[needs current rows](bug-lagging-rows-ignored-a-witness.md).
+[needed current rows](bug-lagging-rows-ignored-a-witness.md).
 
 ## What cannot be fixed
 

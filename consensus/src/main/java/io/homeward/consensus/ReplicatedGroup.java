@@ -112,6 +112,9 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
    */
   default void enableLineage() {}
 
+  /** On a leader, returns the lineage's id for the entries of {@code term}, or zero if unknown. */
+  long getSegmentId(long term);
+
   /**
    * Asks the leader whether this node is neither a voter nor a target voter. Returns false, or
    * fails, while the group has no leader with a quorum.

@@ -224,6 +224,7 @@ class LateWitnessTest {
 
     assertThat(commit.getResumeId()).isNotIn(0L, stoppedReplica.getLastResume().getId());
     assertThat(stoppedReplica.excludesCommit(commit)).isFalse();
+    assertThat(excludesWitnessedCommit()).isFalse();
   }
 
   @Test
@@ -234,13 +235,12 @@ class LateWitnessTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "resumes although a witness of a lost commit answers")
   void findsACommitOfALostResumeAlthoughTheRowsLagBehindTheLog() throws IOException {
     ShardStateMachine laggingReplica = loadStateMachine();
     loseWitnessedResume();
     stoppedReplica = laggingReplica;
 
-    assertThat(askWitnesses(SHARD_ID).hasDivergedCommit())
+    assertThat(excludesWitnessedCommit())
         .as("resumes although a witness of a lost commit answers")
         .isTrue();
   }
@@ -297,6 +297,11 @@ class LateWitnessTest {
     var shard = cluster.view.getSnapshot().findShard(shardId).orElseThrow();
     var survey = new WitnessSurvey(writer, shard, stoppedReplica::excludesCommit);
     return cluster.scheduler.await(survey.askWitnesses());
+  }
+
+  private boolean excludesWitnessedCommit() {
+    WitnessReport report = askWitnesses(SHARD_ID);
+    return cluster.consensus.getLineage(SHARD_ID).excludesWitnessedCommit(report);
   }
 
   private ShardStateMachine loadStateMachine() {

@@ -6,7 +6,6 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
-import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.DepartureRequest;
@@ -156,11 +155,7 @@ public final class GroupFinder {
     return (needsWitnesses ? askWitnesses.get() : completedFuture(WitnessReport.NOT_NEEDED))
         .thenCompose(
             report -> {
-              witnesses =
-                  new WitnessReport(
-                      LogPositions.getLater(witnesses.lastCommit(), report.lastCommit()),
-                      report.isSufficient(),
-                      witnesses.hasDivergedCommit() || report.hasDivergedCommit());
+              witnesses = witnesses.mergeLaterReport(report);
               return surveyGroup();
             })
         .thenCompose(survey -> coordinator.resumeGroup(survey, isForced));

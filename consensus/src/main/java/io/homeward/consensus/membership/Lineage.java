@@ -2,6 +2,7 @@ package io.homeward.consensus.membership;
 
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.Terms;
+import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.consensus.LogLineage;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.ReplicaReportOrBuilder;
@@ -35,12 +36,22 @@ public record Lineage(List<LogPosition> segmentEnds) {
     return new Lineage(ends);
   }
 
+  /** Returns the id of the segment that {@code term} belongs to, or zero if it is unknown. */
+  public static long getSegmentId(LogLineage stored, long term) {
+    for (LogPosition end : stored.getSegmentEndsList().reversed()) {
+      if (getResumeNumber(end) == Terms.getResumeNumber(term)) {
+        return end.getResumeId();
+      }
+    }
+    return 0;
+  }
+
   public LogPosition getLastEntry() {
     return segmentEnds.getLast();
   }
 
   /** Returns what the replicas store when they resume from this log in {@code term}. */
-  LogLineage appendSegment(long term, long resumeId) {
+  public LogLineage appendSegment(long term, long resumeId) {
     return LogLineage.newBuilder()
         .addAllSegmentEnds(listRetainedEnds())
         .addSegmentEnds(LogPosition.newBuilder().setTerm(term).setResumeId(resumeId))
@@ -107,6 +118,16 @@ public record Lineage(List<LogPosition> segmentEnds) {
                 > Terms.getForcedResumeCount(entry.getTerm())
             && segmentEnds.stream().anyMatch(end -> mayShareSegment(end, entry));
     return !isLossAccepted;
+  }
+
+  /** Returns whether a witness has seen a commit of another history, and nobody has consented. */
+  public boolean excludesWitnessedCommit(WitnessReport witnesses) {
+    int forcedResumeCount = Terms.getForcedResumeCount(getLastEntry().getTerm());
+    return witnesses.hasDivergedCommit()
+        || witnesses.commits().stream()
+            .filter(commit -> Terms.getForcedResumeCount(commit.getTerm()) >= forcedResumeCount)
+            .map(commit -> commit.toBuilder().setResumeId(commit.getSegmentId()).build())
+            .anyMatch(this::excludesEntry);
   }
 
   private static boolean mayShareSegment(LogPosition first, LogPosition second) {

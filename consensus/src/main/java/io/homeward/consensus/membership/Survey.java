@@ -142,7 +142,7 @@ record Survey(
   private boolean lacksWitnessedCommit() {
     ReplicaReport best = getBestReport();
     LogPosition end = LogPositions.create(best.getLastLogTerm(), best.getLastLogIndex());
-    return witnesses.hasDivergedCommit()
+    return Lineage.fromReport(best).excludesWitnessedCommit(witnesses)
         || LogPositions.ORDER.compare(end, witnesses.lastCommit()) < 0;
   }
 

@@ -408,6 +408,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   @Override
+  public long getSegmentId(long term) {
+    return getLifecycle().getSegmentId(term);
+  }
+
+  @Override
   public GroupOptions getOptions() {
     return options;
   }

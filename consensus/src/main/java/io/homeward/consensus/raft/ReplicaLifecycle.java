@@ -51,6 +51,10 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   private final Scrubber scrubber = new Scrubber();
   private CompletableFuture<?> lastOperation;
   private volatile @Nullable Incarnation<C, R> running;
+
+  /** The stored lineage, as of the resume or join that precedes each admission as a voter. */
+  private volatile LogLineage storedLineage = LogLineage.getDefaultInstance();
+
   private Member member;
   private boolean isFrozen;
   private boolean isClosed;
@@ -97,6 +101,10 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   /** Any thread may call it. */
   @Nullable Incarnation<C, R> findRunning() {
     return running;
+  }
+
+  long getSegmentId(long term) {
+    return Lineage.getSegmentId(storedLineage, term);
   }
 
   /** Opens the rows, so that the first start need not wait for that. */
@@ -187,6 +195,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
             createReport(disk)
                 .thenCompose(
                     own -> {
+                      storedLineage = own.getLineage();
                       if (own.getLineage().equals(leader.getLineage())) {
                         return completedFuture(true);
                       }
@@ -194,8 +203,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
                           .excludesEntry(Lineage.fromReport(own).getLastEntry())) {
                         return completedFuture(false);
                       }
-                      return failOnError(
-                              runBlocking(() -> disk.getLog().writeLineage(leader.getLineage())))
+                      return failOnError(storeLineage(disk, leader.getLineage()))
                           .thenApply(_ -> true);
                     }));
   }
@@ -333,7 +341,12 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
                   "Group {} erases its data, which belongs to another history", context.groupId());
               return eraseHistory(disk, next::mayLackCommitsOf);
             })
-        .thenCompose(_ -> runBlocking(() -> disk.getLog().writeLineage(lineage)));
+        .thenCompose(_ -> storeLineage(disk, lineage));
+  }
+
+  private CompletableFuture<Void> storeLineage(GroupDisk disk, LogLineage lineage) {
+    return runBlocking(() -> disk.getLog().writeLineage(lineage))
+        .thenRun(() -> storedLineage = lineage);
   }
 
   private void copyDivergedHistory(GroupDisk disk) throws IOException {

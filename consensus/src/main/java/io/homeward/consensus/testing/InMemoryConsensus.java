@@ -6,6 +6,7 @@ import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.membership.Lineage;
 import io.homeward.consensus.store.KeyValueReader;
 import java.time.Duration;
 import java.util.List;
@@ -107,6 +108,10 @@ public final class InMemoryConsensus {
    */
   public void resumeGroup(int groupId, int keptCommitCount, boolean isForced) {
     getLog(groupId).resume(keptCommitCount, isForced);
+  }
+
+  public Lineage getLineage(int groupId) {
+    return getLog(groupId).getLineage();
   }
 
   /** Returns the true leader, or {@link io.homeward.consensus.Leadership#NO_LEADER}. */

@@ -8,8 +8,11 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
+import io.homeward.consensus.membership.Lineage;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.testing.InMemoryConsensus.Connectivity;
+import io.homeward.protocol.consensus.LogLineage;
+import io.homeward.protocol.consensus.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +43,8 @@ final class InMemoryLog {
   private final List<Entry> committedEntries = new ArrayList<>();
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Map<Integer, InMemoryReplica<?, ?>> replicas = new TreeMap<>();
+  private LogLineage storedLineage = LogLineage.getDefaultInstance();
+  private long resumeCount;
   private long term;
   private long termStartNanos;
   private long lastQuorumNanos;
@@ -105,9 +110,27 @@ final class InMemoryLog {
       lostEntries.clear();
       term = committedEntries.isEmpty() ? 0 : committedEntries.getLast().context().term();
     }
-    term = isForced ? Terms.getTermAfterForcedResume(term) : Terms.getTermAfterResume(term);
-    needsResume = false;
+    startSegment(isForced ? Terms.getTermAfterForcedResume(term) : Terms.getTermAfterResume(term));
     deposeLeader();
+  }
+
+  private void startSegment(long firstTerm) {
+    term = firstTerm;
+    storedLineage = getLineage().appendSegment(term, ++resumeCount);
+    needsResume = false;
+  }
+
+  Lineage getLineage() {
+    ReplicaReport.Builder report = ReplicaReport.newBuilder().setLineage(storedLineage);
+    if (!committedEntries.isEmpty()) {
+      EntryContext last = committedEntries.getLast().context();
+      report.setLastLogTerm(last.term()).setLastLogIndex(last.index());
+    }
+    return Lineage.fromReport(report);
+  }
+
+  long getSegmentId(long entryTerm) {
+    return Lineage.getSegmentId(storedLineage, entryTerm);
   }
 
   /** Has no effect if {@code nodeId} could not win an election. */
@@ -244,8 +267,7 @@ final class InMemoryLog {
     }
     List<Integer> nodeIds = voters.getNodeIds();
     if (needsResume && nodeIds.stream().allMatch(id -> areConnected(nodeIds.getFirst(), id))) {
-      needsResume = false;
-      term = Terms.getTermAfterResume(term);
+      startSegment(Terms.getTermAfterResume(term));
     }
     nodeIds.stream()
         .filter(nodeId -> isRunning(nodeId) && hasQuorum(nodeId))

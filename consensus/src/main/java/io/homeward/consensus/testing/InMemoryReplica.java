@@ -228,6 +228,11 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   }
 
   @Override
+  public long getSegmentId(long term) {
+    return log.getSegmentId(term);
+  }
+
+  @Override
   public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
     // The log loses commits only when a test says so, which stands for the consent.
   }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.Member;
 import io.homeward.protocol.consensus.ReplicaReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SurveyDivergenceTest {
@@ -111,6 +113,57 @@ class SurveyDivergenceTest {
 
     assertThat(latest.getLineage().getSegmentEndsCount()).isEqualTo(256);
     assertThat(createSurvey(latest, resumeLog(ORIGINAL, 1)).mayResumeUnaided()).isTrue();
+  }
+
+  @Test
+  void aWitnessedCommitOfALostResumeNeedsConsentDespiteAnEqualPosition() {
+    ReplicaReport kept = resumeLog(ORIGINAL, 2);
+    for (ReplicaReport best : List.of(kept, resumeLog(kept, 3))) {
+      assertThat(createWitnessedSurvey(best, resumeLog(ORIGINAL, 1)).needsConsent()).isTrue();
+    }
+  }
+
+  @Test
+  void aWitnessedCommitBeyondTheEndOfItsSegmentNeedsConsent() {
+    assertThat(createWitnessedSurvey(resumeLog(ORIGINAL, 1), appendEntry(ORIGINAL)).needsConsent())
+        .isTrue();
+  }
+
+  @Test
+  void aWitnessedCommitNeedsNoSecondConsent() {
+    for (ReplicaReport lost : List.of(appendEntry(ORIGINAL), resumeLog(ORIGINAL, 1))) {
+      assertThat(createWitnessedSurvey(forceResume(ORIGINAL, 2), lost).mayResumeUnaided()).isTrue();
+    }
+  }
+
+  @Test
+  void aWitnessedCommitOfTheLogNeedsNoConsentWithOrWithoutLineages() {
+    ReplicaReport first = resumeLog(ORIGINAL, 1);
+    ReplicaReport second = resumeLog(first, 2);
+    for (ReplicaReport best : List.of(second, second.toBuilder().clearLineage().build())) {
+      for (ReplicaReport seen : List.of(ORIGINAL, first, second)) {
+        assertThat(createWitnessedSurvey(best, seen).mayResumeUnaided()).isTrue();
+        assertThat(
+                createWitnessedSurvey(best, seen.toBuilder().clearLineage().build())
+                    .mayResumeUnaided())
+            .isTrue();
+      }
+    }
+  }
+
+  /** Every voter has {@code log}, and a witness has seen the last entry of {@code witnessedLog}. */
+  private static Survey createWitnessedSurvey(ReplicaReport log, ReplicaReport witnessedLog) {
+    long term = witnessedLog.getLastLogTerm();
+    LogPosition commit =
+        LogPosition.newBuilder()
+            .setTerm(term)
+            .setIndex(witnessedLog.getLastLogIndex())
+            .setSegmentId(Lineage.getSegmentId(witnessedLog.getLineage(), term))
+            .build();
+    var witnesses =
+        new WitnessReport(
+            commit, /* isSufficient= */ true, /* hasDivergedCommit= */ false, Set.of(commit));
+    return new Survey(createSurvey(log, log).reports(), NODE_IDS, witnesses);
   }
 
   private static ReplicaReport resumeLog(ReplicaReport log, long resumeId) {

@@ -98,7 +98,10 @@ final class RaftTestCluster implements AutoCloseable {
                     () ->
                         CompletableFuture.completedFuture(
                             new WitnessReport(
-                                witnessedCommit, isWitnessReachable, hasDivergedCommit))));
+                                witnessedCommit,
+                                isWitnessReachable,
+                                hasDivergedCommit,
+                                Set.of(witnessedCommit)))));
     if (isLineageEnabled) {
       process.loops().getScheduler(nodeId).execute(group::enableLineage);
     }
@@ -121,6 +124,11 @@ final class RaftTestCluster implements AutoCloseable {
 
   void witnessCommit(EntryContext entry) {
     witnessedCommit = LogPositions.create(entry.term(), entry.index());
+  }
+
+  void witnessCommit(EntryContext entry, long segmentId) {
+    witnessCommit(entry);
+    witnessedCommit = witnessedCommit.toBuilder().setSegmentId(segmentId).build();
   }
 
   void witnessDivergedCommit() {

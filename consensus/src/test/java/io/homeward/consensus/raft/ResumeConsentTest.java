@@ -2,6 +2,7 @@ package io.homeward.consensus.raft;
 
 import static io.homeward.consensus.raft.RaftTestCluster.FIVE_NODES;
 import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
@@ -92,6 +93,59 @@ class ResumeConsentTest {
     cluster.callAsync(2, ReplicatedGroup::forceResume).join();
 
     assertThat(proposeValue().getForcedResumeCount()).isPositive();
+  }
+
+  @ParameterizedTest(name = "isRolledBack={0}")
+  @ValueSource(booleans = {false, true})
+  void aWitnessedCommitBehindTheLogNeedsConsentOnlyIfItsResumeWasLost(boolean isRolledBack)
+      throws IOException {
+    FIVE_NODES.forEach(cluster::stopNode);
+    for (int nodeId : FIVE_NODES) {
+      cluster.backUpDisk(nodeId);
+    }
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    EntryContext commit = proposeValue();
+    long segmentId = getSegmentId(cluster.awaitVoters(FIVE_NODES), commit);
+    FIVE_NODES.forEach(cluster::stopNode);
+    if (isRolledBack) {
+      for (int nodeId : FIVE_NODES) {
+        cluster.restoreDisk(nodeId);
+      }
+    }
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    while (proposeValue().index() <= commit.index()) {
+      cluster.awaitVoters(FIVE_NODES);
+    }
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.witnessCommit(commit, segmentId);
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    if (isRolledBack) {
+      awaitLastingState(GroupStatus.State.AWAITING_CONSENT);
+      cluster.callAsync(2, ReplicatedGroup::forceResume).join();
+    }
+    assertThat(proposeValue().getForcedResumeCount() > 0).isEqualTo(isRolledBack);
+  }
+
+  @Test
+  void aVoterThatHasJoinedKnowsTheSegmentId() {
+    FIVE_NODES.forEach(cluster::stopNode);
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    EntryContext commit = proposeValue();
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.stopNode(5);
+
+    cluster.startNode(5, false);
+    cluster.awaitVoters(FIVE_NODES);
+
+    assertThat(getSegmentId(5, commit)).isNotZero().isEqualTo(getSegmentId(1, commit));
+  }
+
+  private long getSegmentId(int nodeId, EntryContext entry) {
+    return cluster
+        .callAsync(nodeId, group -> completedFuture(group.getSegmentId(entry.term())))
+        .join();
   }
 
   @Test

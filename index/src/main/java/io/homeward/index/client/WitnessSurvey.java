@@ -17,7 +17,9 @@ import io.homeward.rpc.RpcException;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -34,6 +36,7 @@ public final class WitnessSurvey {
   /** Those of {@code answeredNodes} that have ever heard from a leader of the shard. */
   private final List<Node> informedNodes = new ArrayList<>();
 
+  private final Set<LogPosition> witnessedCommits = new HashSet<>();
   private boolean hasDivergedCommit;
   private LogPosition lastCommit = LogPosition.getDefaultInstance();
 
@@ -58,7 +61,8 @@ public final class WitnessSurvey {
                     lastCommit,
                     snapshot.areWitnessesSufficient(
                         shard.getHomeRegion(), answeredNodes, informedNodes),
-                    hasDivergedCommit));
+                    hasDivergedCommit,
+                    Set.copyOf(witnessedCommits)));
   }
 
   private CompletableFuture<Void> askWitness(Node node) {
@@ -72,6 +76,7 @@ public final class WitnessSurvey {
               LogPosition witnessed = commits.getPositionsByShardIdMap().get(shard.getId());
               if (witnessed != null) {
                 informedNodes.add(node);
+                witnessedCommits.add(witnessed);
                 lastCommit = LogPositions.getLater(lastCommit, witnessed);
                 hasDivergedCommit |= isDiverged.test(witnessed);
               }

@@ -97,7 +97,10 @@ final class ShardReplica {
     // Gateways admit no upload while they lack a recent reading of any shard's clock.
     if (leaderService != null && !leaderService.isRecovering()) {
       WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
-      stateMachine.findLastCommit().ifPresent(leader::setLastCommit);
+      stateMachine
+          .findLastCommit()
+          .map(commit -> commit.toBuilder().setSegmentId(group.getSegmentId(commit.getTerm())))
+          .ifPresent(leader::setLastCommit);
     }
     return leader.build();
   }
