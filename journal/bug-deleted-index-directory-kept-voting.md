@@ -17,7 +17,7 @@ rows' disk also ignored its errors.
 - Every 500 ms the node checks the log, each group's open rows, `consensus/` and the presence of `identity.yaml`.
   The last covers a recursive deletion that fails on `consensus/`, because a replica has reopened in it meanwhile.
 - The log does not reopen while `consensus/` or the identity file is gone. Otherwise the replicas reopen under new
-  Raft identities, as after any disk error.
+  Raft identities, as after any disk error, [once their directories are there](bug-renamed-index-directory-discarded.md).
 - `ChecksummedFile` does not recreate a directory that it has seen.
 - Probe writes that fail with `EIO` or `EROFS` for 10 s count as a stalled disk.
 
@@ -33,5 +33,6 @@ its data directory and after its log was moved away, and was a voter again after
 not measured. A disk that is mounted again under another device number needs a restart of the node, as a storage disk does.
 
 **Limits.** With the log on another device, the replicas acknowledge for up to 500 ms after the data directory is gone. The
-deletion of single files other than the lock file is found only by a read or the scrubber. A placement record or a
+deletion of single files other than the lock file is found only by a read or the scrubber. For the log's write-ahead files
+that is open, with no fix tried: `LostDirectoryTest.refusesAnAppendAfterOnlyTheWriteAheadFilesAreDeleted` is an expected failure. A placement record or a
 snapshot that is being written can still recreate its parent directories; the replicas refuse such a directory.

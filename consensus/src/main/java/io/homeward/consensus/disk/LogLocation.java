@@ -33,6 +33,11 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
         || FileExistence.isPresent(consensusDirectory.resolve(LOG_NAME));
   }
 
+  /** Returns the file that names a log on another device, if the setting asks for such a log. */
+  Optional<Path> findPointerFile() {
+    return configuredDirectory.map(_ -> consensusDirectory.resolve(POINTER_NAME));
+  }
+
   /** Returns the log's directory, after moving the log if the setting has changed. */
   Path prepareDirectory() throws IOException {
     Path pointer = consensusDirectory.resolve(POINTER_NAME);

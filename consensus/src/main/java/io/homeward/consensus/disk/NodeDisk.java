@@ -38,6 +38,7 @@ public final class NodeDisk implements AutoCloseable {
   private static final long MAX_LOG_COMPACTION_BYTES = 1 << 30;
 
   private final Map<Integer, GroupDisk> groupsById = new ConcurrentHashMap<>();
+  private final Set<Integer> lostGroupIds = ConcurrentHashMap.newKeySet();
   private final Object rowErasureLock = new Object();
 
   /** A second compaction would block every reader of the log behind the first one's write lock. */
@@ -58,6 +59,9 @@ public final class NodeDisk implements AutoCloseable {
   private boolean isClosed;
   private volatile @Nullable SharedLog log;
   private volatile boolean isLogBlocked;
+
+  /** This process has opened the log, and has neither replaced it nor missed its device since. */
+  private volatile boolean isLogExpected;
 
   /** The damage that has closed the log, until it is repaired. */
   private @Nullable DiskException logDamage;
@@ -89,6 +93,10 @@ public final class NodeDisk implements AutoCloseable {
    */
   public GroupDisk openGroup(int groupId, Consumer<DiskException> onFailure) throws IOException {
     SharedLog sharedLog = openLog();
+    if (lostGroupIds.contains(groupId)) {
+      requireDirectory(getGroupDirectory(groupId));
+      lostGroupIds.remove(groupId);
+    }
     sharedLog.setListener(groupId, onFailure);
     var group =
         new GroupDisk(
@@ -108,11 +116,19 @@ public final class NodeDisk implements AutoCloseable {
    */
   public void failLostFiles() {
     failLogIfLost();
-    for (GroupDisk group : groupsById.values()) {
-      RocksKeyValueStore rows = group.findRows();
-      if (rows != null) {
-        rows.failIfLost();
-      }
+    groupsById.forEach(
+        (groupId, group) -> {
+          RocksKeyValueStore rows = group.findRows();
+          if (rows != null) {
+            rows.failIfLost(() -> lostGroupIds.add(groupId));
+          }
+        });
+  }
+
+  /** Reopening without a directory would discard a history that is intact if it returns. */
+  private static void requireDirectory(Path path) throws IOException {
+    if (!FileExistence.isPresent(path)) {
+      throw DiskException.createLoss("The directory=" + path, "Restore it, or restart the node");
     }
   }
 
@@ -132,9 +148,14 @@ public final class NodeDisk implements AutoCloseable {
   private Optional<DiskException> findDirectoryLoss() {
     return directoryIdentity
         .findLoss()
-        .or(() -> identityFile.filter(Files::notExists).map(file -> "file=" + file + " is missing"))
+        .or(() -> describeAbsence(identityFile))
+        .or(() -> describeAbsence(logLocation.findPointerFile().filter(_ -> isLogExpected)))
         .map(loss -> loss + ". Mount or replace its disk, and restart the node")
         .map(loss -> DiskException.createLoss("The index's directory", loss));
+  }
+
+  private static Optional<String> describeAbsence(Optional<Path> requiredFile) {
+    return requiredFile.filter(Files::notExists).map(file -> "file=" + file + " is missing");
   }
 
   /**
@@ -322,6 +343,7 @@ public final class NodeDisk implements AutoCloseable {
     try {
       var opened = new SharedLog(resources.getLogOptions(), prepareLog());
       log = opened;
+      isLogExpected = true;
       // Records the identity of a directory that the log has just created.
       failLogIfLost();
       isLogBlocked = false;
@@ -344,11 +366,14 @@ public final class NodeDisk implements AutoCloseable {
       throw loss.get();
     }
     try {
-      Path logDirectory = logLocation.prepareDirectory();
+      Path logDirectory = prepareLogDirectory();
       owner.ifPresent(this::recordLogOwner);
       var current = new LogSalvage(resources.getLogOptions(), logDirectory, ioErrorTimer);
       salvage = current;
       current.finishReplacement();
+      if (isLogExpected) {
+        requireDirectory(logDirectory);
+      }
       if (!FileExistence.isPresent(logDirectory) && !listQuarantines().isEmpty()) {
         logDamage = DiskException.createDamage(logDirectory, "the directory is missing");
       }
@@ -356,6 +381,7 @@ public final class NodeDisk implements AutoCloseable {
         logDamage = DiskException.createDamage(logDirectory, "its replacement was interrupted");
       }
       if (logDamage != null) {
+        isLogExpected = false;
         current.replaceLog(listQuarantines(), logDamage);
         logDamage = null;
       }
@@ -363,6 +389,16 @@ public final class NodeDisk implements AutoCloseable {
       return logDirectory;
     } catch (IOException e) {
       throw DiskException.wrap("The Raft log", e);
+    }
+  }
+
+  /** After its device was missing, an empty directory there means that the log is lost. */
+  private Path prepareLogDirectory() throws IOException {
+    try {
+      return logLocation.prepareDirectory();
+    } catch (IOException e) {
+      isLogExpected = false;
+      throw e;
     }
   }
 

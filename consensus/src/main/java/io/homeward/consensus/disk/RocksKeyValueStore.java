@@ -217,14 +217,18 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
         : database.getLiveFilesMetaData().stream().map(TableFiles::getPath).toList();
   }
 
-  /** Reports a failure if the files of the open store are gone. Any thread may call it. */
-  void failIfLost() {
+  /** Runs {@code onLoss} and reports a failure if the open store's files are gone. Thread-safe. */
+  void failIfLost(Runnable onLoss) {
     identity
         .findLoss()
         // Tested after the stat, because a replica closes its rows before it moves or deletes them.
         .filter(_ -> isOpen())
         .map(loss -> DiskException.createLoss("The directory of the index's rows", loss))
-        .ifPresent(onFailure);
+        .ifPresent(
+            failure -> {
+              onLoss.run();
+              onFailure.accept(failure);
+            });
   }
 
   private synchronized boolean isOpen() {

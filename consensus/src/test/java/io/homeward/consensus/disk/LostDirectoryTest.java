@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import io.homeward.common.PrivateFiles;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.IdentityFiles;
+import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,18 +82,64 @@ class LostDirectoryTest {
   }
 
   @Test
-  void reopensAsDamagedAfterOnlyTheLogIsDeleted() throws IOException {
+  void reopensAsDamagedAtTheRestartAfterOnlyTheLogIsDeleted() throws IOException {
     openReplica(Optional.empty());
     Directories.deleteIfExists(directory.resolve("log"));
 
     disk.failLostFiles();
 
     assertThat(failures).hasSize(1);
+    rows.close();
+    disk.close();
+    createDisk(Optional.empty());
     GroupDisk reopened = disk.openGroup(1, _ -> {});
     assertThat(reopened.isDamaged()).isTrue();
     reopened.startRebuild();
     disk.failLostFiles();
     reopened.getLog().raiseTerm(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "group-1"})
+  void waitsForARenamedDirectoryAndKeepsItsHistory(String name) throws IOException {
+    openReplica(Optional.empty());
+    Path renamed = Files.move(directory.resolve(name), root.resolve("renamed"));
+    disk.failLostFiles();
+    rows.close();
+
+    assertReopeningFails("Restore it, or restart the node");
+    assertThat(directory.resolve(name)).doesNotExist();
+
+    Files.move(renamed, directory.resolve(name));
+    GroupDisk reopened = disk.openGroup(1, _ -> {});
+    assertThat(reopened.isDamaged()).isFalse();
+    assertThat(reopened.readSummary().lastId().getIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsALogOnAnotherDeviceAfterItsPointerIsDeleted() throws IOException {
+    openReplica(Optional.of(logDevice));
+    Files.delete(directory.resolve("log-location"));
+
+    disk.failLostFiles();
+
+    assertThatThrownBy(() -> appendEntry(2)).hasMessageContaining("log-location is missing");
+    assertReopeningFails("log-location is missing");
+  }
+
+  @Test
+  @KnownBug(failureMessage = "Expecting code to raise a throwable")
+  void refusesAnAppendAfterOnlyTheWriteAheadFilesAreDeleted() throws IOException {
+    openReplica(Optional.empty());
+    for (Path file : Directories.listChildren(directory.resolve("log"))) {
+      if (file.toString().endsWith(".log")) {
+        Files.delete(file);
+      }
+    }
+
+    disk.failLostFiles();
+
+    assertThatThrownBy(() -> appendEntry(2)).hasMessageContaining("The Raft log is gone");
   }
 
   @Test
@@ -183,12 +230,16 @@ class LostDirectoryTest {
     assertThat(failures).isEmpty();
   }
 
-  private void openReplica(Optional<Path> logDirectory) throws IOException {
+  private void createDisk(Optional<Path> logDirectory) {
     disk =
         new NodeDisk(
             directory,
             new ConsensusSettings(
                 Duration.ofSeconds(1), Duration.ZERO, 1 << 20, 1 << 20, 1 << 20, logDirectory));
+  }
+
+  private void openReplica(Optional<Path> logDirectory) throws IOException {
+    createDisk(logDirectory);
     group = disk.openGroup(1, failures::add);
     rows = group.openRows();
     appendEntry(1);
