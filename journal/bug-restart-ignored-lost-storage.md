@@ -11,3 +11,10 @@ nodes, and then uploads timed out.
 **Test.** `RollingRestartTest.waitsWhileANodeHasNoUsableStorageDisk`, which found no obstacle without the fix.
 
 **Cost.** Such a node must be mended or removed before a rolling restart.
+
+## Still open during an upgrade
+
+A second tester reran the script: at feature version 3 the restart stops after one node, but the upgrade from 0.2.0 still
+goes through three. Heartbeats report failed storage only from version 3, and nodes of 0.2.0, which know no storage faults,
+can serve the command's steps. The fix left to try reads the nodes' own reports, and sends each step to an upgraded node.
+`RollingRestartTest.waitsForANodeWithoutStorageDuringAnUpgrade` is an expected failure.

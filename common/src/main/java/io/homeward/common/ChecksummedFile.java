@@ -72,7 +72,8 @@ public final class ChecksummedFile {
    */
   public void saveContent(byte[] content) throws IOException {
     Optional<String> loss = directoryIdentity.findLoss();
-    if (loss.isPresent()) {
+    // A remount can change the directory's identity, but keeps the file.
+    if (loss.isPresent() && !Files.exists(file)) {
       throw new IOException(loss.get());
     }
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);

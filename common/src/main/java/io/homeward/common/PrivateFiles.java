@@ -12,12 +12,14 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Writes small files that only their owner can read, and makes existing files private. */
 public final class PrivateFiles {
   /** The JDK puts a random 64-bit number into each name. */
-  private static final Pattern TEMPORARY_NAME_PATTERN = Pattern.compile("\\..+[0-9]{12}\\.tmp");
+  private static final Pattern TEMPORARY_NAME_PATTERN =
+      Pattern.compile("\\.(.+?)[0-9]{12,20}\\.tmp");
 
   private PrivateFiles() {}
 
@@ -49,10 +51,11 @@ public final class PrivateFiles {
     DurableFiles.syncPath(directory);
   }
 
-  /** Deletes what interrupted writes have left in {@code directory}. No write may be running. */
+  /** Deletes what interrupted writes have left beside their files. No write may be running. */
   public static void deleteTemporaryFiles(Path directory) throws IOException {
     for (Path child : MoreFiles.listFiles(directory)) {
-      if (TEMPORARY_NAME_PATTERN.matcher(child.getFileName().toString()).matches()) {
+      Matcher name = TEMPORARY_NAME_PATTERN.matcher(child.getFileName().toString());
+      if (name.matches() && Files.exists(directory.resolve(name.group(1)))) {
         Files.deleteIfExists(child);
       }
     }

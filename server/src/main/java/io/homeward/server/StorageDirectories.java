@@ -199,7 +199,7 @@ public final class StorageDirectories implements Closeable {
       try {
         directory = StorageDirectory.openDirectory(sibling, scheduler);
         checkOrigin(path, directory, isKnown);
-        directory.bindHistory(historyId);
+        bindAtStart(directory, historyId);
         if (historyId == HistoryGuard.NO_HISTORY && !directory.holdsData()) {
           joinToken.markDirectory(path);
         }
@@ -217,6 +217,23 @@ public final class StorageDirectories implements Closeable {
       Files.delete(newDiskFile);
     }
     return Optional.of(directory);
+  }
+
+  /** A full disk of release 0.2.0 stays in use. The next start repeats the write. */
+  private void bindAtStart(StorageDirectory directory, long historyId) throws IOException {
+    try {
+      directory.bindHistory(historyId);
+    } catch (UncheckedIOException e) {
+      // Otherwise checkOrigin could refuse what this process writes there.
+      boolean mayStayUnbound =
+          directory.holdsUnboundData()
+              || (directory.historyId() == HistoryGuard.NO_HISTORY
+                  && readPaths(BOUND_FILE_NAME).isEmpty());
+      if (!mayStayUnbound) {
+        throw e;
+      }
+      LOG.warn("{}: {}", e.getMessage(), String.valueOf(e.getCause()));
+    }
   }
 
   /**

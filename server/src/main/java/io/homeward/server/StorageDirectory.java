@@ -10,8 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One locked directory of the storage role. Its methods block on its disk. */
 record StorageDirectory(
@@ -20,7 +18,6 @@ record StorageDirectory(
     Object deviceId,
     long historyId,
     boolean holdsData) {
-  private static final Logger LOG = LoggerFactory.getLogger(StorageDirectory.class);
   private static final String EXTENTS_NAME = "extents";
 
   static StorageDirectory openDirectory(DataDirectory directory, Scheduler scheduler)
@@ -69,17 +66,6 @@ record StorageDirectory(
                   HistoryGuard.formatHistory(historyId),
                   HistoryGuard.formatHistory(newHistoryId)));
     }
-    try {
-      createMapStore(directory).saveHistoryId(newHistoryId);
-    } catch (UncheckedIOException e) {
-      if (!holdsUnboundData()) {
-        throw e;
-      }
-      // A full disk must stay readable after the upgrade. The next start repeats the write.
-      LOG.warn(
-          "Cannot bind storage directory={}: {}",
-          directory.getPath(),
-          String.valueOf(e.getCause()));
-    }
+    createMapStore(directory).saveHistoryId(newHistoryId);
   }
 }

@@ -35,8 +35,8 @@ class DataDirectoryTest {
   @Test
   void deletesTheTemporaryFilesOfInterruptedWrites() throws IOException {
     DataDirectory.open(directory, "cluster-a", 7).close();
-    Path temporaryFile = Files.createTempFile(directory, ".cluster-map", ".tmp");
-    Path otherFile = Files.createFile(directory.resolve(".backup2026.tmp"));
+    Path temporaryFile = Files.createTempFile(directory, ".identity.yaml", ".tmp");
+    Path otherFile = Files.createFile(directory.resolve(".backup20270109192000.tmp"));
 
     DataDirectory.open(directory, "cluster-a", 7).close();
 

@@ -489,6 +489,16 @@ class StorageDirectoriesTest {
     assertThat(root.resolve("a/history")).hasContent(Long.toHexString(historyId));
   }
 
+  @Test
+  void usesAFullDiskOfTheEarlierReleaseThatHoldsNoReplica() throws IOException {
+    createUnboundDirectory("a");
+    Files.delete(root.resolve("a/extents/replica-1-1-0"));
+
+    listFiles(Map.of("directories", moveToUnwritablePath(root.resolve("a")).toString()));
+
+    assertThat(faults).isEmpty();
+  }
+
   private void makeDataDirectoryUnwritable() throws IOException {
     dataPath = moveToUnwritablePath(dataPath);
   }
