@@ -13,3 +13,9 @@ interrupted erase, and a missing log for a damaged one. Neither is undone when t
 **Test.** `LostDirectoryTest.waitsForARenamedDirectoryAndKeepsItsHistory`. Without the fix, both cases reopen.
 
 **Cost.** After a real deletion of one of these directories, the node needs a restart.
+
+## Still open
+
+A second tester's reruns of both cases passed. Repeated renames for 2 to 200 ms still made a replica recreate its directory or count
+as damaged, probably because the check and the opening are separate steps. The run that finished recovered unaided and
+lost nothing. No fix was tried. `LostDirectoryTest.doesNotRecreateADirectoryThatIsRenamedDuringTheReopening` is an expected failure.

@@ -68,6 +68,29 @@ The CPU at 3,000 uploads/s rose by 7% in the median, and the ranges overlap.
 
 The host withheld CPU time from the last run with the fixes.
 
+## Up to e43fe0e: also a `stat` per write of the Raft log, and inherited dates
+
+`benchmarks/upload-cost.sh "4KB 200" "52KB 3000"` with 14 s per load, at 484ca4b.
+
+| Figure | 0.2.0 | With the fixes |
+|---|---|---|
+| 200 uploads/s of 4 KB: p99 over the round trip, ms | 10.0, 11.0, 9.3 | 10.3, 10.2, 10.0 |
+| The same: server CPU per upload, ms | 12.1, 13.6, 12.2 | 13.8, 13.6, 13.6 |
+| 3,000 uploads/s of 52 KB: refused with `SlowDown` | 17%, 0, 0 | 18%, 15%, 18% |
+| The same: server CPU per upload, ms | 3.56, 3.08, 3.10 | 3.85, 3.38, 3.61 |
+
+The second load exceeded what this machine sustained: writes waited up to seconds for the storage journal with either build. The fixes
+were refused more often, and the cause of that difference was not found. In a separate run with the second load alone,
+26f42e2 refused 0, 11% and 0, and e43fe0e 0, 2% and 14%, at 3.61, 3.44 and 3.24 ms of CPU against 3.44, 3.33 and 3.30 ms.
+
+`benchmarks/distant-read.sh 400` and a first remote read, at 26f42e2.
+
+| Figure | 0.2.0 | With the fixes |
+|---|---|---|
+| First remote read of 20 MB, s | 0.78, 0.80, 0.77 | 0.79, 0.79, 0.77 |
+| First remote GET of 400 MB, first byte, ms | 379, 376, 361 | 614, 609, 412 |
+| Third remote GET of 400 MB, Mbps | 784, 786, 757 | 802, 752, 785 |
+
 ## Not measured
 
-Any load near the full size of [performance](../docs/performance.md).
+Copies after ac1be0f, and reads after 26f42e2. Any load near the full size of [performance](../docs/performance.md).

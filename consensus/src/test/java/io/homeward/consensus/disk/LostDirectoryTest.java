@@ -1,6 +1,7 @@
 package io.homeward.consensus.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -114,6 +115,33 @@ class LostDirectoryTest {
     GroupDisk reopened = disk.openGroup(1, _ -> {});
     assertThat(reopened.isDamaged()).isFalse();
     assertThat(reopened.readSummary().lastId().getIndex()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "directory of the renamed group")
+  void doesNotRecreateADirectoryThatIsRenamedDuringTheReopening() throws IOException {
+    openReplica(Optional.empty());
+    rows.close();
+    GroupDisk reopened = disk.openGroup(1, _ -> {});
+    Files.move(directory.resolve("group-1"), root.resolve("renamed"));
+
+    try {
+      rows = reopened.openRows();
+    } catch (DiskException _) {
+      // A refusal is the correct outcome.
+    }
+
+    assertThat(directory.resolve("group-1")).as("directory of the renamed group").doesNotExist();
+  }
+
+  @Test
+  @KnownBug(failureMessage = "NumberFormatException")
+  void ignoresARowsDirectoryWithoutANumber() throws IOException {
+    openReplica(Optional.empty());
+    rows.close();
+    Files.move(directory.resolve("group-1/rows-1"), directory.resolve("group-1/rows-1.renamed"));
+
+    assertThatCode(() -> disk.openGroup(1, _ -> {}).openRows().close()).doesNotThrowAnyException();
   }
 
   @Test
