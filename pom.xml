@@ -14,12 +14,16 @@
     <module>rpc</module>
     <module>testkit</module>
     <module>link-simulator</module>
+    <module>consensus-api</module>
     <module>consensus</module>
+    <module>cluster-view</module>
     <module>cluster</module>
     <module>storage</module>
-    <module>extents</module>
-    <module>index</module>
-    <module>replication</module>
+    <module>shard-api</module>
+    <module>shard-client</module>
+    <module>shard-state</module>
+    <module>shard-leader</module>
+    <module>relocation</module>
     <module>object-api</module>
     <module>gateway</module>
     <module>s3</module>
@@ -175,7 +179,17 @@
       </dependency>
       <dependency>
         <groupId>io.homeward</groupId>
+        <artifactId>homeward-consensus-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
         <artifactId>homeward-consensus</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-cluster-view</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -190,17 +204,27 @@
       </dependency>
       <dependency>
         <groupId>io.homeward</groupId>
-        <artifactId>homeward-extents</artifactId>
+        <artifactId>homeward-shard-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.homeward</groupId>
-        <artifactId>homeward-index</artifactId>
+        <artifactId>homeward-shard-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.homeward</groupId>
-        <artifactId>homeward-replication</artifactId>
+        <artifactId>homeward-shard-state</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-shard-leader</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-relocation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -237,6 +261,30 @@
         <groupId>io.homeward</groupId>
         <artifactId>homeward-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-consensus</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-cluster</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-storage</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-relocation</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
     </dependencies>
   </dependencyManagement>
@@ -278,6 +326,23 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <executions>
+            <execution>
+              <!-- A module shares its "testing" package by binding this execution to a phase. -->
+              <id>test-doubles</id>
+              <phase>none</phase>
+              <goals>
+                <goal>test-jar</goal>
+              </goals>
+              <configuration>
+                <includes>
+                  <include>**/testing/**</include>
+                </includes>
+                <!-- Maven resolves test dependencies even with maven.test.skip. -->
+                <skip>false</skip>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>

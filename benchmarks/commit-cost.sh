@@ -17,10 +17,10 @@ set -euo pipefail
 source "$(dirname "$0")/lib.sh"
 print_help_if_requested "${1:---help}"
 
-prepare_module_benchmark index
+prepare_module_benchmark shard-leader
 option_directory=$root/cli/src/main/jvm
 benchmark=("${java_command[@]}" "@$option_directory/common.options" "@$option_directory/server.options" -Xms2g -Xmx12g
-  -XX:SoftMaxHeapSize=8g io.homeward.index.benchmark.CommitCostBenchmark "$data_directory" "${INDEX_HOSTS:-127.0.0.1}")
+  -XX:SoftMaxHeapSize=8g io.homeward.shard.leader.benchmark.CommitCostBenchmark "$data_directory" "${INDEX_HOSTS:-127.0.0.1}")
 if [[ -n ${NODES:-} ]]; then
   cp "${CA_DIRECTORY:?}"/ca.{crt,key} "$data_directory"
   "${benchmark[@]}" "${NODES% *}" "${NODES#* }" "${START_EPOCH_SECONDS:?}" "$@"

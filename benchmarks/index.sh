@@ -14,11 +14,11 @@ print_help_if_requested "${1:-}"
 
 small_count=${1:-1000000}
 large_count=${2:-100000000}
-prepare_module_benchmark index
+prepare_module_benchmark shard-leader
 
 # Usage: run_step STEP OBJECT_COUNT
 run_step() {
-  "${java_command[@]}" io.homeward.index.benchmark.IndexBenchmark "$1" "$data_directory/$2" "$2" |
+  "${java_command[@]}" io.homeward.shard.leader.benchmark.IndexBenchmark "$1" "$data_directory/$2" "$2" |
     grep -v warm-up
 }
 

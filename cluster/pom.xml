@@ -12,7 +12,22 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-cluster-view</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-consensus</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
@@ -20,4 +35,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-doubles</id>
+            <phase>package</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

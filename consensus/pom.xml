@@ -12,7 +12,16 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-rpc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.alipay.sofa</groupId>
@@ -23,14 +32,22 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.homeward</groupId>
-      <artifactId>homeward-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-doubles</id>
+            <phase>package</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -12,15 +12,27 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-object-api</artifactId>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
-      <artifactId>homeward-index</artifactId>
+      <artifactId>homeward-shard-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-cluster</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
       <artifactId>homeward-storage</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>

@@ -12,15 +12,26 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
-      <artifactId>homeward-replication</artifactId>
+      <artifactId>homeward-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
-      <artifactId>homeward-gateway</artifactId>
+      <artifactId>homeward-relocation</artifactId>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
       <artifactId>homeward-s3</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-cluster</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -29,11 +40,6 @@
     <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.homeward</groupId>
-      <artifactId>homeward-testkit</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -12,7 +12,24 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-operations</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-shard-leader</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.yaml</groupId>
@@ -21,11 +38,6 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.homeward</groupId>
-      <artifactId>homeward-testkit</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -12,12 +12,46 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-gateway</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
-      <artifactId>homeward-replication</artifactId>
+      <artifactId>homeward-relocation</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-shard-leader</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-cluster</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-relocation</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-storage</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
     <dependency>

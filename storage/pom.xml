@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
-      <artifactId>homeward-cluster</artifactId>
+      <artifactId>homeward-cluster-view</artifactId>
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
@@ -20,4 +20,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-doubles</id>
+            <phase>package</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -9,12 +9,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs at most one task per name. A failed task is logged, and its periodic caller retries it. */
-final class BackgroundTasks {
+public final class BackgroundTasks {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundTasks.class);
 
   private final Set<String> runningNames = ConcurrentHashMap.newKeySet();
 
-  void startUnlessRunning(String name, Supplier<CompletableFuture<?>> task) {
+  public void startUnlessRunning(String name, Supplier<CompletableFuture<?>> task) {
     if (!runningNames.add(name)) {
       return;
     }

@@ -1,4 +1,7 @@
 package io.homeward.cluster;
 
+import io.homeward.cluster.access.AccessKeys;
+import io.homeward.cluster.bucket.BucketClient;
+
 /** The changes of the map that also involve the index shards. */
 public record ClusterServices(BucketClient buckets, AccessKeys accessKeys) {}

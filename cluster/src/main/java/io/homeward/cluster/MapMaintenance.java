@@ -1,7 +1,13 @@
 package io.homeward.cluster;
 
-import io.homeward.cluster.VoterPlanner.VoterMove;
+import io.homeward.cluster.access.AccessEnforcer;
+import io.homeward.cluster.access.AccessKeys;
+import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.topology.Topology;
+import io.homeward.cluster.topology.VoterPlanner;
+import io.homeward.cluster.topology.VoterPlanner.VoterMove;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import java.time.Duration;
@@ -50,7 +56,7 @@ final class MapMaintenance {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
     abortStalledDeletions(snapshot);
     for (AccessKey key : snapshot.getMap().getAccessKeysList()) {
-      if (AccessKeys.isExpired(key, epochMillis)) {
+      if (ClusterSnapshot.isExpired(key, epochMillis)) {
         tasks.startUnlessRunning(
             "revoke key=" + key.getId(), () -> accessKeys.revokeKey(key.getId()));
       }

@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.cluster.testing.TestMaps;

@@ -5,7 +5,10 @@ import static io.homeward.cluster.testing.TestMaps.BUCKET_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;

@@ -1,5 +1,6 @@
 package io.homeward.cluster;
 
+import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.RecentWithdrawals;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.FeatureResponse;
 import io.homeward.protocol.cluster.Node;

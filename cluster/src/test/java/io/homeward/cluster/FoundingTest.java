@@ -3,6 +3,8 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.AccessKeys;
+import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;

@@ -2,8 +2,9 @@ package io.homeward.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,10 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.AccessKeys;
+import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.AccessKey;
 import java.time.Duration;

@@ -3,6 +3,8 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.NodeHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,9 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.LaterRegions;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.testkit.KnownBug;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.homeward.cluster;
 
-import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;

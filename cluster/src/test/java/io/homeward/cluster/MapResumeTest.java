@@ -1,10 +1,11 @@
 package io.homeward.cluster;
 
-import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.topology.Topology;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.RegionState;
 import java.time.Duration;

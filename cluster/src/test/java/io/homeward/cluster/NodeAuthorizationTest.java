@@ -8,6 +8,7 @@ import io.homeward.cluster.access.KeySecrets;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;

@@ -2,6 +2,7 @@ package io.homeward.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.map.SettingsPublisher;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.SharedSettings;

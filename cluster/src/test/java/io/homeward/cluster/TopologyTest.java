@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.topology.Topology;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;

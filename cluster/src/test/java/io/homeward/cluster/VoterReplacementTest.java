@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.topology.Topology;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.protocol.cluster.GroupPlacement;
 import java.time.Duration;

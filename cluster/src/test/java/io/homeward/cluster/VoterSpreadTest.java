@@ -3,6 +3,8 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FailureDomains;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.time.Duration;
 import java.util.List;

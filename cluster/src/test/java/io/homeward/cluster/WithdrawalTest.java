@@ -3,9 +3,11 @@ package io.homeward.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
-import io.homeward.cluster.access.Withdrawals;
+import io.homeward.cluster.access.AccessKeys;
+import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.Withdrawals;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.testkit.KnownBug;

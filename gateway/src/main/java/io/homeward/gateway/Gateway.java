@@ -1,14 +1,12 @@
 package io.homeward.gateway;
 
-import io.homeward.cluster.AccessKeys;
-import io.homeward.cluster.BucketClient;
 import io.homeward.cluster.ClusterException;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.bucket.BucketClient;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
-import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.admission.PathDelays;
 import io.homeward.gateway.admission.RequestAdmission;
 import io.homeward.gateway.admission.SharedWriteLoad;
@@ -26,7 +24,6 @@ import io.homeward.gateway.upload.CopyService;
 import io.homeward.gateway.upload.DeleteService;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.gateway.upload.UploadService;
-import io.homeward.index.IndexClient;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.Deletion;
@@ -53,6 +50,8 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.client.ExtentCatalogClient;
+import io.homeward.shard.client.IndexClient;
 import io.homeward.storage.ExtentReader;
 import java.time.Duration;
 import java.util.List;
@@ -165,7 +164,8 @@ public final class Gateway implements ObjectStore {
         .thenApply(
             found ->
                 found.filter(
-                    key -> !AccessKeys.isExpired(key, context.getScheduler().getEpochMillis())));
+                    key ->
+                        !ClusterSnapshot.isExpired(key, context.getScheduler().getEpochMillis())));
   }
 
   @Override

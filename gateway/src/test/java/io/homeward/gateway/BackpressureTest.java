@@ -2,9 +2,9 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.NodeHealth;
-import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;

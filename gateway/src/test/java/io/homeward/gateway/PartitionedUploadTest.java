@@ -2,13 +2,13 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.DiskUsage;
-import io.homeward.cluster.NodeHealth;
-import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.common.Deadlines;
-import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.shard.client.ExtentCatalogClient;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Collections;

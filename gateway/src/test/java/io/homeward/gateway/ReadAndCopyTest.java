@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.primitives.Bytes;
-import io.homeward.cluster.NodeHealth;
+import io.homeward.cluster.view.NodeHealth;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;

@@ -4,8 +4,8 @@ import static io.homeward.gateway.PartitionedUploadTest.startPutInPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.common.Deadlines;
-import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.shard.client.ExtentCatalogClient;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -5,9 +5,9 @@ import static io.homeward.gateway.GatewayFixture.LAST_NODE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.DiskUsage;
-import io.homeward.cluster.NodeHealth;
-import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.gateway.common.GatewaySettings;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;

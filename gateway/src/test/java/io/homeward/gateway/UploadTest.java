@@ -5,13 +5,13 @@ import static io.homeward.gateway.GatewayFixture.GATEWAY_NODE_ID;
 import static io.homeward.gateway.GatewayFixture.LAST_NODE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.NodeHealth;
+import io.homeward.cluster.view.NodeHealth;
 import io.homeward.gateway.common.GatewaySettings;
-import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.shard.client.PendingWrite.Resolution;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.homeward.linksimulator;
 
-import io.homeward.rpc.LinkDatagramCodec;
-import io.homeward.rpc.LinkDatagramCodec.Header;
+import io.homeward.rpc.link.LinkDatagramCodec;
+import io.homeward.rpc.link.LinkDatagramCodec.Header;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;

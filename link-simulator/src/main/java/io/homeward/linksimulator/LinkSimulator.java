@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import io.homeward.linksimulator.LinkTable.Direction;
-import io.homeward.rpc.LinkPreamble;
+import io.homeward.rpc.link.LinkPreamble;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;

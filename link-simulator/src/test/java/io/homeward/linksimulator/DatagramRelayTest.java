@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.common.EventLoops;
-import io.homeward.rpc.LinkDatagramCodec;
 import io.homeward.rpc.Peer;
+import io.homeward.rpc.link.LinkDatagramCodec;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -3,10 +3,10 @@ package io.homeward.linksimulator;
 import static io.homeward.linksimulator.ModelCluster.toDuration;
 
 import io.homeward.linksimulator.ModelCluster.Stalls;
-import io.homeward.rpc.RpcNodeOptions;
 import io.homeward.rpc.pacing.LinkPacer;
 import io.homeward.rpc.pacing.PacedStream;
 import io.homeward.rpc.pacing.SendBudget;
+import io.homeward.rpc.transport.RpcNodeOptions;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

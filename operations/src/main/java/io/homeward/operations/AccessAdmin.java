@@ -3,7 +3,7 @@ package io.homeward.operations;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
-import io.homeward.cluster.AccessKeys;
+import io.homeward.cluster.access.AccessKeys;
 import io.homeward.operations.api.AdminMessages.BucketInfo;
 import io.homeward.operations.api.AdminMessages.BucketList;
 import io.homeward.operations.api.AdminMessages.BucketSettings;

@@ -2,9 +2,9 @@ package io.homeward.operations;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.InitialMap;
 import io.homeward.cluster.access.KeySecrets;
+import io.homeward.cluster.bootstrap.InitialMap;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.FoundingMethods;
 import io.homeward.operations.api.FoundingMethods.FoundingState;

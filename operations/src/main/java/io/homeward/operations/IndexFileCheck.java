@@ -1,12 +1,12 @@
 package io.homeward.operations;
 
-import io.homeward.cluster.LocalGroups;
+import io.homeward.cluster.group.LocalGroups;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.CheckIndexFilesRequest;
 import io.homeward.protocol.operations.CheckIndexFilesResponse;
-import io.homeward.replication.FsckReport;
+import io.homeward.relocation.FsckReport;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;

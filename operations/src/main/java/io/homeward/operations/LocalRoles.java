@@ -1,7 +1,7 @@
 package io.homeward.operations;
 
-import io.homeward.cluster.DiskUsage;
-import io.homeward.index.client.LossDetector;
+import io.homeward.cluster.view.DiskUsage;
+import io.homeward.shard.client.witness.LossDetector;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 

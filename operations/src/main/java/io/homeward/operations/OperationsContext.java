@@ -2,14 +2,14 @@ package io.homeward.operations;
 
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
-import io.homeward.index.IndexClient;
-import io.homeward.index.client.IndexRouter;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.Node;
-import io.homeward.replication.ReplicationAdmin;
+import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.rpc.RpcClient;
+import io.homeward.shard.client.IndexClient;
+import io.homeward.shard.client.routing.IndexRouter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -2,9 +2,8 @@ package io.homeward.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.EventLoops;
-import io.homeward.index.client.LossDetector;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.console.Console;
@@ -21,9 +20,10 @@ import io.homeward.operations.status.NodeSurvey;
 import io.homeward.operations.status.StatusCollector;
 import io.homeward.operations.status.StatusGauges;
 import io.homeward.protocol.operations.ForceResumeResponse;
-import io.homeward.replication.FsckReport;
+import io.homeward.relocation.FsckReport;
 import io.homeward.rpc.RpcServer;
 import io.homeward.s3.http.ReloadingTlsContext;
+import io.homeward.shard.client.witness.LossDetector;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.HttpURLConnection;

@@ -2,7 +2,7 @@ package io.homeward.operations;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Grant;

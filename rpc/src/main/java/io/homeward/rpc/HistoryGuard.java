@@ -18,29 +18,29 @@ public record HistoryGuard(LongSupplier historyId, Set<Integer> openMethodIds) {
   /** The history of a cluster that release 0.1.0 founded, whose nodes send no history id. */
   public static final long LEGACY_HISTORY = 0;
 
-  static final HistoryGuard LEGACY = new HistoryGuard(() -> LEGACY_HISTORY, Set.of());
+  public static final HistoryGuard LEGACY = new HistoryGuard(() -> LEGACY_HISTORY, Set.of());
 
   public static String formatHistory(long historyId) {
     return historyId == NO_HISTORY ? "none" : Long.toHexString(historyId);
   }
 
-  long getHistoryId() {
+  public long getHistoryId() {
     return historyId.getAsLong();
   }
 
-  boolean isForeign(long callerHistoryId) {
+  public boolean isForeign(long callerHistoryId) {
     long ownHistoryId = getHistoryId();
     return callerHistoryId != ownHistoryId
         && callerHistoryId != NO_HISTORY
         && ownHistoryId != NO_HISTORY;
   }
 
-  boolean isServed(long callerHistoryId, int methodId) {
+  public boolean isServed(long callerHistoryId, int methodId) {
     return (callerHistoryId == getHistoryId() && callerHistoryId != NO_HISTORY)
         || openMethodIds.contains(methodId);
   }
 
-  String describeMismatch(long callerHistoryId) {
+  public String describeMismatch(long callerHistoryId) {
     return "the caller has history=%s, and the receiver has history=%s"
         .formatted(formatHistory(callerHistoryId), formatHistory(getHistoryId()));
   }

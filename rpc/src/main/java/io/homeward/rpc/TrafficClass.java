@@ -19,15 +19,15 @@ public enum TrafficClass {
   BULK;
 
   /** Returns whether calls may overtake each other, and so may take several paths. */
-  boolean mayReorder() {
+  public boolean mayReorder() {
     return this == CONTROL || isPaced();
   }
 
-  boolean isWrite() {
+  public boolean isWrite() {
     return this == WRITE || this == SMALL_WRITE;
   }
 
-  boolean isPaced() {
+  public boolean isPaced() {
     return this == READ || this == BULK;
   }
 }

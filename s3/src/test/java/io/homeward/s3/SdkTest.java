@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.protocol.console.UploadActivity;
 import io.homeward.protocol.console.UploadRate;
-import io.homeward.s3.operation.UploadActivities;
+import io.homeward.s3.activity.UploadActivities;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

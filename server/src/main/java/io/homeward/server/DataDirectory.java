@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
-import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.FileMapStore;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;

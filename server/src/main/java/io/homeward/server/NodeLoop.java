@@ -1,9 +1,9 @@
 package io.homeward.server;
 
 import io.homeward.common.EventLoopScheduler;
-import io.homeward.extents.ExtentCatalogClient;
-import io.homeward.index.client.IndexRouter;
 import io.homeward.rpc.RpcClient;
+import io.homeward.shard.client.ExtentCatalogClient;
+import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.storage.read.ClusterExtentReader;
 import java.util.random.RandomGenerator;
 

@@ -2,7 +2,7 @@ package io.homeward.server;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.FileExistence;
 import io.homeward.common.Scheduler;
 import io.homeward.common.SystemError;

@@ -3,7 +3,7 @@ package io.homeward.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.ConsensusSettings;
 import java.io.IOException;
 import java.nio.file.Files;

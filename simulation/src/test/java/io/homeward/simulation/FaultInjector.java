@@ -1,10 +1,10 @@
 package io.homeward.simulation;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
-import io.homeward.extents.ExtentRows;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardRequest;
+import io.homeward.shard.api.ExtentRows;
 import io.homeward.simulation.SimulatedNode.DiskState;
 import io.homeward.storage.StorageMethods;
 import io.homeward.storage.testing.InMemoryDisk;

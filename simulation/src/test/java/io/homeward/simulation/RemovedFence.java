@@ -2,10 +2,10 @@ package io.homeward.simulation;
 
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueReader;
-import io.homeward.extents.catalog.CatalogReader;
 import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.ShardTime;
+import io.homeward.shard.state.catalog.CatalogReader;
 
 /**
  * Disables one safety mechanism, to show that the simulation notices. Each rewrites commands on

@@ -1,14 +1,14 @@
 package io.homeward.simulation;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.consensus.testing.InMemoryConsensus;
-import io.homeward.extents.ExtentRows;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.shard.api.ExtentRows;
 import io.homeward.storage.Placements;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedNetwork;

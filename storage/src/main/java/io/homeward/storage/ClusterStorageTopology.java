@@ -1,9 +1,9 @@
 package io.homeward.storage;
 
-import io.homeward.cluster.ClusterHealth;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.ClusterView;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.homeward.common.Units;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.FsckRequest;
 import io.homeward.operations.api.AdminMethods;
-import io.homeward.replication.FsckReport;
+import io.homeward.relocation.FsckReport;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;

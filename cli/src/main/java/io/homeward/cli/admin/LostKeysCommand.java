@@ -10,7 +10,7 @@ import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostUpload;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMethods;
-import io.homeward.replication.FsckReport;
+import io.homeward.relocation.FsckReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.homeward.cli.dev;
 
 import io.homeward.cli.ClusterFile;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.InitialMap;
+import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.map.FileMapStore;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;

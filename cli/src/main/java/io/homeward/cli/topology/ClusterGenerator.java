@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import io.homeward.cli.ClusterFile;
-import io.homeward.cluster.AccessKeys;
-import io.homeward.cluster.InitialMap;
+import io.homeward.cluster.access.AccessKeys;
+import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.common.PrivateFiles;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;

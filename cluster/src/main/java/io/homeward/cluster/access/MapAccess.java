@@ -1,7 +1,7 @@
 package io.homeward.cluster.access;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Role;
 

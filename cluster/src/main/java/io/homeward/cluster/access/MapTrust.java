@@ -1,9 +1,9 @@
 package io.homeward.cluster.access;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
-import io.homeward.cluster.InitialMap;
 import io.homeward.cluster.NodeEnvironment;
+import io.homeward.cluster.bootstrap.InitialMap;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.auth.PeerIdentity;

@@ -1,10 +1,10 @@
 package io.homeward.cluster.health;
 
-import io.homeward.cluster.ClusterHealth;
-import io.homeward.cluster.DiskUsage;
-import io.homeward.cluster.Listeners;
-import io.homeward.cluster.NodeHealth;
-import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.Listeners;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.NodeReport;

@@ -1,10 +1,10 @@
 package io.homeward.cluster.health;
 
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapGossip;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.HeartbeatRequest;

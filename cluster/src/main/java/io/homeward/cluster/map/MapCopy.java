@@ -2,10 +2,10 @@ package io.homeward.cluster.map;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
-import io.homeward.cluster.InitialMap;
-import io.homeward.cluster.Listeners;
+import io.homeward.cluster.bootstrap.InitialMap;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Listeners;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;

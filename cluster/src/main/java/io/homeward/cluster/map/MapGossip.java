@@ -3,13 +3,13 @@ package io.homeward.cluster.map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
-import io.homeward.cluster.ClusterHealth;
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
 import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;

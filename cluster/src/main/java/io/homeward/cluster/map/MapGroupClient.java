@@ -2,9 +2,9 @@ package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.ClusterView;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;

@@ -1,6 +1,6 @@
 package io.homeward.cluster.map;
 
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.consensus.Terms;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;

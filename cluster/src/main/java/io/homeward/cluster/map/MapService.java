@@ -1,18 +1,18 @@
 package io.homeward.cluster.map;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
-import io.homeward.cluster.GroupRegistry;
-import io.homeward.cluster.InitialMap;
-import io.homeward.cluster.LaterRegions;
-import io.homeward.cluster.ReplicaRetention;
 import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
+import io.homeward.cluster.bootstrap.InitialMap;
+import io.homeward.cluster.group.GroupRegistry;
+import io.homeward.cluster.group.ReplicaRetention;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.LaterRegions;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;

@@ -2,7 +2,7 @@ package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.access.MapTrust;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.HeartbeatResponse;

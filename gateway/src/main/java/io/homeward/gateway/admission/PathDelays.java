@@ -2,9 +2,9 @@ package io.homeward.gateway.admission;
 
 import io.homeward.common.Deadlines;
 import io.homeward.gateway.upload.UploadService;
-import io.homeward.index.IndexClient;
-import io.homeward.index.IndexQueue;
 import io.homeward.objectapi.RequestKind;
+import io.homeward.shard.api.IndexQueue;
+import io.homeward.shard.client.IndexClient;
 
 /**
  * The queues that each kind of request passes after it has left the gateway's event loop. Reads

@@ -2,12 +2,12 @@ package io.homeward.gateway.common;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.common.Futures;
-import io.homeward.extents.SessionExpiredException;
-import io.homeward.index.IndexException;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.rpc.RpcException;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.client.SessionExpiredException;
 import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.StorageException;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.homeward.gateway.common;
 
-import io.homeward.cluster.ClusterHealth;
-import io.homeward.cluster.ClusterView;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,17 +1,17 @@
 package io.homeward.gateway.common;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
-import io.homeward.cluster.access.Withdrawals;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Withdrawals;
 import io.homeward.common.Futures;
-import io.homeward.index.BucketRef;
-import io.homeward.index.IndexException;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.IndexException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.homeward.gateway.common;
 
-import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.rpc.RpcClient;

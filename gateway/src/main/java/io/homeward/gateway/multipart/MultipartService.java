@@ -1,14 +1,13 @@
 package io.homeward.gateway.multipart;
 
 import com.google.common.hash.Hashing;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.gateway.upload.UploadService;
-import io.homeward.index.IndexClient;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -21,6 +20,7 @@ import io.homeward.protocol.storage.InspectReplicasResponse;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.shard.client.IndexClient;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.homeward.gateway.multipart;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.homeward.cluster.ClusterHealth;
+import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.protocol.gateway.AddPartExtentsRequest;
 import io.homeward.protocol.gateway.AddPartExtentsResponse;

@@ -1,7 +1,7 @@
 package io.homeward.gateway.placement;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.DiskUsage;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;

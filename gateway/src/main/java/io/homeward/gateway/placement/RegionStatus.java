@@ -1,9 +1,9 @@
 package io.homeward.gateway.placement;
 
 import com.google.common.math.LongMath;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.NodeHealth;
-import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;

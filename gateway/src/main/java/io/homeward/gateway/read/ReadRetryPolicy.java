@@ -2,9 +2,9 @@ package io.homeward.gateway.read;
 
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.GatewayContext;
-import io.homeward.index.IndexException;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.shard.api.IndexException;
 import io.homeward.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package io.homeward.gateway.read;
 
 import io.homeward.common.load.FlowId;
-import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;

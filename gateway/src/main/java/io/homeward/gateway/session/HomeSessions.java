@@ -1,12 +1,12 @@
 package io.homeward.gateway.session;
 
 import io.homeward.common.Deadlines;
-import io.homeward.extents.ExtentCatalogClient;
-import io.homeward.extents.SessionIds;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
-import io.homeward.index.IndexClient;
 import io.homeward.objectapi.RequestDeadline;
+import io.homeward.shard.api.SessionIds;
+import io.homeward.shard.client.ExtentCatalogClient;
+import io.homeward.shard.client.IndexClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,12 +1,9 @@
 package io.homeward.gateway.session;
 
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
-import io.homeward.extents.ExtentCatalogClient;
-import io.homeward.extents.SessionExpiredException;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
-import io.homeward.index.IndexException;
 import io.homeward.protocol.extents.ExtentSeal;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.extents.OpenExtentReport;
@@ -14,6 +11,9 @@ import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.client.ExtentCatalogClient;
+import io.homeward.shard.client.SessionExpiredException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.homeward.gateway.upload;
 
 import io.homeward.gateway.upload.Upload.Committer;
-import io.homeward.index.IndexClient;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.object.Checksum;
@@ -9,6 +8,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.client.IndexClient;
 
 /** The index writes that make an upload's content an object or a part. */
 public final class Committers {

@@ -1,17 +1,17 @@
 package io.homeward.gateway.upload;
 
 import com.google.common.collect.Lists;
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
-import io.homeward.index.BucketRef;
-import io.homeward.index.IndexClient;
-import io.homeward.index.IndexException;
-import io.homeward.index.KeyHash;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.Deletion;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.api.KeyHash;
+import io.homeward.shard.client.IndexClient;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -4,22 +4,22 @@ import static io.homeward.gateway.common.NearbyInspection.MAX_UNVERIFIED_AGE_NAN
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
 import io.homeward.gateway.common.IndexAccess;
 import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.session.Session;
-import io.homeward.index.BucketRef;
-import io.homeward.index.PendingWrite;
-import io.homeward.index.PendingWrite.Resolution;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.client.PendingWrite;
+import io.homeward.shard.client.PendingWrite.Resolution;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;

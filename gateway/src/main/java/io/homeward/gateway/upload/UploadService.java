@@ -2,10 +2,9 @@ package io.homeward.gateway.upload;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.IndexSpace;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.IndexSpace;
 import io.homeward.common.load.FlowId;
-import io.homeward.extents.ExtentCatalogClient;
 import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
@@ -18,11 +17,12 @@ import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.session.ChunkWriter;
 import io.homeward.gateway.session.HomeSessions;
 import io.homeward.gateway.upload.Upload.Committer;
-import io.homeward.index.BucketRef;
-import io.homeward.index.IndexClient;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.client.ExtentCatalogClient;
+import io.homeward.shard.client.IndexClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

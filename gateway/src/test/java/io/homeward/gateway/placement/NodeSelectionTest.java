@@ -2,7 +2,7 @@ package io.homeward.gateway.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.view.DiskUsage;
 import io.homeward.protocol.cluster.Node;
 import java.util.List;
 import java.util.Random;

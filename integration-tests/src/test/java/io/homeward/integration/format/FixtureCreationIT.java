@@ -5,7 +5,7 @@ import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.integration.harness.TestCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.integration.harness.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package io.homeward.integration.upgrade;
 
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.FeatureVersion;
 
 class RollingUpgradeIT extends RollingUpgradeScenario {
   @Override

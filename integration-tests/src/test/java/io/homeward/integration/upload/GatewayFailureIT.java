@@ -36,7 +36,7 @@ class GatewayFailureIT {
           "--set", "extents.session_timeout=10s",
           "--set", "extents.grace_period=5s",
           "--set", "extents.erase_deadline=10s",
-          "--set", "sin:log.debug_loggers=io.homeward.extents.leader.SessionRecovery",
+          "--set", "sin:log.debug_loggers=io.homeward.shard.leader.session.SessionRecovery",
           "--set", "usw-2:log.debug_loggers=io.homeward.gateway.upload.Upload",
           "--set", "usw-2:gateway.extent_idle_timeout=1h",
           "--set", "usw-2:gateway.max_extent_age=1h");

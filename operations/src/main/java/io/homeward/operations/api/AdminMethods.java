@@ -23,7 +23,7 @@ import io.homeward.operations.api.AdminMessages.Revocation;
 import io.homeward.operations.api.AdminMessages.RiskRequest;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMessages.VoterMove;
-import io.homeward.replication.FsckReport;
+import io.homeward.relocation.FsckReport;
 
 /** The operations of the admin API. */
 public final class AdminMethods {

@@ -1,6 +1,6 @@
 package io.homeward.operations.console;
 
-import io.homeward.cluster.BucketClient;
+import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMethod;
 import io.homeward.protocol.cluster.AccessKey;

@@ -1,6 +1,6 @@
 package io.homeward.operations.console;
 
-import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.common.Scheduler;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.Empty;
@@ -16,7 +16,7 @@ import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.Callers;
-import io.homeward.s3.operation.UploadActivities;
+import io.homeward.s3.activity.UploadActivities;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

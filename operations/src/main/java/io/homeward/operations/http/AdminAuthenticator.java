@@ -3,9 +3,9 @@ package io.homeward.operations.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.homeward.cluster.ClusterException;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.access.KeySecrets;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.AccessKey;

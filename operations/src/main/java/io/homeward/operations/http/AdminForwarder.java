@@ -2,8 +2,8 @@ package io.homeward.operations.http;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterNode;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;

@@ -2,12 +2,12 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.extents.ExtentTails;
 import io.homeward.operations.LostKeyFinder;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.shard.api.ExtentTails;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

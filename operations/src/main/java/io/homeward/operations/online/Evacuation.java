@@ -1,12 +1,12 @@
 package io.homeward.operations.online;
 
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.status.NodeSurvey;
 import io.homeward.protocol.cluster.Node;
-import io.homeward.replication.ReplicationAdmin;
-import io.homeward.replication.ReplicationStatus.Totals;
+import io.homeward.relocation.ReplicationAdmin;
+import io.homeward.relocation.ReplicationStatus.Totals;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cluster.Topology;
+import io.homeward.cluster.topology.Topology;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.Step;
@@ -11,7 +11,7 @@ import io.homeward.operations.api.Progress;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
-import io.homeward.replication.ReplicationStatus.Totals;
+import io.homeward.relocation.ReplicationStatus.Totals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.Topology;
+import io.homeward.cluster.topology.Topology;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
@@ -19,8 +19,8 @@ import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.NodeStateResponse;
-import io.homeward.replication.ReplicationAdmin;
-import io.homeward.replication.ReplicationStatus;
+import io.homeward.relocation.ReplicationAdmin;
+import io.homeward.relocation.ReplicationStatus;
 import java.util.List;
 
 /** The steps that add and remove regions. They block. */

@@ -2,8 +2,8 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cluster.ClusterHealth;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.RestartStep;

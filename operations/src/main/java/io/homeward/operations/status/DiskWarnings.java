@@ -1,8 +1,8 @@
 package io.homeward.operations.status;
 
-import io.homeward.cluster.ClusterHealth;
-import io.homeward.cluster.IndexSpace;
-import io.homeward.cluster.Topology;
+import io.homeward.cluster.topology.Topology;
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.IndexSpace;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.NodeStateResponse;

@@ -2,7 +2,7 @@ package io.homeward.operations.status;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.homeward.cluster.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;

@@ -1,7 +1,7 @@
 package io.homeward.operations.status;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.FeatureVersion;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.io.IOException;

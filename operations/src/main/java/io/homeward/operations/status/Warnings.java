@@ -1,7 +1,7 @@
 package io.homeward.operations.status;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.NodeHealth.Liveness;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
@@ -9,7 +9,7 @@ import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.homeward.operations.online.RollingRestart;
 import io.homeward.protocol.cluster.Node;
-import io.homeward.replication.ReplicationStatus.Totals;
+import io.homeward.relocation.ReplicationStatus.Totals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.ClusterView;
 import io.homeward.cluster.map.MapVersionSurvey;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.EventLoops;
 import io.homeward.common.MemoryExhaustion;
 import io.homeward.operations.api.AdminException;

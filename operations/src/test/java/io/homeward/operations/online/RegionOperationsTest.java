@@ -3,8 +3,8 @@ package io.homeward.operations.online;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.status.NodeSurvey;
 import io.homeward.protocol.cluster.Shard;

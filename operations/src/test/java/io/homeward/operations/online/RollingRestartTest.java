@@ -2,12 +2,12 @@ package io.homeward.operations.online;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.DiskUsage;
-import io.homeward.cluster.NodeHealth;
-import io.homeward.cluster.NodeHealth.Liveness;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.NodeHealth;
+import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.operations.status.NodeSurvey;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;

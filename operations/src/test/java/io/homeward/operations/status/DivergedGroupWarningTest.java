@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.homeward.operations.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.ClusterSnapshot;
-import io.homeward.cluster.DiskUsage;
-import io.homeward.cluster.NodeHealth;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.NodeHealth;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.time.Duration;
 import java.util.List;

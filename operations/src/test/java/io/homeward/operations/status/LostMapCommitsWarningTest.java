@@ -1,10 +1,10 @@
 package io.homeward.operations.status;
 
-import static io.homeward.cluster.ClusterSnapshot.MAP_GROUP_ID;
+import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.homeward.operations.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.ClusterSnapshot;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.util.List;
 import java.util.Map;

@@ -9,7 +9,7 @@ import io.homeward.protocol.rpc.ShareResponse;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException;
-import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.transport.RpcNodeOptions;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

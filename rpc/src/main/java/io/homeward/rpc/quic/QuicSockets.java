@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.homeward.common.EventLoops;
-import io.homeward.rpc.LinkDatagramCodec;
 import io.homeward.rpc.Peer;
-import io.homeward.rpc.RpcNodeOptions;
+import io.homeward.rpc.link.LinkDatagramCodec;
+import io.homeward.rpc.transport.RpcNodeOptions;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;

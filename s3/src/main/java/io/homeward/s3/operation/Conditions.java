@@ -13,14 +13,14 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Conditional requests. An ETag condition overrides the date condition of the same direction. */
-final class Conditions {
+public final class Conditions {
   /** The prefix of the conditions on a copy's source. Those on a read have none. */
-  static final String COPY_SOURCE_PREFIX = "x-amz-copy-source-";
+  public static final String COPY_SOURCE_PREFIX = "x-amz-copy-source-";
 
   private Conditions() {}
 
   /** Returns the condition that the index evaluates atomically with the write. */
-  static WriteCondition parseWriteCondition(HttpHeaders headers) {
+  public static WriteCondition parseWriteCondition(HttpHeaders headers) {
     String ifMatch = HeaderValues.findJoined(headers, HttpHeaderNames.IF_MATCH);
     String ifNoneMatch = HeaderValues.findJoined(headers, HttpHeaderNames.IF_NONE_MATCH);
     if (ifMatch == null && ifNoneMatch == null) {
@@ -36,7 +36,7 @@ final class Conditions {
   }
 
   /** Refuses a {@code value} without an ETag, since an empty list makes a write unconditional. */
-  static List<String> parseRequiredTags(String fieldName, @Nullable String value) {
+  public static List<String> parseRequiredTags(String fieldName, @Nullable String value) {
     List<String> entityTags = value == null ? List.of() : EntityTags.parseList(value);
     if (value != null && entityTags.isEmpty()) {
       throw S3Error.INVALID_ARGUMENT.createException("%s must name an ETag", fieldName);
@@ -49,7 +49,7 @@ final class Conditions {
    * not meet {@code condition}. The ETag is for an index below feature version 3, which ignores
    * versions.
    */
-  static WriteCondition requireVersion(WriteCondition condition, ObjectInfo info) {
+  public static WriteCondition requireVersion(WriteCondition condition, ObjectInfo info) {
     List<String> entityTags = condition.getIfMatchEtagsList();
     if (condition.getIfAbsent() || !(entityTags.isEmpty() || matches(entityTags, info))) {
       throw S3Error.PRECONDITION_FAILED.createException(
@@ -62,7 +62,7 @@ final class Conditions {
   }
 
   /** Throws unless If-Match or If-Unmodified-Since holds. */
-  static void checkUnchanged(HttpHeaders headers, String prefix, ObjectInfo info) {
+  public static void checkUnchanged(HttpHeaders headers, String prefix, ObjectInfo info) {
     String ifMatch = HeaderValues.findJoined(headers, prefix + "if-match");
     OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-unmodified-since"));
     if (ifMatch != null
@@ -75,7 +75,7 @@ final class Conditions {
   }
 
   /** Returns whether If-None-Match or If-Modified-Since holds. */
-  static boolean isModified(HttpHeaders headers, String prefix, ObjectInfo info) {
+  public static boolean isModified(HttpHeaders headers, String prefix, ObjectInfo info) {
     String ifNoneMatch = HeaderValues.findJoined(headers, prefix + "if-none-match");
     if (ifNoneMatch != null) {
       // This comparison is weak, so it accepts the ETags that a compressing CDN hands out.
@@ -89,7 +89,7 @@ final class Conditions {
    * Returns whether If-Range allows a partial response. A date never does, because a key can be
    * overwritten twice within its one-second resolution.
    */
-  static boolean isRangeValid(HttpHeaders headers, ObjectInfo info) {
+  public static boolean isRangeValid(HttpHeaders headers, ObjectInfo info) {
     String ifRange = headers.get(HttpHeaderNames.IF_RANGE);
     return ifRange == null || matches(ifRange, info);
   }

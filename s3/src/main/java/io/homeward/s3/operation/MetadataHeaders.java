@@ -16,12 +16,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Converts between headers and the metadata that is stored with an object. */
-final class MetadataHeaders {
+public final class MetadataHeaders {
   private static final String DEFAULT_CONTENT_TYPE = "binary/octet-stream";
 
   private MetadataHeaders() {}
 
-  static ObjectMetadata parse(HttpHeaders headers) {
+  public static ObjectMetadata parse(HttpHeaders headers) {
     ObjectMetadata.Builder builder =
         ObjectMetadata.newBuilder()
             .setContentType(headers.get(HttpHeaderNames.CONTENT_TYPE, ""))
@@ -47,12 +47,12 @@ final class MetadataHeaders {
   }
 
   /** Adds the headers that a 304 response repeats. */
-  static void writeCacheHeaders(HttpHeaders headers, ObjectMetadata metadata) {
+  public static void writeCacheHeaders(HttpHeaders headers, ObjectMetadata metadata) {
     setIfNotEmpty(headers, HttpHeaderNames.CACHE_CONTROL, metadata.getCacheControl());
     setIfNotEmpty(headers, HttpHeaderNames.EXPIRES, metadata.getExpires());
   }
 
-  static void writeContentHeaders(HttpHeaders headers, ObjectMetadata metadata) {
+  public static void writeContentHeaders(HttpHeaders headers, ObjectMetadata metadata) {
     String contentType = metadata.getContentType();
     headers.set(
         HttpHeaderNames.CONTENT_TYPE, contentType.isEmpty() ? DEFAULT_CONTENT_TYPE : contentType);

@@ -14,7 +14,8 @@ import java.util.Set;
  * The supported operations, and the requests that select them. The first match in the order of
  * declaration wins, so an operation with a selecting parameter precedes the one without.
  */
-@SuppressWarnings("ImmutableEnumChecker") // The method and the set are immutable.
+@SuppressWarnings("ImmutableEnumChecker")
+public // The method and the set are immutable.
 enum Operation {
   UPLOAD_PART_COPY(Target.COPY, HttpMethod.PUT, "uploadId", "partNumber"),
   COPY_OBJECT(Target.COPY, HttpMethod.PUT, ""),
@@ -118,7 +119,7 @@ enum Operation {
   }
 
   /** Returns the operation. An unknown subresource never becomes a listing or a write. */
-  static Operation select(S3Request request) {
+  public static Operation select(S3Request request) {
     Target target = getTarget(request);
     for (Operation operation : ROUTES) {
       if ((operation.target == target || operation.target == Target.ANY)
@@ -137,7 +138,7 @@ enum Operation {
   }
 
   /** Returns the name that the S3 documentation uses, such as "PutObject". */
-  String getApiName() {
+  public String getApiName() {
     return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, name());
   }
 
@@ -152,7 +153,7 @@ enum Operation {
    * listing's prefix and no body. It also omits newer subresources, so the URL of {@code DELETE
    * /bucket?encryption} has the signature of DeleteBucket.
    */
-  boolean isCoveredBySignatureV2() {
+  public boolean isCoveredBySignatureV2() {
     return switch (this) {
       case HEAD_BUCKET,
           GET_BUCKET_ACL,
@@ -169,7 +170,7 @@ enum Operation {
   }
 
   /** Throws unless {@code versionId} is absent or names an unversioned object's only version. */
-  static void checkVersionId(String versionId) {
+  public static void checkVersionId(String versionId) {
     if (!versionId.isEmpty() && !versionId.equals("null")) {
       throw S3Error.INVALID_ARGUMENT.createException(
           "versionId=%s must be null, because buckets are not versioned", versionId);

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** An authenticated request, and what an operation needs to serve it. */
-record RequestContext(
+public record RequestContext(
     S3Request request,
     RequestBody body,
     Caller caller,
@@ -28,23 +28,23 @@ record RequestContext(
     AccessControl accessControl,
     RequestDeadline deadline) {
 
-  RequestContext withMapCheck(Runnable mapCheck) {
+  public RequestContext withMapCheck(Runnable mapCheck) {
     return new RequestContext(
         request, body, caller, store, accessControl.withMapCheck(mapCheck), deadline);
   }
 
-  HttpHeaders getHeaders() {
+  public HttpHeaders getHeaders() {
     return request.headers();
   }
 
-  String getKey() {
+  public String getKey() {
     return request.key();
   }
 
   /**
    * Returns the absolute URL of {@code key} in the request's bucket, as the client addresses it.
    */
-  String getObjectUrl(String key) {
+  public String getObjectUrl(String key) {
     boolean isHttps =
         body.isEncrypted() || getHeaders().contains("x-forwarded-proto", "https", true);
     String host = getHeaders().get(HttpHeaderNames.HOST);
@@ -53,7 +53,7 @@ record RequestContext(
   }
 
   /** Authorizes {@code action} on the request's key, which is empty for a whole bucket. */
-  CompletableFuture<BucketAccess> authorize(Action action) {
+  public CompletableFuture<BucketAccess> authorize(Action action) {
     return accessControl.authorize(caller, action, request.bucketName(), request.key(), deadline);
   }
 
@@ -62,7 +62,7 @@ record RequestContext(
    * caller's key. Requests that reach no index shard need this, because a shard is what otherwise
    * refuses a gateway that has missed a revocation.
    */
-  CompletableFuture<List<Bucket>> refreshAuthorization() {
+  public CompletableFuture<List<Bucket>> refreshAuthorization() {
     AccessKey accessKey = Objects.requireNonNull(caller.accessKey());
     return deadline
         .limitRead(store.listBuckets())
@@ -81,19 +81,19 @@ record RequestContext(
   }
 
   /** Starts a change to the cluster map after {@link #refreshAuthorization}. */
-  <T> CompletableFuture<T> changeMap(Supplier<CompletableFuture<T>> change) {
+  public <T> CompletableFuture<T> changeMap(Supplier<CompletableFuture<T>> change) {
     return refreshAuthorization().thenCompose(_ -> change.get());
   }
 
-  CompletableFuture<BucketAccess> findVisibleBucket() {
+  public CompletableFuture<BucketAccess> findVisibleBucket() {
     return accessControl.confirmVisibleBucket(caller, request.bucketName(), deadline);
   }
 
-  PayloadReader createPayloadReader() {
+  public PayloadReader createPayloadReader() {
     return new PayloadReader(request.headers(), caller.chunkVerifier());
   }
 
-  CompletableFuture<String> readText(int maxSize) {
+  public CompletableFuture<String> readText(int maxSize) {
     return createPayloadReader()
         .readText(body, caller.getAccessKeyId(), maxSize)
         .whenComplete((_, _) -> deadline.endBody());

@@ -4,18 +4,18 @@ import io.homeward.s3.wire.S3Request;
 import org.jspecify.annotations.Nullable;
 
 /** What the log and the metrics know about a request, however far it got. */
-final class RequestTrace {
+public final class RequestTrace {
   private final @Nullable S3Request request;
   private final long startNanos;
   private Operation operation = Operation.UNKNOWN;
 
   /** {@code request} is null if it could not be parsed. */
-  RequestTrace(@Nullable S3Request request, long startNanos) {
+  public RequestTrace(@Nullable S3Request request, long startNanos) {
     this.request = request;
     this.startNanos = startNanos;
   }
 
-  void setOperation(Operation selectedOperation) {
+  public void setOperation(Operation selectedOperation) {
     operation = selectedOperation;
   }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** Turns an operation's outcome into a response with a request id, and logs and counts it. */
-final class ResponseFinisher {
+public final class ResponseFinisher {
   private static final Logger LOG = LoggerFactory.getLogger("io.homeward.s3.requests");
   private static final HexFormat REQUEST_ID_FORMAT = HexFormat.of().withUpperCase();
   private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
@@ -44,13 +44,14 @@ final class ResponseFinisher {
   private AsciiString currentDate = AsciiString.EMPTY_STRING;
   private int warningCount;
 
-  ResponseFinisher(Scheduler scheduler, MeterRegistry meters) {
+  public ResponseFinisher(Scheduler scheduler, MeterRegistry meters) {
     this.scheduler = scheduler;
     this.meters = meters;
   }
 
   /** Exactly one of {@code result} and {@code failure} is null. */
-  S3Response finish(RequestTrace trace, @Nullable S3Response result, @Nullable Throwable failure) {
+  public S3Response finish(
+      RequestTrace trace, @Nullable S3Response result, @Nullable Throwable failure) {
     updateDate();
     String requestId = REQUEST_ID_FORMAT.toHexDigits(nextRequestId++ | REQUEST_ID_PREFIX);
     S3Exception exception = failure == null ? null : S3Exception.from(failure);
@@ -94,7 +95,7 @@ final class ResponseFinisher {
   }
 
   /** Messages quote the client's text, whose control characters would break XML or a log line. */
-  static String describe(S3Exception exception) {
+  public static String describe(S3Exception exception) {
     return CONTROL_CHARACTER.replaceFrom(exception.getMessage(), ' ');
   }
 

@@ -13,6 +13,7 @@ import static io.homeward.s3.operation.Operation.UPLOAD_PART_COPY;
 
 import com.google.common.base.Ascii;
 import io.homeward.s3.body.PayloadReader;
+import io.homeward.s3.operation.bucket.AclOperations;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
 import io.homeward.s3.wire.HeaderValues;
@@ -29,7 +30,7 @@ import java.util.Set;
  * Refuses headers that an operation would otherwise ignore although they change its meaning: those
  * of a missing feature, such as encryption, and those that only other operations apply.
  */
-final class UnsupportedHeaders {
+public final class UnsupportedHeaders {
   /** Headers whose names start with {@code namePrefix} may have only the accepted values. */
   private record Restriction(String namePrefix, Set<String> acceptedValues) {
     Restriction(String nameSuffix, String... acceptedValues) {
@@ -83,7 +84,7 @@ final class UnsupportedHeaders {
 
   private UnsupportedHeaders() {}
 
-  static void check(Operation operation, HttpHeaders headers) {
+  public static void check(Operation operation, HttpHeaders headers) {
     Iterator<Map.Entry<CharSequence, CharSequence>> entries = headers.iteratorCharSequence();
     while (entries.hasNext()) {
       Map.Entry<CharSequence, CharSequence> entry = entries.next();

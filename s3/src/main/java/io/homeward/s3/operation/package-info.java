@@ -1,2 +1,2 @@
-/** Routing, and the S3 operations on top of an object store. */
+/** What all S3 operations share: their names, context, conditions and responses. */
 package io.homeward.s3.operation;

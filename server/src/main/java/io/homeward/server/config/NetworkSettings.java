@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * @param eventLoopCount the number of network threads; by default it follows the core count
  * @param shutdownTimeout how long S3 requests in progress may take after SIGTERM
  * @param fixedLinkBitsPerSecond replaces the measured capacity of every link, as {@link
- *     io.homeward.rpc.RpcNodeOptions} explains
+ *     io.homeward.rpc.transport.RpcNodeOptions} explains
  */
 public record NetworkSettings(
     Optional<String> listenHost,

@@ -2,7 +2,7 @@ package io.homeward.storage.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.homeward.cluster.DiskUsage;
+import io.homeward.cluster.view.DiskUsage;
 import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.AppendRequest;

@@ -1,0 +1,33 @@
+package io.homeward.cluster.view;
+
+import io.homeward.protocol.cluster.Node;
+import java.util.List;
+
+/** Decides from the nodes' heartbeats whether a home region's index may grow. */
+public final class IndexSpace {
+  /** One voter can fail without harm. The second would leave none to spare. */
+  private static final int MAX_UNUSABLE_VOTER_COUNT = 1;
+
+  private IndexSpace() {}
+
+  /** Returns whether more rows would endanger the quorum that deleting rows needs. */
+  public static boolean isFull(ClusterSnapshot snapshot, ClusterHealth health, String homeRegion) {
+    return hasFullNode(snapshot.getNodes(homeRegion), health)
+        && snapshot.getShards(homeRegion).stream()
+            .anyMatch(shard -> isFull(shard.getPlacement().getVoterNodeIdsList(), health));
+  }
+
+  /** Spares each upload the visit of every shard. */
+  private static boolean hasFullNode(List<Node> nodes, ClusterHealth health) {
+    return nodes.stream().anyMatch(node -> health.getHealth(node.getId()).disk().isIndexFull());
+  }
+
+  private static boolean isFull(List<Integer> voterNodeIds, ClusterHealth health) {
+    long downCount = voterNodeIds.stream().filter(health::isDown).count();
+    long fullCount =
+        voterNodeIds.stream()
+            .filter(id -> !health.isDown(id) && health.getHealth(id).disk().isIndexFull())
+            .count();
+    return fullCount > 0 && fullCount + downCount > MAX_UNUSABLE_VOTER_COUNT;
+  }
+}

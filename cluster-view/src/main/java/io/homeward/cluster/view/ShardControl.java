@@ -1,0 +1,34 @@
+package io.homeward.cluster.view;
+
+import io.homeward.protocol.cluster.RecentWithdrawals;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the map's leader asks of one index shard. Every operation is idempotent, and may be delayed,
+ * repeated, or sent by two leaders at once. A future completes on any thread; it fails after a few
+ * seconds if the shard is unreachable.
+ */
+public interface ShardControl {
+  /** Returns, by a linearizable read that also works on a closed bucket, if it has no objects. */
+  CompletableFuture<Boolean> isBucketEmpty(int shardId, long bucketId);
+
+  /**
+   * Makes the shard reject reads and writes of the bucket. It has no effect if the shard has seen a
+   * higher {@code attempt}, or has reopened the bucket for this one. Returns the latest
+   * Last-Modified of the bucket's objects that the shard has deleted since feature version 3, or 0.
+   */
+  CompletableFuture<Long> closeBucket(int shardId, long bucketId, long attempt);
+
+  /**
+   * Ends {@code attempt}, even if its close has not arrived yet. It has no effect if the shard has
+   * seen a higher attempt.
+   */
+  CompletableFuture<Void> reopenBucket(int shardId, long bucketId, long attempt);
+
+  /**
+   * Makes the shard refuse requests of gateways whose map is older than {@code version}, except
+   * those that {@code recent} proves to be unaffected.
+   */
+  CompletableFuture<Void> raiseMinimumMapVersion(
+      int shardId, long version, RecentWithdrawals recent);
+}

@@ -1,0 +1,71 @@
+package io.homeward.cluster.view;
+
+import com.google.common.hash.Hashing;
+import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
+import io.homeward.protocol.cluster.RecentWithdrawals;
+
+/**
+ * Records which principal, an access key or a bucket's policy, each recent withdrawal affected, so
+ * that shards need not refuse the requests of the others.
+ */
+public final class Withdrawals {
+  private static final int MAX_ENTRY_COUNT = 256;
+
+  private Withdrawals() {}
+
+  /** A collision only makes a gateway refresh its map. */
+  public static long getPrincipalId(AccessKey key) {
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(key.getId()).asLong();
+  }
+
+  /** Returns the principal of the public reads of {@code bucket}. */
+  public static long getPrincipalId(Bucket bucket) {
+    return bucket.getId();
+  }
+
+  /** Makes requests of {@code principalId} need the version of {@code map}. */
+  public static void withdrawPrincipal(ClusterMap.Builder map, long principalId) {
+    if (map.getFeatureVersion() >= FeatureVersion.V3) {
+      RecentWithdrawals.Builder recent = getRecentWithdrawals(map).toBuilder();
+      if (recent.getEntriesCount() == 0) {
+        recent.setBaseVersion(map.getRequiredVersion());
+      } else if (recent.getEntriesCount() >= MAX_ENTRY_COUNT) {
+        recent.setBaseVersion(recent.getEntries(0).getMapVersion()).removeEntries(0);
+      }
+      recent.addEntriesBuilder().setMapVersion(map.getVersion()).setPrincipalId(principalId);
+      map.setRecentWithdrawals(recent);
+    }
+    map.setRequiredVersion(map.getVersion());
+  }
+
+  /** Makes every request need the version of {@code map}. */
+  public static void withdrawAllPrincipals(ClusterMap.Builder map) {
+    map.setRequiredVersion(map.getVersion()).clearRecentWithdrawals();
+  }
+
+  /** Returns no entries if every request needs the map's required version. */
+  public static RecentWithdrawals getRecentWithdrawals(ClusterMapOrBuilder map) {
+    RecentWithdrawals recent = map.getRecentWithdrawals();
+    return recent.getEntriesCount() > 0
+            && recent.getEntriesList().getLast().getMapVersion() == map.getRequiredVersion()
+        ? recent
+        : RecentWithdrawals.getDefaultInstance();
+  }
+
+  /**
+   * Returns whether {@code recent} proves that {@code principalId} lost no access after {@code
+   * mapVersion}.
+   */
+  public static boolean isUnaffected(RecentWithdrawals recent, long principalId, long mapVersion) {
+    return principalId != 0
+        && recent.getEntriesCount() > 0
+        && mapVersion >= recent.getBaseVersion()
+        && recent.getEntriesList().stream()
+            .noneMatch(
+                entry ->
+                    entry.getPrincipalId() == principalId && entry.getMapVersion() > mapVersion);
+  }
+}

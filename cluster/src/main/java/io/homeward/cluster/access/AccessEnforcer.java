@@ -1,0 +1,121 @@
+package io.homeward.cluster.access;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.Withdrawals;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Makes shards refuse gateways whose map predates the last withdrawal of access. */
+public final class AccessEnforcer {
+  /** Longer than an election, so that only a lasting fault fails a withdrawal. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final ClusterView view;
+  private final MapUpdater updater;
+  private final ShardControl shardControl;
+  private final MapVersionSurvey survey;
+  private final Scheduler scheduler;
+
+  public AccessEnforcer(
+      ClusterView view,
+      MapUpdater updater,
+      ShardControl shardControl,
+      MapVersionSurvey survey,
+      Scheduler scheduler) {
+    this.view = view;
+    this.updater = updater;
+    this.shardControl = shardControl;
+    this.survey = survey;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Makes one attempt to log the map's required version in every shard. The map's leader repeats
+   * it.
+   */
+  public CompletableFuture<?> enforceRequiredVersion() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    long version = snapshot.getMap().getRequiredVersion();
+    return snapshot.isAccessEnforced()
+        ? completedFuture(null)
+        : raiseShards(snapshot.getShards(), snapshot.getMap())
+            .thenCompose(
+                failed -> failed.isEmpty() ? recordEnforcement(version) : completedFuture(null));
+  }
+
+  /**
+   * Waits until {@code shards} have logged the map's required version and {@code nodes} have it in
+   * their copies. Returns the names of those that did not in time.
+   */
+  public CompletableFuture<List<String>> confirmWithdrawal(List<Shard> shards, List<Node> nodes) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    long version = snapshot.getMap().getRequiredVersion();
+    long deadlineNanos = scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos();
+    CompletableFuture<List<Shard>> failedShards =
+        retryUntilEmpty(
+                shards, remaining -> raiseShards(remaining, snapshot.getMap()), deadlineNanos)
+            .thenCompose(
+                failed ->
+                    failed.isEmpty() && shards.equals(snapshot.getShards())
+                        ? recordEnforcement(version).handle((_, _) -> failed)
+                        : completedFuture(failed));
+    return failedShards.thenCombine(
+        retryUntilEmpty(
+            nodes, remaining -> survey.listLaggingNodes(remaining, version), deadlineNanos),
+        (laggingShards, laggingNodes) ->
+            Stream.concat(
+                    laggingShards.stream().map(shard -> "shard " + shard.getId()),
+                    laggingNodes.stream().map(Node::getName))
+                .toList());
+  }
+
+  /** Logs the required version of {@code map}, and returns the shards that did not answer. */
+  public CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, ClusterMap map) {
+    return Futures.collectAll(
+            shards.stream()
+                .map(
+                    shard ->
+                        shardControl
+                            .raiseMinimumMapVersion(
+                                shard.getId(),
+                                map.getRequiredVersion(),
+                                Withdrawals.getRecentWithdrawals(map))
+                            .handle(
+                                (_, failure) ->
+                                    failure == null ? List.<Shard>of() : List.of(shard)))
+                .toList())
+        .thenApply(failed -> failed.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<ClusterMap.Builder> recordEnforcement(long version) {
+    return updater.updateMap(
+        map -> map.setEnforcedVersion(Math.max(version, map.getEnforcedVersion())));
+  }
+
+  private <T> CompletableFuture<List<T>> retryUntilEmpty(
+      List<T> targets, Function<List<T>, CompletableFuture<List<T>>> attempt, long deadlineNanos) {
+    return Futures.completeOn(scheduler, attempt.apply(targets))
+        .thenCompose(
+            remaining ->
+                remaining.isEmpty() || scheduler.getNanoTime() - deadlineNanos >= 0
+                    ? completedFuture(remaining)
+                    : Futures.sleep(scheduler, RETRY_DELAY)
+                        .thenCompose(_ -> retryUntilEmpty(remaining, attempt, deadlineNanos)));
+  }
+}

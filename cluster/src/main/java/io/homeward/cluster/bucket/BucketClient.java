@@ -1,0 +1,47 @@
+package io.homeward.cluster.bucket;
+
+import io.homeward.cluster.ClusterException;
+import io.homeward.protocol.cluster.Bucket;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes the buckets in the cluster map. After a success, this node's {@link ClusterView} has the
+ * change. Any thread may call. Futures complete on any thread, and fail with a {@link
+ * ClusterException}.
+ */
+public interface BucketClient {
+  /**
+   * Returns a client that runs {@code precondition}, on any thread, against each version of the map
+   * before it proposes a change. An exception from it fails the change. A proposal applies only to
+   * that version, so it cannot follow a change that began after the precondition stopped holding.
+   */
+  BucketClient withPrecondition(Runnable precondition);
+
+  /**
+   * Creates a bucket. An empty {@code homeRegion} selects the map's default. It raises the minimum
+   * map version of all shards, so that a request whose host names the new bucket is not served with
+   * an older map. A shard that does not answer delays the creation, but does not fail it.
+   */
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion);
+
+  /** Deletes an empty bucket, or fails with {@code BUCKET_NOT_EMPTY}. */
+  CompletableFuture<Void> deleteBucket(String name);
+
+  CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled);
+
+  /**
+   * Returns the bucket from this node's map, once the shards of its home refuse every map in which
+   * it has an older CORS document or policy. Before feature version 3 it refreshes the map instead.
+   */
+  CompletableFuture<Bucket> confirmDocuments(String name);
+
+  /** Like {@link #setPolicy}, for the CORS document. Before feature version 3 it needs no shard. */
+  CompletableFuture<Void> setCors(String name, String corsXml);
+
+  /**
+   * Replaces the policy document. An empty string removes it. Like a key revocation, it raises the
+   * shards' minimum map version, and fails with {@code UNAVAILABLE} if a shard of the bucket does
+   * not answer.
+   */
+  CompletableFuture<Void> setPolicy(String name, String policyJson);
+}

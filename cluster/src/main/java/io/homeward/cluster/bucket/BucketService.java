@@ -1,0 +1,276 @@
+package io.homeward.cluster.bucket;
+
+import static io.homeward.cluster.map.MapEntries.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterException;
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.AccessEnforcer;
+import io.homeward.cluster.map.MapEntries;
+import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Withdrawals;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.cluster.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and configures buckets. */
+public final class BucketService implements BucketClient {
+  private static final int MAX_BUCKET_COUNT = 10_000;
+
+  /** Keeps a key from having one Last-Modified in a deleted bucket and in its successor. */
+  private static final Duration RECREATION_DELAY = Duration.ofSeconds(1);
+
+  /** A date further ahead comes from a wrong clock, and would misdate every new object. */
+  private static final Duration MAX_INHERITED_DATE_LEAD = Duration.ofSeconds(5);
+
+  private record Creation(@Nullable Bucket bucket, long deletedBucketId) {}
+
+  private final ClusterView view;
+  private final MapUpdater updater;
+  private final BucketDeleter deleter;
+  private final AccessEnforcer enforcer;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Runnable precondition;
+
+  public BucketService(
+      ClusterView view,
+      MapUpdater updater,
+      BucketDeleter deleter,
+      AccessEnforcer enforcer,
+      Scheduler scheduler,
+      RandomGenerator random) {
+    this(view, updater, deleter, enforcer, scheduler, random, () -> {});
+  }
+
+  private BucketService(
+      ClusterView view,
+      MapUpdater updater,
+      BucketDeleter deleter,
+      AccessEnforcer enforcer,
+      Scheduler scheduler,
+      RandomGenerator random,
+      Runnable precondition) {
+    this.precondition = precondition;
+    this.view = view;
+    this.updater = updater;
+    this.deleter = deleter;
+    this.enforcer = enforcer;
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  @Override
+  public BucketClient withPrecondition(Runnable newPrecondition) {
+    return new BucketService(view, updater, deleter, enforcer, scheduler, random, newPrecondition);
+  }
+
+  @Override
+  public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+    return addBucket(name, homeRegion, /* awaitedBucketId= */ 0)
+        .thenCompose(
+            bucket -> {
+              ClusterSnapshot snapshot = view.getSnapshot();
+              // Unconfirmed shards are ignored, or a lost home would fail every creation.
+              return snapshot.featureVersion() < FeatureVersion.V3
+                  ? completedFuture(bucket)
+                  : enforcer
+                      .confirmWithdrawal(snapshot.getShards(), List.of())
+                      .thenApply(_ -> bucket);
+            });
+  }
+
+  /** Waits once for each deleted bucket of this name, other than {@code awaitedBucketId}. */
+  private CompletableFuture<Bucket> addBucket(
+      String name, String homeRegion, long awaitedBucketId) {
+    return updateMap(map -> tryAddBucket(map, name, homeRegion, awaitedBucketId))
+        .thenCompose(
+            creation ->
+                creation.bucket() != null
+                    ? completedFuture(creation.bucket())
+                    : Futures.sleep(scheduler, RECREATION_DELAY)
+                        .thenCompose(_ -> addBucket(name, homeRegion, creation.deletedBucketId())));
+  }
+
+  private Creation tryAddBucket(
+      ClusterMap.Builder map, String name, String homeRegion, long awaitedBucketId) {
+    var snapshot = new ClusterSnapshot(map.build());
+    String home = homeRegion.isEmpty() ? map.getDefaultHomeRegion() : homeRegion;
+    require(
+        snapshot.getHomeRegionNames().contains(home)
+            && snapshot.findRegion(home).orElseThrow().getState()
+                == RegionState.REGION_STATE_ACTIVE,
+        Reason.INVALID_ARGUMENT,
+        "region=%s cannot be a bucket's home; the regions with an index are %s"
+            .formatted(home, snapshot.getHomeRegionNames()));
+    require(
+        snapshot.findBucket(name).isEmpty(),
+        Reason.ALREADY_EXISTS,
+        "bucket=%s already exists".formatted(name));
+    require(
+        map.getBucketsCount() < MAX_BUCKET_COUNT,
+        Reason.LIMIT_EXCEEDED,
+        "A cluster holds at most %d buckets".formatted(MAX_BUCKET_COUNT));
+    List<DeletedBucket> predecessors =
+        map.getDeletedBucketsList().stream()
+            .filter(deleted -> deleted.getNameHash() == name.hashCode())
+            .toList();
+    long deletedBucketId =
+        predecessors.isEmpty() ? awaitedBucketId : predecessors.getLast().getId();
+    if (deletedBucketId != awaitedBucketId) {
+      return new Creation(null, deletedBucketId);
+    }
+    // A counter could repeat an id after a forced resume of the map group.
+    Bucket bucket =
+        Bucket.newBuilder()
+            .setId(random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE))
+            .setName(name)
+            .setHomeRegion(home)
+            .setCreatedAtMillis(scheduler.getEpochMillis())
+            .setMinimumDateMillis(selectMinimumDate(map, predecessors))
+            .build();
+    map.addBuckets(bucket);
+    if (map.getFeatureVersion() >= FeatureVersion.V3) {
+      Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+    }
+    return new Creation(bucket, deletedBucketId);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteBucket(String name) {
+    return deleter.deleteBucket(name, precondition);
+  }
+
+  @Override
+  public CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled) {
+    return updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Bucket> confirmDocuments(String name) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return (snapshot.featureVersion() < FeatureVersion.V3
+            ? view.refresh()
+            : completedFuture(snapshot))
+        .thenCompose(current -> fenceOlderDocuments(current, name));
+  }
+
+  @Override
+  public CompletableFuture<Void> setCors(String name, String corsXml) {
+    return updateMap(
+            map -> {
+              changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml));
+              return map.getFeatureVersion() < FeatureVersion.V3
+                  ? List.<Shard>of()
+                  : withdrawDocuments(map, name);
+            })
+        .thenCompose(shards -> confirmChange(shards, "CORS document", name));
+  }
+
+  @Override
+  public CompletableFuture<Void> setPolicy(String name, String policyJson) {
+    return updateMap(
+            map -> {
+              changeBucket(
+                  map, name, bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion());
+              return withdrawDocuments(map, name);
+            })
+        .thenCompose(shards -> confirmChange(shards, "policy", name));
+  }
+
+  /** Returns the shards that must confirm the change. */
+  private static List<Shard> withdrawDocuments(ClusterMap.Builder map, String name) {
+    Bucket bucket = map.getBuckets(getBucketIndex(map, name));
+    Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+    return new ClusterSnapshot(map.build()).getShards(bucket.getHomeRegion());
+  }
+
+  private CompletableFuture<Void> confirmChange(
+      List<Shard> shards, String documentName, String name) {
+    return enforcer
+        .confirmWithdrawal(shards, List.of())
+        .thenAccept(
+            unconfirmed ->
+                require(
+                    unconfirmed.isEmpty(),
+                    Reason.UNAVAILABLE,
+                    "The previous %s of bucket=%s may still apply, because %s did not answer; repeat the request"
+                        .formatted(documentName, name, unconfirmed)));
+  }
+
+  /** Without this, a read of an unconfirmed change could be followed by one of its predecessor. */
+  private CompletableFuture<Bucket> fenceOlderDocuments(ClusterSnapshot snapshot, String name) {
+    Bucket bucket =
+        snapshot
+            .findBucket(name)
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        Reason.NOT_FOUND, "bucket=%s does not exist".formatted(name)));
+    if (snapshot.featureVersion() < FeatureVersion.V3 || snapshot.isAccessEnforced()) {
+      return completedFuture(bucket);
+    }
+    return enforcer
+        .raiseShards(snapshot.getShards(bucket.getHomeRegion()), snapshot.getMap())
+        .thenApply(
+            failedShards -> {
+              require(
+                  failedShards.isEmpty(),
+                  Reason.UNAVAILABLE,
+                  "shardIds=%s of bucket=%s did not answer"
+                      .formatted(failedShards.stream().map(Shard::getId).toList(), name));
+              return bucket;
+            });
+  }
+
+  private <T> CompletableFuture<T> updateMap(Function<ClusterMap.Builder, T> change) {
+    return updater.updateMap(
+        map -> {
+          precondition.run();
+          return change.apply(map);
+        });
+  }
+
+  private static ClusterMap.Builder changeBucket(
+      ClusterMap.Builder map, String name, UnaryOperator<Bucket.Builder> change) {
+    int index = getBucketIndex(map, name);
+    String homeRegion = map.getBuckets(index).getHomeRegion();
+    require(
+        !new ClusterSnapshot(map.build()).isRegionLost(homeRegion),
+        Reason.UNAVAILABLE,
+        "bucket=%s was lost with its home region=%s, and can only be deleted"
+            .formatted(name, homeRegion));
+    return map.setBuckets(index, change.apply(map.getBuckets(index).toBuilder()));
+  }
+
+  private static int getBucketIndex(ClusterMap.Builder map, String name) {
+    return MapEntries.getIndex(
+        map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
+  }
+
+  private long selectMinimumDate(ClusterMap.Builder map, List<DeletedBucket> predecessors) {
+    long maxDateMillis = scheduler.getEpochMillis() + MAX_INHERITED_DATE_LEAD.toMillis();
+    return LongStream.concat(
+            LongStream.of(map.getEvictedDateMillis()),
+            predecessors.stream().mapToLong(DeletedBucket::getLatestDateMillis))
+        .filter(dateMillis -> dateMillis <= maxDateMillis)
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,8 +1,0 @@
-package io.homeward.index;
-
-/** The queues of an index node, whose delays it reports to gateways. */
-public enum IndexQueue {
-  WRITES,
-  LOOKUPS,
-  LISTINGS
-}

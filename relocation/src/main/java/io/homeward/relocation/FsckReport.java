@@ -1,0 +1,66 @@
+package io.homeward.relocation;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The differences between the index and the disks.
+ *
+ * @param checkedReplicaCount replicas that rows refer to, on the nodes that were checked
+ * @param missingExtentCount extents with live bytes that the remaining replicas do not cover
+ * @param unrecordedExtentCount those of them with a defective replica on a running node, whose rows
+ *     show no loss yet
+ * @param danglingObjectCount objects that refer to an extent without a row, or to a released range
+ * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
+ *     on a node that is down
+ * @param concentratedPlacementCount home extents and groups that would not survive the loss of one
+ *     failure domain, although the active nodes allow that
+ * @param leakedReplicaCount replicas that stayed on a disk although no row refers to them
+ * @param damagedIndexReplicaCount replicas of the index with a damaged file or a disk error
+ * @param unreachable the nodes and shards that could not be checked. A node that is down, and on
+ *     which no live extent depends, is not listed.
+ * @param problems descriptions of the first findings
+ */
+public record FsckReport(
+    long checkedReplicaCount,
+    long missingExtentCount,
+    long unrecordedExtentCount,
+    long danglingObjectCount,
+    long underReplicatedExtentCount,
+    long concentratedPlacementCount,
+    long leakedReplicaCount,
+    long leakedBytes,
+    long damagedIndexReplicaCount,
+    List<String> unreachable,
+    List<String> problems) {
+
+  public boolean isClean() {
+    return missingExtentCount == 0
+        && danglingObjectCount == 0
+        && underReplicatedExtentCount == 0
+        && concentratedPlacementCount == 0
+        && leakedReplicaCount == 0
+        && damagedIndexReplicaCount == 0
+        && unreachable.isEmpty();
+  }
+
+  /**
+   * Adds one description for each faulty index replica, and what could not be checked. {@code
+   * storageFaults} are only described: their replicas are counted until repaired.
+   */
+  public FsckReport withIndexFindings(
+      List<String> faults, List<String> unchecked, List<String> storageFaults) {
+    return new FsckReport(
+        checkedReplicaCount,
+        missingExtentCount,
+        unrecordedExtentCount,
+        danglingObjectCount,
+        underReplicatedExtentCount,
+        concentratedPlacementCount,
+        leakedReplicaCount,
+        leakedBytes,
+        faults.size(),
+        Stream.concat(unreachable.stream(), unchecked.stream()).toList(),
+        Stream.of(faults, storageFaults, problems).flatMap(List::stream).toList());
+  }
+}

@@ -1,0 +1,52 @@
+package io.homeward.relocation;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The backlog and redundancy of all extents.
+ *
+ * @param backlogsByRegion lacks the regions whose backlog cannot be determined
+ * @param totals empty if a shard did not answer
+ */
+public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<Totals> totals) {
+  /**
+   * The live bytes in one region that are not home yet, open extents included.
+   *
+   * @param oldestAge the time since the first write to the oldest of these extents
+   */
+  public record Backlog(long pendingBytes, long pendingExtentCount, Duration oldestAge) {
+    static final Backlog EMPTY = new Backlog(0, 0, Duration.ZERO);
+
+    Backlog add(Backlog other) {
+      return new Backlog(
+          pendingBytes + other.pendingBytes,
+          pendingExtentCount + other.pendingExtentCount,
+          oldestAge.compareTo(other.oldestAge) > 0 ? oldestAge : other.oldestAge);
+    }
+  }
+
+  /**
+   * Counts over all shards.
+   *
+   * @param underReplicatedExtentCount extents with a damaged replica, or one on a node that is down
+   * @param unavailableExtentCount those of them that cannot be read until a node returns
+   * @param isSampled the first count is only an upper bound, and the second a lower bound
+   * @param lostExtentCount extents with live bytes that only removed nodes had
+   * @param unreadableExtentCount extents whose nodes answer without good copies; repair restores
+   *     them if the disks return
+   * @param concentratedExtentCount home extents that would not survive the loss of one failure
+   *     domain
+   * @param replicaCountsByNodeId replicas of extents that are not lost for good; lacks the nodes
+   *     that have none
+   */
+  public record Totals(
+      long underReplicatedExtentCount,
+      long unavailableExtentCount,
+      boolean isSampled,
+      long lostExtentCount,
+      long unreadableExtentCount,
+      long concentratedExtentCount,
+      Map<Integer, Long> replicaCountsByNodeId) {}
+}

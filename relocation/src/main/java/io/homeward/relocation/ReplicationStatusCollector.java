@@ -1,0 +1,189 @@
+package io.homeward.relocation;
+
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.protocol.cluster.Region;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogStatistics;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.Replica;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.relocation.ReplicationStatus.Backlog;
+import io.homeward.relocation.ReplicationStatus.Totals;
+import io.homeward.rpc.RpcClient;
+import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.api.ExtentRows;
+import io.homeward.storage.Placements;
+import io.homeward.storage.ReplicaInspection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Builds one {@link ReplicationStatus}. Shards count the sealed extents; the length of an open
+ * extent is known only to its storage nodes, which are asked afterwards.
+ */
+final class ReplicationStatusCollector {
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ClusterSnapshot snapshot;
+  private final ClusterHealth health;
+  private final RpcClient rpc;
+  private final Map<Integer, CatalogStatistics> statisticsByShardId;
+  private final ReplicaInspection inspection = new ReplicaInspection();
+
+  /** {@code statisticsByShardId} lacks the shards that did not answer. */
+  ReplicationStatusCollector(
+      ClusterSnapshot snapshot,
+      ClusterHealth health,
+      RpcClient rpc,
+      Map<Integer, CatalogStatistics> statisticsByShardId) {
+    this.snapshot = snapshot;
+    this.health = health;
+    this.rpc = rpc;
+    this.statisticsByShardId = statisticsByShardId;
+  }
+
+  CompletableFuture<ReplicationStatus> collect() {
+    listOpenExtents().stream()
+        .filter(row -> isPending(row) || hasDownReplica(row))
+        .forEach(this::addToInspection);
+    statisticsByShardId.values().stream()
+        .flatMap(statistics -> statistics.getBacklogsMap().values().stream())
+        .flatMap(backlog -> backlog.getOldestExtentsList().stream())
+        .forEach(this::addToInspection);
+    return inspection
+        .run(rpc, INSPECTION_TIMEOUT)
+        .thenApply(_ -> new ReplicationStatus(sumBacklogs(), sumTotals()));
+  }
+
+  private void addToInspection(ExtentRow row) {
+    listReplicas(row).stream()
+        .filter(replica -> !health.isDown(replica.getNodeId()))
+        .forEach(replica -> inspection.addReplica(ExtentRows.getId(row), replica));
+  }
+
+  private Map<String, Backlog> sumBacklogs() {
+    Map<String, Backlog> backlogs = new TreeMap<>();
+    for (Region region : snapshot.getMap().getRegionsList()) {
+      findBacklog(region.getName()).ifPresent(backlog -> backlogs.put(region.getName(), backlog));
+    }
+    return backlogs;
+  }
+
+  private Optional<Backlog> findBacklog(String region) {
+    Backlog total = Backlog.EMPTY;
+    for (Shard shard : snapshot.getShards()) {
+      if (shard.getHomeRegion().equals(region)) {
+        continue;
+      }
+      CatalogStatistics statistics = statisticsByShardId.get(shard.getId());
+      if (statistics == null) {
+        return Optional.empty();
+      }
+      if (statistics.containsBacklogs(region)) {
+        var sealed = statistics.getBacklogsOrThrow(region);
+        total =
+            total.add(
+                new Backlog(
+                    sealed.getPendingBytes(),
+                    sealed.getPendingExtentCount(),
+                    Duration.ofMillis(
+                        sealed.getOldestExtentsList().stream()
+                            .mapToLong(this::getAgeMillis)
+                            .reduce(sealed.getOldestAgeMillis(), Math::max))));
+      }
+      for (ExtentRow row : statistics.getOpenExtentsList()) {
+        if (ExtentRows.getRegion(row).equals(region)) {
+          if (listReplicas(row).stream()
+              .noneMatch(replica -> inspection.isAnswered(ExtentRows.getId(row), replica))) {
+            return Optional.empty();
+          }
+          long liveBytes = getOpenLiveBytes(row);
+          if (liveBytes > 0) {
+            total = total.add(new Backlog(liveBytes, 1, Duration.ofMillis(getAgeMillis(row))));
+          }
+        }
+      }
+    }
+    return Optional.of(total);
+  }
+
+  private Optional<Totals> sumTotals() {
+    if (statisticsByShardId.size() < snapshot.getShards().size()) {
+      return Optional.empty();
+    }
+    long underReplicatedCount =
+        listOpenExtents().stream()
+            .filter(row -> hasDownReplica(row) && getOpenLiveBytes(row) > 0)
+            .count();
+    long lostCount = 0;
+    long unreadableCount = 0;
+    long concentratedCount = 0;
+    long unavailableCount = 0;
+    Map<Integer, Long> replicaCounts = new TreeMap<>();
+    for (CatalogStatistics statistics : statisticsByShardId.values()) {
+      underReplicatedCount += statistics.getUnderReplicatedExtentCount();
+      lostCount += statistics.getLostExtentCount() - statistics.getUnreadableExtentCount();
+      unreadableCount += statistics.getUnreadableExtentCount();
+      concentratedCount += statistics.getConcentratedExtentCount();
+      unavailableCount += statistics.getUnavailableExtentCount();
+      statistics
+          .getNodesMap()
+          .forEach((nodeId, usage) -> replicaCounts.merge(nodeId, usage.getCount(), Long::sum));
+    }
+    return Optional.of(
+        new Totals(
+            underReplicatedCount,
+            unavailableCount,
+            statisticsByShardId.values().stream().anyMatch(CatalogStatistics::getIsSampled),
+            lostCount,
+            unreadableCount,
+            concentratedCount,
+            replicaCounts));
+  }
+
+  /** Never returns 0 for an extent with bytes, because its releases may lie past those bytes. */
+  private long getOpenLiveBytes(ExtentRow row) {
+    long length =
+        listFoundReplicas(row).mapToLong(ReplicaInfo::getLength).max().orElse(0)
+            * Placements.getRequiredReplicaCount(ExtentRows.getPlacement(row).getLayout());
+    return length == 0 ? 0 : ExtentRows.getPendingBytes(row, length);
+  }
+
+  private List<ExtentRow> listOpenExtents() {
+    return statisticsByShardId.values().stream()
+        .flatMap(statistics -> statistics.getOpenExtentsList().stream())
+        .toList();
+  }
+
+  private boolean isPending(ExtentRow row) {
+    Shard shard = snapshot.findShard(ExtentIds.getShardId(ExtentRows.getId(row))).orElseThrow();
+    return !shard.getHomeRegion().equals(ExtentRows.getRegion(row));
+  }
+
+  private boolean hasDownReplica(ExtentRow row) {
+    return listReplicas(row).stream().map(Replica::getNodeId).anyMatch(health::isDown);
+  }
+
+  private long getAgeMillis(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    return statisticsByShardId
+        .getOrDefault(ExtentIds.getShardId(extentId), CatalogStatistics.getDefaultInstance())
+        .getStreamedAgeMillisOrDefault(
+            extentId, listFoundReplicas(row).mapToLong(ReplicaInfo::getAgeMillis).max().orElse(0));
+  }
+
+  private Stream<ReplicaInfo> listFoundReplicas(ExtentRow row) {
+    return listReplicas(row).stream()
+        .flatMap(replica -> inspection.findReplica(ExtentRows.getId(row), replica).stream());
+  }
+
+  private static List<Replica> listReplicas(ExtentRow row) {
+    return ExtentRows.getPlacement(row).getReplicasList();
+  }
+}

@@ -1,0 +1,169 @@
+package io.homeward.rpc.transport;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.Cancellable;
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The client of one event loop, which owns its connections and calls. */
+final class NettyRpcClient implements RpcClient {
+  private static final int MAX_PENDING_CALLS = 1 << 18;
+
+  private record PoolKey(int nodeId, TrafficClass trafficClass) {}
+
+  private final RpcNode node;
+  private final EventLoopScheduler scheduler;
+  private final Map<PoolKey, ConnectionPool> pools = new HashMap<>();
+  private final TreeSet<PendingCall<?>> callsByDeadline =
+      new TreeSet<>(NettyRpcClient::compareDeadlines);
+  private final Cancellable connectionCheck;
+
+  /** One timer serves all calls, since arming a timer for each would cost a system call. */
+  private @Nullable Cancellable timer;
+
+  private long timerNanos;
+  private long lastCallId;
+  private boolean isClosed;
+
+  NettyRpcClient(RpcNode node, EventLoopScheduler scheduler) {
+    this.node = node;
+    this.scheduler = scheduler;
+    connectionCheck =
+        scheduler.scheduleRepeatedly(
+            Duration.ofSeconds(1),
+            () -> List.copyOf(pools.values()).forEach(ConnectionPool::checkConnections));
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite>
+      CompletableFuture<Envelope<R>> callWithPayload(
+          int nodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
+    var call = new PendingCall<>(nodeId, method, request, options, this);
+    if (nodeId == node.getOptions().nodeId()) {
+      scheduler.execute(() -> startLocalCall(call, method, request));
+    } else if (Frame.getContentSize(request) > Envelope.MAX_SIZE_BYTES) {
+      call.failLater("request size=" + Frame.getContentSize(request) + " exceeds the limit");
+    } else {
+      scheduler.dispatch(
+          () -> {
+            if (trackCall(call)) {
+              getPool(nodeId, options.trafficClass()).startCall(call);
+            }
+          });
+    }
+    return call.result;
+  }
+
+  @Override
+  public void keepConnected(int nodeId, TrafficClass trafficClass) {
+    scheduler.dispatch(
+        () -> {
+          if (nodeId != node.getOptions().nodeId() && !isClosed) {
+            getPool(nodeId, trafficClass).keepConnected();
+          }
+        });
+  }
+
+  void forgetCall(PendingCall<?> call) {
+    callsByDeadline.remove(call);
+    if (call.connection != null) {
+      call.connection.removeCall(call);
+    }
+  }
+
+  void close() {
+    scheduler.execute(
+        () -> {
+          isClosed = true;
+          connectionCheck.cancel();
+          List.copyOf(pools.values()).forEach(pool -> pool.close("this node is stopping"));
+        });
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void startLocalCall(
+      PendingCall<R> call, RpcMethod<Q, R> method, Envelope<Q> request) {
+    if (!trackCall(call)) {
+      return;
+    }
+    call.takeRequest();
+    node.getHandlers()
+        .handleLocalCall(call.nodeId, method, request)
+        .whenComplete(
+            (response, failure) ->
+                scheduler.dispatch(
+                    () -> {
+                      if (failure == null) {
+                        call.complete(response);
+                      } else {
+                        call.fail(Reason.REMOTE_ERROR, Futures.unwrap(failure).toString());
+                      }
+                    }));
+  }
+
+  private boolean trackCall(PendingCall<?> call) {
+    if (isClosed || callsByDeadline.size() >= MAX_PENDING_CALLS) {
+      call.failLater(isClosed ? "this node is stopping" : "too many calls are pending");
+      return false;
+    }
+    call.id = ++lastCallId;
+    callsByDeadline.add(call);
+    armTimer(call.deadlineNanos);
+    return true;
+  }
+
+  private void armTimer(long deadlineNanos) {
+    if (timer != null) {
+      if (timerNanos - deadlineNanos <= 0) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerNanos = deadlineNanos;
+    timer =
+        scheduler.schedule(
+            Duration.ofNanos(deadlineNanos - scheduler.getNanoTime()), this::expireCalls);
+  }
+
+  private void expireCalls() {
+    timer = null;
+    long nowNanos = scheduler.getNanoTime();
+    while (!callsByDeadline.isEmpty()) {
+      PendingCall<?> first = callsByDeadline.first();
+      if (first.deadlineNanos - nowNanos > 0) {
+        armTimer(first.deadlineNanos);
+        return;
+      }
+      first.fail(Reason.TIMEOUT, "no response within the timeout");
+    }
+  }
+
+  private ConnectionPool getPool(int nodeId, TrafficClass trafficClass) {
+    return pools.computeIfAbsent(
+        new PoolKey(nodeId, trafficClass),
+        _ -> new ConnectionPool(node, scheduler, nodeId, trafficClass));
+  }
+
+  private static int compareDeadlines(PendingCall<?> first, PendingCall<?> second) {
+    int order = Long.signum(first.deadlineNanos - second.deadlineNanos);
+    return order != 0 ? order : Long.compare(first.id, second.id);
+  }
+}

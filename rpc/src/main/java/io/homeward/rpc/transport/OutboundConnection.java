@@ -1,0 +1,388 @@
+package io.homeward.rpc.transport;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
+import io.homeward.common.EventLoops;
+import io.homeward.common.MemoryExhaustion;
+import io.homeward.common.ReceiveLowWatermark;
+import io.homeward.protocol.rpc.Hello;
+import io.homeward.protocol.rpc.Refusal;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.Peer;
+import io.homeward.rpc.RpcException.Reason;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.auth.RefusalException;
+import io.homeward.rpc.link.LinkPreamble;
+import io.homeward.rpc.quic.QuicSession;
+import io.homeward.rpc.tls.NodeTls;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to another node, and the calls that wait on it. Used only on its event loop. */
+final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  /** The first response of a distant node need then not wait a round trip for a window update. */
+  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
+
+  /** A new connection recovers sooner than one whose retransmission timer has backed off. */
+  private static final int MAX_SILENT_CHECKS = 6;
+
+  /** A paced connection may wait long for its turn on a slow link. */
+  private static final int MAX_SILENT_CHECKS_WHEN_PACED = 20;
+
+  /** On a congested link, a ping waits as long behind a request of this size. */
+  private static final int MIN_LARGE_REQUEST_BYTES = 256 << 10;
+
+  // Pacing hardly delays a shorter response, and a longer one primes the connection by itself.
+  private static final int MIN_MEDIUM_RESPONSE_BYTES = 8 << 10;
+  private static final int MAX_MEDIUM_RESPONSE_BYTES = 384 << 10;
+
+  /** Whether the peer has sent padding, which raises the pacing rate of its socket. */
+  enum Priming {
+    NONE,
+    RUNNING,
+    DONE
+  }
+
+  private final RpcNode node;
+  private final Peer peer;
+  private final TrafficClass trafficClass;
+  private final Consumer<OutboundConnection> onClose;
+  private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
+  private final FrameDecoder decoder = new FrameDecoder();
+  private @Nullable Channel channel;
+  private @Nullable FrameWriter writer;
+  private @Nullable PeerIdentity identity;
+  private @Nullable DatagramBypass bypass;
+  private Priming priming = Priming.NONE;
+  private long mediumResponseCount;
+  private long lastCallId;
+  private long lastReadNanos = System.nanoTime();
+  private boolean isClosed;
+  private boolean isResponseDue;
+  private int silentCheckCount;
+  private long announcedHistoryId;
+
+  OutboundConnection(
+      RpcNode node, Peer peer, TrafficClass trafficClass, Consumer<OutboundConnection> onClose) {
+    super(Frame.class, /* autoRelease= */ false);
+    this.node = node;
+    this.peer = peer;
+    this.trafficClass = trafficClass;
+    this.onClose = onClose;
+  }
+
+  void connect(EventLoop eventLoop) {
+    RpcNodeOptions options = node.getOptions();
+    Optional<InetSocketAddress> simulator =
+        options.linkSimulator().filter(_ -> !peer.region().equals(options.region()));
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(eventLoop)
+            .resolver(HostResolvers.INSTANCE)
+            .channel(EventLoops.getSocketChannelClass())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .localAddress(
+                simulator.isPresent() ? LinkPreamble.getSourceAddress(node.getPort()) : null)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel unconnected) {
+                    if (trafficClass.isPaced() && !peer.region().equals(options.region())) {
+                      ReceiveLowWatermark.enlargeInitialWindow(unconnected, INITIAL_WINDOW_BYTES);
+                    }
+                    unconnected.pipeline().addLast(decoder);
+                  }
+                })
+            .connect(
+                simulator.orElseGet(
+                    () -> InetSocketAddress.createUnresolved(peer.host(), peer.port())));
+    Channel opened = attempt.channel();
+    channel = opened;
+    // A task, so that no call fails before the code that started it has returned.
+    opened.closeFuture().addListener(_ -> eventLoop.execute(() -> close("connection closed")));
+    attempt.addListener(
+        _ -> {
+          if (!attempt.isSuccess()) {
+            eventLoop.execute(() -> close(String.valueOf(attempt.cause().getMessage())));
+            return;
+          }
+          if (simulator.isPresent()) {
+            opened.writeAndFlush(
+                new LinkPreamble(options.region(), peer.region(), peer.port()).encode());
+          }
+          opened.pipeline().addLast(this);
+          opened.pipeline().addFirst(options.tls().createClientHandler(opened.alloc()));
+        });
+  }
+
+  boolean isReady() {
+    return writer != null;
+  }
+
+  int getCallCount() {
+    return calls.size();
+  }
+
+  Priming getPriming() {
+    return priming;
+  }
+
+  /** Call it before the connection is ready. */
+  void startPriming() {
+    priming = Priming.RUNNING;
+  }
+
+  long getMediumResponseCount() {
+    return mediumResponseCount;
+  }
+
+  void resetMediumResponseCount() {
+    mediumResponseCount = 0;
+  }
+
+  void startCall(PendingCall<?> call) {
+    if (writer != null && writer.isFull()) {
+      call.failLater("the connection's send buffer is full");
+      return;
+    }
+    if (writer != null && !checkPeer()) {
+      call.failLater("the node is no longer authorized");
+      return;
+    }
+    call.connection = this;
+    call.connectionCallId = ++lastCallId;
+    calls.put(call.connectionCallId, call);
+    if (writer != null) {
+      sendRequest(writer, call);
+    }
+  }
+
+  /**
+   * Returns whether the authenticated peer is still authorized, and closes the connection if not.
+   */
+  private boolean checkPeer() {
+    try {
+      node.getAuthorizer().checkPeer(Objects.requireNonNull(identity));
+      return true;
+    } catch (RefusalException e) {
+      String cause = String.valueOf(e.getMessage());
+      Objects.requireNonNull(channel).eventLoop().execute(() -> close(cause));
+      return false;
+    }
+  }
+
+  void removeCall(PendingCall<?> call) {
+    calls.remove(call.connectionCallId);
+  }
+
+  /** Keeps a QUIC connection to the peer open. Called once a second. */
+  void renewQuicPath() {
+    if (bypass != null
+        && channel != null
+        && channel.remoteAddress() instanceof InetSocketAddress address) {
+      node.getQuic().renewPath(peer, address.getAddress(), lastReadNanos);
+      // A ping tells a blocked UDP port from a dead node.
+      isResponseDue |= node.getQuic().findSession(peer.nodeId()) == null;
+    }
+  }
+
+  /** Pings a silent peer, and closes the connection if it stays silent. Called once a second. */
+  void checkLiveness() {
+    if (writer == null || (!isResponseDue && calls.isEmpty())) {
+      return;
+    }
+    // A frame that arrives slowly is no silence.
+    decoder.requestRead();
+    silentCheckCount++;
+    if (silentCheckCount == 2) {
+      writer.writeSignal(Frame.Type.PING);
+    }
+    int limit =
+        trafficClass.isPaced() || isSendingLargeRemoteRequest()
+            ? MAX_SILENT_CHECKS_WHEN_PACED
+            : MAX_SILENT_CHECKS;
+    if (silentCheckCount > limit) {
+      close("no bytes received for " + limit + " s");
+    }
+  }
+
+  private boolean isSendingLargeRemoteRequest() {
+    return !peer.region().equals(node.getOptions().region())
+        && calls.values().stream()
+            .anyMatch(call -> call.requestPayloadBytes >= MIN_LARGE_REQUEST_BYTES);
+  }
+
+  void close(String cause) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    onClose.accept(this);
+    if (channel != null) {
+      channel.close();
+    }
+    for (PendingCall<?> call : List.copyOf(calls.values())) {
+      call.fail(Reason.CONNECTION_LOST, cause);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || isClosed) {
+      return;
+    }
+    if (!handshake.isSuccess()) {
+      close("TLS handshake failed: " + handshake.cause());
+      return;
+    }
+    SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+    identity = NodeTls.identifyPeer(session, peer.nodeId()).orElse(null);
+    if (identity == null) {
+      close("the certificate at that address belongs to another node");
+    } else if (checkPeer()) {
+      FrameWriter output =
+          node.createWriter(context.channel(), peer.nodeId(), peer.region(), trafficClass);
+      writer = output;
+      sendHello(output);
+      List.copyOf(calls.values()).forEach(call -> sendRequest(output, call));
+    }
+  }
+
+  private void sendHello(FrameWriter output) {
+    announcedHistoryId = node.getHistoryGuard().getHistoryId();
+    output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello(openBypass())));
+  }
+
+  /**
+   * Returns the id of a new bypass, or 0. Each Hello has its own, so that no datagram is served
+   * before the Hello that precedes it.
+   */
+  private long openBypass() {
+    if (!trafficClass.mayReorder() || peer.region().equals(node.getOptions().region())) {
+      return 0;
+    }
+    if (bypass != null) {
+      bypass.close();
+    }
+    long connectionId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    bypass =
+        new DatagramBypass(
+            node.getQuic(),
+            Objects.requireNonNull(channel),
+            Objects.requireNonNull(identity),
+            connectionId,
+            (frame, _, receiver) -> receiver.execute(() -> receiveDatagramFrame(frame)));
+    return connectionId;
+  }
+
+  private void receiveDatagramFrame(Frame frame) {
+    try {
+      receiveFrame(frame);
+    } catch (CorruptedFrameException e) {
+      close(e.toString());
+    }
+  }
+
+  private Hello createHello(long connectionId) {
+    return Hello.newBuilder()
+        .setConnectionId(connectionId)
+        .setRequestsPadding(priming == Priming.RUNNING)
+        .setProtocolVersion(node.getAuthorizer().getFeatureVersion())
+        .setSupportedFeatureVersion(node.getAuthorizer().getSupportedFeatureVersion())
+        .setHistoryId(announcedHistoryId)
+        .setSourceNodeId(node.getOptions().nodeId())
+        .setSourceRegion(node.getOptions().region())
+        .setTargetNodeId(peer.nodeId())
+        .setTrafficClass(trafficClass.name())
+        .build();
+  }
+
+  private void sendRequest(FrameWriter output, PendingCall<?> call) {
+    if (announcedHistoryId != node.getHistoryGuard().getHistoryId()) {
+      sendHello(output);
+    }
+    isResponseDue = true;
+    Envelope<? extends MessageLite> request = call.takeRequest();
+    int methodId = call.method.id();
+    QuicSession session = call.isRedundant ? node.getQuic().findSession(peer.nodeId()) : null;
+    if (session != null && bypass != null && DatagramBypass.fitsDatagram(request)) {
+      bypass.sendFrame(
+          session, output, Frame.Type.REQUEST, methodId, call.connectionCallId, request);
+    } else {
+      output.write(Frame.Type.REQUEST, methodId, call.connectionCallId, request);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    int size = frame.message().length + frame.payload().readableBytes();
+    if (frame.type() == Frame.Type.PONG && priming == Priming.RUNNING) {
+      priming = Priming.DONE;
+    } else if (size >= MIN_MEDIUM_RESPONSE_BYTES && size <= MAX_MEDIUM_RESPONSE_BYTES) {
+      mediumResponseCount++;
+    }
+    receiveFrame(frame);
+  }
+
+  private void receiveFrame(Frame frame) {
+    PendingCall<?> call = calls.get(frame.callId());
+    if (call == null) {
+      // A pong, a repeated response, or the response to a call that has timed out.
+      frame.payload().release();
+    } else if (frame.type() == Frame.Type.RESPONSE) {
+      call.complete(frame);
+    } else {
+      frame.payload().release();
+      if (frame.type() != Frame.Type.ERROR) {
+        throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
+      }
+      call.fail(
+          Reason.REMOTE_ERROR,
+          frame.parse(StringValue.parser()).message().getValue(),
+          Objects.requireNonNullElse(
+              Refusal.forNumber(frame.methodId()), Refusal.REFUSAL_NOT_PERMITTED));
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    silentCheckCount = 0;
+    lastReadNanos = System.nanoTime();
+    isResponseDue = false;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (writer != null) {
+      writer.requestTurns();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    MemoryExhaustion.inspectFailure(cause);
+    context.executor().execute(() -> close(cause.toString()));
+  }
+}

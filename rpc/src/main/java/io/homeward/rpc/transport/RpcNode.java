@@ -1,0 +1,207 @@
+package io.homeward.rpc.transport;
+
+import com.google.protobuf.MessageLite;
+import io.homeward.common.EventLoopScheduler;
+import io.homeward.common.EventLoops;
+import io.homeward.common.Scheduler;
+import io.homeward.common.WallClock;
+import io.homeward.rpc.HistoryGuard;
+import io.homeward.rpc.PeerDirectory;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.PeerAuthorizer;
+import io.homeward.rpc.pacing.LinkPacer;
+import io.homeward.rpc.quic.QuicTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's end of all calls between nodes, over TCP and QUIC with mutual TLS. */
+public final class RpcNode implements RpcServer, AutoCloseable {
+  public static final String BBR_GAUGE_NAME = "homeward.link.bbr.refused";
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final RpcNodeOptions options;
+  private final PeerDirectory peers;
+  private final EventLoops eventLoops;
+  private final HandlerRegistry handlers;
+  private final PeerAuthorizer authorizer;
+  private final Map<EventLoopScheduler, NettyRpcClient> clients = new ConcurrentHashMap<>();
+  private final Map<TrafficClass, EventLoopScheduler> servingLoops = new ConcurrentHashMap<>();
+  private final ChannelGroup serverChannels;
+  private final EventLoops pacingLoop = new EventLoops("pacer", 1);
+  private final LinkPacer pacer;
+  private final QuicTransport quic;
+  private final SocketTuning socketTuning;
+  private volatile int port;
+  private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
+
+  /**
+   * Creates a node of a network without a cluster map; see {@link PeerAuthorizer#CERTIFICATE_ONLY}.
+   */
+  public RpcNode(
+      RpcNodeOptions options, PeerDirectory peers, EventLoops eventLoops, MeterRegistry metrics) {
+    this(options, peers, PeerAuthorizer.CERTIFICATE_ONLY, eventLoops, metrics);
+  }
+
+  public RpcNode(
+      RpcNodeOptions options,
+      PeerDirectory peers,
+      PeerAuthorizer authorizer,
+      EventLoops eventLoops,
+      MeterRegistry metrics) {
+    this.authorizer = authorizer;
+    handlers = new HandlerRegistry(authorizer);
+    this.options = options;
+    this.peers = peers;
+    this.eventLoops = eventLoops;
+    socketTuning = new SocketTuning("bbr", metrics);
+    options.tls().registerExpiryGauge(metrics);
+    quic = new QuicTransport(options, this::getPort, authorizer, metrics);
+    // It ends last, because connections on the other loops may still call it.
+    eventLoops
+        .getGroup()
+        .terminationFuture()
+        .addListener(_ -> pacingLoop.getGroup().shutdownGracefully());
+    EventLoopScheduler pacingScheduler = pacingLoop.getScheduler(0);
+    serverChannels = new DefaultChannelGroup(pacingScheduler.eventLoop(), /* stayClosed= */ true);
+    pacer = new LinkPacer(options, peers, getClient(pacingScheduler), handlers, metrics);
+  }
+
+  /** Call it before {@link #start}. Without it, the node has the history of release 0.1.0. */
+  public void setHistoryGuard(HistoryGuard guard) {
+    historyGuard = guard;
+  }
+
+  /** Starts to listen, and returns the bound address. Must not run on an event loop. */
+  public InetSocketAddress start() {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops.getGroup())
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    serverChannels.add(channel);
+                    channel
+                        .pipeline()
+                        .addLast(
+                            options.tls().createServerHandler(channel.alloc()),
+                            new FrameDecoder(),
+                            new InboundConnection(RpcNode.this));
+                  }
+                })
+            .bind(options.listenAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "Cannot listen on %s: %s"
+              .formatted(options.listenAddress(), binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+    serverChannels.add(binding.channel());
+    var address = (InetSocketAddress) binding.channel().localAddress();
+    port = address.getPort();
+    return address;
+  }
+
+  /**
+   * Serves the connections of {@code trafficClass} that other nodes open on {@code loop}. If their
+   * handlers run there too, a call wakes no second thread.
+   */
+  public void setServingLoop(TrafficClass trafficClass, EventLoopScheduler loop) {
+    servingLoops.put(trafficClass, loop);
+  }
+
+  /** Returns the client whose connections and futures belong to {@code scheduler}. */
+  public RpcClient getClient(EventLoopScheduler scheduler) {
+    return clients.computeIfAbsent(scheduler, _ -> new NettyRpcClient(this, scheduler));
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerWithPayload(
+      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+    handlers.registerWithPayload(method, scheduler, handler);
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerOnAnyThread(
+      RpcMethod<Q, R> method, Scheduler scheduler, PayloadHandler<Q, R> handler) {
+    handlers.registerOnAnyThread(method, scheduler, handler);
+  }
+
+  /** Closes all connections. Must not run on an event loop. */
+  @Override
+  public void close() {
+    clients.values().forEach(NettyRpcClient::close);
+    serverChannels.close().awaitUninterruptibly(Duration.ofSeconds(2).toMillis());
+    quic.close();
+  }
+
+  RpcNodeOptions getOptions() {
+    return options;
+  }
+
+  int getPort() {
+    return port;
+  }
+
+  HistoryGuard getHistoryGuard() {
+    return historyGuard;
+  }
+
+  PeerDirectory getPeers() {
+    return peers;
+  }
+
+  PeerAuthorizer getAuthorizer() {
+    return authorizer;
+  }
+
+  QuicTransport getQuic() {
+    return quic;
+  }
+
+  HandlerRegistry getHandlers() {
+    return handlers;
+  }
+
+  /** Prepares an authenticated connection, opened by either end, for its traffic. */
+  FrameWriter createWriter(
+      Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
+    EventLoopScheduler loop = channel.parent() == null ? null : servingLoops.get(trafficClass);
+    if (loop != null) {
+      ConnectionMover.moveChannel(channel, loop.eventLoop());
+    }
+    boolean isDistant = !peerRegion.equals(options.region());
+    boolean isPaced = isDistant && trafficClass.isPaced();
+    socketTuning.configure(channel, isDistant, trafficClass);
+    return new FrameWriter(
+        channel,
+        isPaced
+            ? pacer.createBudget(
+                peerRegion,
+                peerNodeId,
+                trafficClass == TrafficClass.READ,
+                new EventLoopScheduler(
+                    loop == null ? channel.eventLoop() : loop.eventLoop(),
+                    WallClock.createSystemClock(Duration.ZERO)))
+            : null);
+  }
+}

@@ -1,0 +1,166 @@
+package io.homeward.s3.dispatch;
+
+import io.homeward.common.Scheduler;
+import io.homeward.objectapi.ObjectStore;
+import io.homeward.objectapi.RequestDeadline;
+import io.homeward.s3.activity.UploadTracker;
+import io.homeward.s3.auth.AccessControl;
+import io.homeward.s3.auth.Authenticator;
+import io.homeward.s3.auth.Caller;
+import io.homeward.s3.http.RequestHandler;
+import io.homeward.s3.operation.Operation;
+import io.homeward.s3.operation.RequestContext;
+import io.homeward.s3.operation.RequestTrace;
+import io.homeward.s3.operation.ResponseFinisher;
+import io.homeward.s3.operation.UnsupportedHeaders;
+import io.homeward.s3.operation.bucket.AclOperations;
+import io.homeward.s3.operation.bucket.BucketConfigurationOperations;
+import io.homeward.s3.operation.bucket.BucketOperations;
+import io.homeward.s3.operation.listing.Listing;
+import io.homeward.s3.operation.multipart.MultipartOperations;
+import io.homeward.s3.operation.object.CopyOperations;
+import io.homeward.s3.operation.object.DeleteOperations;
+import io.homeward.s3.operation.object.FormUpload;
+import io.homeward.s3.operation.object.ObjectAttributes;
+import io.homeward.s3.operation.object.ReadOperations;
+import io.homeward.s3.operation.object.UploadOperations;
+import io.homeward.s3.wire.Account;
+import io.homeward.s3.wire.RequestBody;
+import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Request;
+import io.homeward.s3.wire.S3Response;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Parses, authenticates and routes the requests of one event loop. */
+public final class RequestDispatcher implements RequestHandler {
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final List<String> domains;
+  private final UploadTracker uploadTracker;
+  private final Authenticator authenticator;
+  private final AccessControl accessControl;
+  private final CrossOriginHandler crossOrigin;
+  private final ResponseFinisher finisher;
+
+  public RequestDispatcher(
+      ObjectStore store,
+      Scheduler scheduler,
+      List<String> domains,
+      UploadTracker uploadTracker,
+      MeterRegistry meters) {
+    this.store = store;
+    this.scheduler = scheduler;
+    this.domains = domains;
+    this.uploadTracker = uploadTracker;
+    authenticator = new Authenticator(store, scheduler);
+    accessControl = new AccessControl(store);
+    crossOrigin = new CrossOriginHandler(store, accessControl);
+    finisher = new ResponseFinisher(scheduler, meters);
+  }
+
+  @Override
+  public CompletableFuture<S3Response> handle(HttpRequest httpRequest, RequestBody body) {
+    S3Request request;
+    try {
+      request = S3Request.parse(httpRequest, domains);
+    } catch (RuntimeException e) {
+      return refuseRequest(httpRequest, S3Exception.from(e));
+    }
+    var trace = new RequestTrace(request, scheduler.getNanoTime());
+    CompletableFuture<S3Response> outcome;
+    try {
+      outcome = authenticateAndRun(request, body, trace);
+    } catch (RuntimeException e) {
+      outcome = CompletableFuture.failedFuture(e);
+    }
+    return crossOrigin.addHeaders(
+        httpRequest,
+        request.bucketName(),
+        outcome.handle((response, failure) -> finisher.finish(trace, response, failure)));
+  }
+
+  @Override
+  public CompletableFuture<S3Response> refuseRequest(HttpRequest request, S3Exception reason) {
+    return crossOrigin.addHeaders(
+        request,
+        S3Request.findBucketName(request, domains),
+        CompletableFuture.completedFuture(refuse(reason)));
+  }
+
+  @Override
+  public S3Response refuse(S3Exception reason) {
+    return finisher.finish(new RequestTrace(null, scheduler.getNanoTime()), null, reason);
+  }
+
+  private CompletableFuture<S3Response> authenticateAndRun(
+      S3Request request, RequestBody body, RequestTrace trace) {
+    var deadline = new RequestDeadline(scheduler, body::isConnected);
+    // A preflight repeats the query of a presigned URL, whose signature is for another method.
+    CompletableFuture<Caller> authentication =
+        request.method().equals(HttpMethod.OPTIONS)
+            ? CompletableFuture.completedFuture(Caller.ANONYMOUS)
+            : deadline.limitRead(authenticator.authenticate(request));
+    return authentication.thenCompose(
+        caller -> {
+          Operation operation = Operation.select(request);
+          trace.setOperation(operation);
+          if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
+            throw Authenticator.createSignatureV2Refusal(operation.getApiName());
+          }
+          UnsupportedHeaders.check(operation, request.headers());
+          Account.checkExpectedOwner(request.headers());
+          RequestContext context =
+              AmbiguousHosts.checkHost(
+                  new RequestContext(request, body, caller, store, accessControl, deadline),
+                  domains);
+          return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
+        });
+  }
+
+  private CompletableFuture<S3Response> run(Operation operation, RequestContext context) {
+    return switch (operation) {
+      case PUT_OBJECT -> UploadOperations.putObject(context, uploadTracker);
+      case UPLOAD_PART -> UploadOperations.uploadPart(context, uploadTracker);
+      case POST_OBJECT -> new FormUpload(context, authenticator, uploadTracker, scheduler).start();
+      case COPY_OBJECT -> CopyOperations.copyObject(context);
+      case UPLOAD_PART_COPY -> CopyOperations.copyPart(context);
+      case GET_OBJECT, HEAD_OBJECT -> ReadOperations.getObject(context);
+      case GET_OBJECT_ATTRIBUTES -> new ObjectAttributes(context).getAttributes();
+      case GET_OBJECT_TAGGING -> ReadOperations.getTagging(context);
+      case GET_OBJECT_ACL -> AclOperations.getObjectAcl(context);
+      case PUT_OBJECT_ACL -> AclOperations.putObjectAcl(context);
+      case GET_BUCKET_ACL -> AclOperations.getBucketAcl(context);
+      case PUT_BUCKET_ACL -> AclOperations.putBucketAcl(context);
+      case GET_BUCKET_OWNERSHIP_CONTROLS -> AclOperations.getOwnershipControls(context);
+      case DELETE_OBJECT -> DeleteOperations.deleteObject(context);
+      case DELETE_OBJECTS -> DeleteOperations.deleteObjects(context);
+      case CREATE_MULTIPART_UPLOAD -> MultipartOperations.createUpload(context);
+      case COMPLETE_MULTIPART_UPLOAD -> MultipartOperations.completeUpload(context);
+      case ABORT_MULTIPART_UPLOAD -> MultipartOperations.abortUpload(context);
+      case LIST_PARTS -> MultipartOperations.listParts(context);
+      case LIST_OBJECTS -> new Listing(context).listObjects();
+      case LIST_OBJECTS_V2 -> new Listing(context).listObjectsV2();
+      case LIST_OBJECT_VERSIONS -> new Listing(context).listVersions();
+      case LIST_MULTIPART_UPLOADS -> new Listing(context).listUploads();
+      case LIST_BUCKETS -> BucketOperations.listBuckets(context);
+      case CREATE_BUCKET -> BucketOperations.createBucket(context);
+      case DELETE_BUCKET -> BucketOperations.deleteBucket(context);
+      case HEAD_BUCKET -> BucketOperations.headBucket(context);
+      case GET_BUCKET_LOCATION -> BucketOperations.getLocation(context);
+      case GET_BUCKET_VERSIONING -> BucketConfigurationOperations.getVersioning(context);
+      case GET_OBJECT_LOCK_CONFIGURATION -> BucketConfigurationOperations.getObjectLock(context);
+      case GET_BUCKET_CORS -> BucketConfigurationOperations.getCors(context);
+      case PUT_BUCKET_CORS -> BucketConfigurationOperations.putCors(context);
+      case DELETE_BUCKET_CORS -> BucketConfigurationOperations.deleteCors(context);
+      case GET_BUCKET_POLICY -> BucketConfigurationOperations.getPolicy(context);
+      case PUT_BUCKET_POLICY -> BucketConfigurationOperations.putPolicy(context);
+      case DELETE_BUCKET_POLICY -> BucketConfigurationOperations.deletePolicy(context);
+      case PREFLIGHT -> crossOrigin.answerPreflight(context.request());
+      case UNKNOWN -> throw new IllegalArgumentException("No request selects " + operation);
+    };
+  }
+}

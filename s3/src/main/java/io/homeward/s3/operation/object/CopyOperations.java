@@ -1,0 +1,250 @@
+package io.homeward.s3.operation.object;
+
+import io.homeward.common.Futures;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ByteSelection;
+import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.object.ChecksumAlgorithm;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.s3.body.PayloadReader;
+import io.homeward.s3.operation.Conditions;
+import io.homeward.s3.operation.MetadataHeaders;
+import io.homeward.s3.operation.Operation;
+import io.homeward.s3.operation.RequestContext;
+import io.homeward.s3.operation.multipart.UploadIds;
+import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.ChecksumFormat;
+import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.RangeHeader;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Request;
+import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.UriEncoding;
+import io.homeward.s3.wire.XmlWriter;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** CopyObject and UploadPartCopy. The status is sent after the copy, so a 200 holds no error. */
+public final class CopyOperations {
+  private static final String VERSION_QUERY = "?versionId=";
+  private static final int MAX_SELF_COPY_ATTEMPT_COUNT = 3;
+
+  private record Source(String bucketName, String key) {}
+
+  private CopyOperations() {}
+
+  public static CompletableFuture<S3Response> copyObject(RequestContext context) {
+    HttpHeaders headers = context.getHeaders();
+    Source source = parseSource(headers);
+    ObjectMetadata newMetadata = parseReplacementMetadata(headers);
+    WriteCondition condition = Conditions.parseWriteCondition(headers);
+    boolean isSelfCopy =
+        source.equals(new Source(context.request().bucketName(), context.getKey()));
+    if (newMetadata == null && isSelfCopy) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "A copy of an object to itself needs x-amz-metadata-directive: REPLACE");
+    }
+    return context
+        .authorize(Action.ACTION_WRITE)
+        .thenCompose(
+            access ->
+                isSelfCopy
+                    ? copyOntoSource(context, access, source, newMetadata, condition, 1)
+                    : useSource(
+                        context,
+                        source,
+                        new ByteSelection.All(),
+                        reader -> copyToObject(context, access, reader, newMetadata, condition)))
+        .thenApply(
+            info -> {
+              XmlWriter document =
+                  new XmlWriter("CopyObjectResult")
+                      .addTime("LastModified", info.getLastModifiedMillis())
+                      .add("ETag", EntityTags.format(info));
+              ChecksumFormat.writeObjectElements(document, info);
+              return S3Response.createXml(document);
+            });
+  }
+
+  public static CompletableFuture<S3Response> copyPart(RequestContext context) {
+    Source source = parseSource(context.getHeaders());
+    ByteSelection selection = parseSourceRange(context.getHeaders());
+    String uploadId = UploadIds.getUploadId(context.request());
+    int partNumber = context.request().getPartNumber();
+    return context
+        .authorize(Action.ACTION_WRITE)
+        .thenCompose(
+            access ->
+                useSource(
+                    context,
+                    source,
+                    selection,
+                    reader -> copyToPart(context, access, reader, uploadId, partNumber)))
+        .thenApply(
+            part -> {
+              XmlWriter document =
+                  new XmlWriter("CopyPartResult")
+                      .addTime("LastModified", part.getLastModifiedMillis())
+                      .add("ETag", EntityTags.format(part.getMd5()));
+              ChecksumFormat.writeElement(document, part.getChecksum(), 0);
+              return S3Response.createXml(document);
+            });
+  }
+
+  /**
+   * Commits only while the version that was read is current, since the copy would otherwise undo a
+   * concurrent write. After a conflict it evaluates all conditions again, on the new version.
+   */
+  private static CompletableFuture<ObjectInfo> copyOntoSource(
+      RequestContext context,
+      BucketAccess access,
+      Source source,
+      @Nullable ObjectMetadata newMetadata,
+      WriteCondition condition,
+      int attemptNumber) {
+    Function<ObjectReader, CompletableFuture<ObjectInfo>> copy =
+        reader ->
+            copyToObject(
+                context,
+                access,
+                reader,
+                newMetadata,
+                Conditions.requireVersion(condition, reader.getInfo()));
+    return useSource(context, source, new ByteSelection.All(), copy)
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Futures.unwrap(failure) instanceof ObjectStoreException e)
+                  || e.getReason() != ObjectStoreException.Reason.PRECONDITION_FAILED) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (attemptNumber == MAX_SELF_COPY_ATTEMPT_COUNT) {
+                throw S3Error.SLOW_DOWN.createException(
+                    "The object was replaced during each of %d attempts to copy it onto itself",
+                    attemptNumber);
+              }
+              context.deadline().restart();
+              return copyOntoSource(
+                  context, access, source, newMetadata, condition, attemptNumber + 1);
+            });
+  }
+
+  private static CompletableFuture<ObjectInfo> copyToObject(
+      RequestContext context,
+      BucketAccess access,
+      ObjectReader reader,
+      @Nullable ObjectMetadata newMetadata,
+      WriteCondition condition) {
+    String algorithmName = context.getHeaders().get(AmzHeaders.CHECKSUM_ALGORITHM);
+    ChecksumAlgorithm algorithm =
+        algorithmName == null
+            ? reader.getInfo().getChecksum().getAlgorithm()
+            : ChecksumFormat.parseName(algorithmName).getAlgorithm();
+    ObjectMetadata metadata = newMetadata == null ? reader.getInfo().getMetadata() : newMetadata;
+    return context
+        .store()
+        .copyObject(reader, access, context.getKey(), metadata, algorithm, condition);
+  }
+
+  /** The request names no checksum algorithm, so the part takes that of its upload. */
+  private static CompletableFuture<PartInfo> copyToPart(
+      RequestContext context,
+      BucketAccess access,
+      ObjectReader reader,
+      String uploadId,
+      int partNumber) {
+    String key = context.getKey();
+    return UploadIds.findChecksumAlgorithm(context, access, uploadId)
+        .thenCompose(
+            algorithm ->
+                context.store().copyPart(reader, access, key, uploadId, partNumber, algorithm));
+  }
+
+  private static <T> CompletableFuture<T> useSource(
+      RequestContext context,
+      Source source,
+      ByteSelection selection,
+      Function<ObjectReader, CompletableFuture<T>> copy) {
+    return context
+        .accessControl()
+        .authorize(
+            context.caller(),
+            Action.ACTION_READ,
+            source.bucketName(),
+            source.key(),
+            context.deadline())
+        .thenCompose(
+            access ->
+                context.store().openObject(access, source.key(), selection, ReadIntent.LOCATE))
+        .thenCompose(
+            reader ->
+                CompletableFuture.completedFuture(reader)
+                    .thenRun(() -> checkSource(context.getHeaders(), selection, reader))
+                    .thenCompose(_ -> copy.apply(reader))
+                    .whenComplete((_, _) -> reader.close()));
+  }
+
+  private static void checkSource(
+      HttpHeaders headers, ByteSelection selection, ObjectReader reader) {
+    if (PayloadReader.findDeclaredSize(headers) > 0) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "A request with x-amz-copy-source must have no body");
+    }
+    ObjectInfo info = reader.getInfo();
+    Conditions.checkUnchanged(headers, Conditions.COPY_SOURCE_PREFIX, info);
+    if (!Conditions.isModified(headers, Conditions.COPY_SOURCE_PREFIX, info)) {
+      throw S3Error.PRECONDITION_FAILED.createException("The copy source is not modified");
+    }
+    if (selection instanceof ByteSelection.Range range && range.lastOffset() >= info.getSize()) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "x-amz-copy-source-range is outside the source's %d bytes", info.getSize());
+    }
+    UploadOperations.checkUploadSize(reader.getSpan().orElseThrow().length());
+  }
+
+  private static Source parseSource(HttpHeaders headers) {
+    String header = headers.get(AmzHeaders.COPY_SOURCE, "");
+    int versionIndex = header.indexOf(VERSION_QUERY);
+    if (versionIndex >= 0) {
+      Operation.checkVersionId(header.substring(versionIndex + VERSION_QUERY.length()));
+    }
+    String path = UriEncoding.decode(versionIndex < 0 ? header : header.substring(0, versionIndex));
+    int bucketIndex = path.startsWith("/") ? 1 : 0;
+    int slashIndex = path.indexOf('/', bucketIndex);
+    if (slashIndex <= bucketIndex || slashIndex == path.length() - 1) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "x-amz-copy-source=%s must have the form bucket/key", header);
+    }
+    return new Source(
+        path.substring(bucketIndex, slashIndex),
+        S3Request.checkKeyLength(path.substring(slashIndex + 1)));
+  }
+
+  private static ByteSelection parseSourceRange(HttpHeaders headers) {
+    String header = headers.get("x-amz-copy-source-range");
+    ByteSelection selection = RangeHeader.parse(header);
+    if (header != null && !(selection instanceof ByteSelection.Range)) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "x-amz-copy-source-range=%s must have the form bytes=first-last", header);
+    }
+    return selection;
+  }
+
+  private static @Nullable ObjectMetadata parseReplacementMetadata(HttpHeaders headers) {
+    String directive = headers.get("x-amz-metadata-directive", "COPY");
+    return switch (directive) {
+      case "COPY" -> null;
+      case "REPLACE" -> MetadataHeaders.parse(headers);
+      default ->
+          throw S3Error.INVALID_ARGUMENT.createException(
+              "x-amz-metadata-directive=%s must be COPY or REPLACE", directive);
+    };
+  }
+}

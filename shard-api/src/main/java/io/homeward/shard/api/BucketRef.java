@@ -1,0 +1,29 @@
+package io.homeward.shard.api;
+
+import io.homeward.common.Deadlines;
+import java.util.OptionalLong;
+
+/**
+ * The bucket of a request.
+ *
+ * @param mapVersion the version of the cluster map with which the request was authorized
+ * @param principalId what authorized the request, or 0 to subject it to every withdrawal of access
+ * @param deadlineNanos when the client's request must have ended, if the call serves one
+ */
+public record BucketRef(
+    long bucketId,
+    String homeRegion,
+    long mapVersion,
+    long principalId,
+    OptionalLong deadlineNanos) {
+  public BucketRef(long bucketId, String homeRegion, long mapVersion) {
+    this(bucketId, homeRegion, mapVersion, 0, OptionalLong.empty());
+  }
+
+  /**
+   * Returns the deadline of a call that starts at {@code nowNanos}: that of its request, if any.
+   */
+  public long getCallDeadlineNanos(long nowNanos) {
+    return deadlineNanos.orElse(nowNanos + Deadlines.INDEX_REQUEST.toNanos());
+  }
+}

@@ -1,0 +1,52 @@
+package io.homeward.shard.api;
+
+import io.homeward.protocol.extents.CreateInterimReplicaRequest;
+import io.homeward.protocol.extents.CreateInterimReplicaResponse;
+import io.homeward.protocol.extents.PlacementRecord;
+import io.homeward.protocol.extents.PlacementRecordList;
+import io.homeward.protocol.extents.RecordPlacementResponse;
+import io.homeward.protocol.extents.TaskHint;
+import io.homeward.protocol.extents.TaskHintResponse;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
+
+/** The calls to the relocation workers of storage nodes. */
+public final class ExtentMethods {
+  public static final RpcMethod<TaskHint, TaskHintResponse> HINT_TASK =
+      new RpcMethod<>(
+          400,
+          "extents.hint_task",
+          Callers.INDEX_NODES,
+          TaskHint.parser(),
+          TaskHintResponse.parser());
+
+  /** Since feature version 3. */
+  public static final RpcMethod<PlacementRecord, RecordPlacementResponse> RECORD_PLACEMENT =
+      new RpcMethod<>(
+          470,
+          "extents.record_placement",
+          Callers.STORAGE_NODES,
+          PlacementRecord.parser(),
+          RecordPlacementResponse.parser());
+
+  /** Answers with the receiver's records that differ afterwards. Since feature version 3. */
+  public static final RpcMethod<PlacementRecordList, PlacementRecordList> EXCHANGE_PLACEMENTS =
+      new RpcMethod<>(
+          471,
+          "extents.exchange_placements",
+          Callers.STORAGE_NODES,
+          PlacementRecordList.parser(),
+          PlacementRecordList.parser());
+
+  /** Since feature version 3. */
+  public static final RpcMethod<CreateInterimReplicaRequest, CreateInterimReplicaResponse>
+      CREATE_INTERIM_REPLICA =
+          new RpcMethod<>(
+              472,
+              "extents.create_interim_replica",
+              Callers.STORAGE_NODES,
+              CreateInterimReplicaRequest.parser(),
+              CreateInterimReplicaResponse.parser());
+
+  private ExtentMethods() {}
+}

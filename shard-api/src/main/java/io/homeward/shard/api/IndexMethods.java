@@ -1,0 +1,52 @@
+package io.homeward.shard.api;
+
+import io.homeward.protocol.index.GetLeadersRequest;
+import io.homeward.protocol.index.GetLeadersResponse;
+import io.homeward.protocol.index.GetWitnessedCommitsRequest;
+import io.homeward.protocol.index.ShardCommit;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.VerifyCommitResponse;
+import io.homeward.protocol.index.WitnessedCommits;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.auth.Callers;
+
+/** The remote operations of an index node. */
+public final class IndexMethods {
+  public static final RpcMethod<ShardRequest, ShardResponse> CALL_SHARD =
+      new RpcMethod<>(
+          500,
+          "index.callShard",
+          ShardCallers::permitsCall,
+          ShardRequest.parser(),
+          ShardResponse.parser());
+
+  public static final RpcMethod<GetLeadersRequest, GetLeadersResponse> GET_LEADERS =
+      new RpcMethod<>(
+          501,
+          "index.getLeaders",
+          Callers.MEMBERS,
+          GetLeadersRequest.parser(),
+          GetLeadersResponse.parser());
+
+  /** Every node serves this one. */
+  public static final RpcMethod<GetWitnessedCommitsRequest, WitnessedCommits>
+      GET_WITNESSED_COMMITS =
+          new RpcMethod<>(
+              510,
+              "index.getWitnessedCommits",
+              Callers.INDEX_NODES,
+              GetWitnessedCommitsRequest.parser(),
+              WitnessedCommits.parser());
+
+  /** Only the shard's leader answers. From feature version 3. */
+  public static final RpcMethod<ShardCommit, VerifyCommitResponse> VERIFY_COMMIT =
+      new RpcMethod<>(
+          511,
+          "index.verifyCommit",
+          Callers.MEMBERS,
+          ShardCommit.parser(),
+          VerifyCommitResponse.parser());
+
+  private IndexMethods() {}
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.homeward</groupId>
+    <artifactId>homeward</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>homeward-shard-client</artifactId>
+  <description>Routes commits, lookups and catalog requests to the leaders of index shards</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-consensus-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-shard-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
+      <artifactId>homeward-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,39 @@
+package io.homeward.shard.client;
+
+import com.google.protobuf.ByteString;
+import io.homeward.protocol.extents.CatalogRequest;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.index.FoundKeys;
+import io.homeward.protocol.storage.ByteRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reaches the leader of any shard. A router belongs to one scheduler, on which its futures
+ * complete. It retries across leader changes, and fails after a few seconds without an answer; the
+ * operation may then still take effect.
+ */
+public interface ShardRouter {
+  /** Passes an idempotent request to the shard's {@code CatalogLeader}. */
+  CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request);
+
+  /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */
+  CompletableFuture<Void> fenceSession(int shardId, long sessionId);
+
+  /**
+   * Scans the shard's next objects for those that refer to a missing extent or a released range. It
+   * needs feature version 2. {@code cursor} is empty at the start.
+   */
+  CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor);
+
+  /** Returns all of the shard's owner rows for the extent, by linearizable reads. */
+  CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId);
+
+  /**
+   * Like {@link #listOwnedRanges}, but adds the ranges whose release has yet to reach the catalog.
+   * The default suits shards that queue no releases.
+   */
+  default CompletableFuture<List<ByteRange>> listUnreleasedRanges(int shardId, long extentId) {
+    return listOwnedRanges(shardId, extentId);
+  }
+}

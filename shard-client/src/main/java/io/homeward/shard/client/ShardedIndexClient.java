@@ -1,0 +1,327 @@
+package io.homeward.shard.client;
+
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.Futures;
+import io.homeward.common.WaitStage;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.AbortUpload;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.CompleteUpload;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ScanRequest;
+import io.homeward.protocol.index.Write;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.api.IndexQueue;
+import io.homeward.shard.api.KeyHash;
+import io.homeward.shard.api.PackedObjects;
+import io.homeward.shard.client.routing.IndexRouter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Turns a gateway's operations into the writes and queries of shards. */
+public final class ShardedIndexClient implements IndexClient {
+  private final IndexRouter router;
+  private final Counter unavailableWriteCounter;
+  private final Timer linkWait;
+  private final Map<Integer, ShardWriter> writersByShardId = new TreeMap<>();
+  private int listingCount;
+
+  public ShardedIndexClient(IndexRouter router, MeterRegistry meters) {
+    this.router = router;
+    linkWait = WaitStage.LINK.register(meters);
+    unavailableWriteCounter =
+        Counter.builder("homeward.index.writes.unavailable")
+            .description("Index writes that ended without an answer from their shard")
+            .register(meters);
+    router.getClusterView().addListener(router.getScheduler(), this::openReadConnections);
+    router.getScheduler().execute(() -> openReadConnections(getSnapshot()));
+  }
+
+  @Override
+  public PendingWrite<ObjectInfo> putObject(
+      long sessionId, BucketRef bucket, PutObject put, Duration elapsed) {
+    checkFragments(put.getFragmentsList(), put.getInfo().getSize());
+    Write.Builder write = createWrite(sessionId, bucket).setPutObject(put);
+    if (put.getCondition().getRequiredVersion() != 0 && !hasFeatureVersion3()) {
+      write.getPutObjectBuilder().getConditionBuilder().clearRequiredVersion();
+    }
+    return mapAnswer(
+        submitWrite(bucket, put.getKey(), write, elapsed),
+        result ->
+            put.getInfo().toBuilder()
+                .setVersion(result.getVersion())
+                .setIsDateAmbiguous(result.getIsDateAmbiguous())
+                .setLastModifiedMillis(result.getModifiedMillis())
+                .build());
+  }
+
+  @Override
+  public CompletableFuture<List<IndexStatus>> deleteObjects(
+      long sessionId, BucketRef bucket, List<DeleteObject> objects) {
+    Map<Integer, List<Integer>> indexesByShardId = new TreeMap<>();
+    for (int index = 0; index < objects.size(); index++) {
+      int shardId = KeyHash.getShardId(getSnapshot(), bucket, objects.get(index).getKey());
+      indexesByShardId.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(index);
+    }
+    List<IndexStatus> statuses =
+        new ArrayList<>(Collections.nCopies(objects.size(), IndexStatus.INDEX_STATUS_UNAVAILABLE));
+    List<CompletableFuture<Void>> deletions = new ArrayList<>();
+    for (List<Integer> indexes : indexesByShardId.values()) {
+      Write.Builder write = createWrite(sessionId, bucket);
+      indexes.forEach(index -> write.getDeleteObjectsBuilder().addObjects(objects.get(index)));
+      deletions.add(
+          submitWrite(bucket, objects.get(indexes.getFirst()).getKey(), write)
+              .answer()
+              .thenApply(CommandResult::getDeleteStatusesList)
+              .exceptionally(failure -> Collections.nCopies(indexes.size(), getStatus(failure)))
+              .thenAccept(
+                  shardStatuses -> {
+                    for (int i = 0; i < indexes.size(); i++) {
+                      statuses.set(indexes.get(i), shardStatuses.get(i));
+                    }
+                  }));
+    }
+    return Futures.collectAll(deletions).thenApply(_ -> statuses);
+  }
+
+  @Override
+  public CompletableFuture<UploadInfo> createUpload(
+      long sessionId, BucketRef bucket, UploadInfo upload) {
+    UploadInfo.Builder withoutSuffix = upload.toBuilder().clearUploadIdSuffix();
+    UploadInfo request = hasFeatureVersion2() ? upload : withoutSuffix.build();
+    return submitWrite(
+            bucket, upload.getKey(), createWrite(sessionId, bucket).setCreateUpload(request))
+        .answer()
+        .thenApply(
+            result ->
+                withoutSuffix
+                    .setUploadId(result.getUploadId())
+                    .setInitiatedMillis(result.getModifiedMillis())
+                    .build());
+  }
+
+  @Override
+  public PendingWrite<PartInfo> putPart(
+      long sessionId, BucketRef bucket, PutPart put, Duration elapsed) {
+    checkFragments(put.getFragmentsList(), put.getPart().getSize());
+    return mapAnswer(
+        submitWrite(bucket, put.getKey(), createWrite(sessionId, bucket).setPutPart(put), elapsed),
+        result ->
+            put.getPart().toBuilder().setLastModifiedMillis(result.getModifiedMillis()).build());
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> completeUpload(
+      long sessionId,
+      BucketRef bucket,
+      String key,
+      UploadCompletion completion,
+      List<ReplicaInfo> inspectedReplicas) {
+    var complete = CompleteUpload.newBuilder().setKey(key).setCompletion(completion);
+    if (hasFeatureVersion2()) {
+      complete.addAllInspectedReplicas(inspectedReplicas).getCompletionBuilder().setIsStrict(true);
+    } else {
+      complete.getCompletionBuilder().clearExpectedChecksumType();
+    }
+    return submitWrite(bucket, key, createWrite(sessionId, bucket).setCompleteUpload(complete))
+        .answer()
+        .thenApply(CommandResult::getCompletedObject);
+  }
+
+  @Override
+  public CompletableFuture<Void> abortUpload(
+      long sessionId, BucketRef bucket, String key, String uploadId) {
+    var abort = AbortUpload.newBuilder().setKey(key).setUploadId(uploadId);
+    return submitWrite(bucket, key, createWrite(sessionId, bucket).setAbortUpload(abort))
+        .answer()
+        .thenApply(_ -> null);
+  }
+
+  @Override
+  public void endSession(String homeRegion, long sessionId) {
+    for (Shard shard : getSnapshot().getShards(homeRegion)) {
+      ShardWriter writer = writersByShardId.get(shard.getId());
+      if (writer != null) {
+        writer.endSession(sessionId);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<Envelope<LookupResult>> lookUpObject(
+      BucketRef bucket, LookupRequest request) {
+    int shardId = KeyHash.getShardId(getSnapshot(), bucket, request.getKey());
+    return router
+        .runQueryWithPayload(
+            shardId, createQuery(bucket).setLookup(request), createDeadlineNanos(bucket))
+        .thenApply(response -> new Envelope<>(response.message().getLookup(), response.payload()));
+  }
+
+  @Override
+  public CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request) {
+    int shardId = KeyHash.getShardId(getSnapshot(), bucket, request.getKey());
+    return router
+        .runQuery(shardId, createQuery(bucket).setListParts(request), createDeadlineNanos(bucket))
+        .thenApply(QueryResult::getParts);
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listObjects(BucketRef bucket, ListQuery query) {
+    return listPage(bucket, ScanRequest.newBuilder().setQuery(query));
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query) {
+    return listPage(bucket, ScanRequest.newBuilder().setQuery(query).setListsUploads(true));
+  }
+
+  @Override
+  public long getQueueDelayNanos(String homeRegion, IndexQueue queue) {
+    return router
+        .getQueueDelays(homeRegion)
+        .getMeter(queue)
+        .getNanos(router.getScheduler().getNanoTime());
+  }
+
+  @Override
+  public boolean hasAnsweredWithin(String homeRegion, Duration age) {
+    for (Shard shard : getSnapshot().getShards(homeRegion)) {
+      if (!router.hasAnsweredWithin(shard.getId(), age)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasFeatureVersion2() {
+    return getSnapshot().featureVersion() >= FeatureVersion.V2;
+  }
+
+  private boolean hasFeatureVersion3() {
+    return getSnapshot().featureVersion() >= FeatureVersion.V3;
+  }
+
+  /** The shards' leaders take turns at merging. */
+  private CompletableFuture<ListPage> listPage(BucketRef bucket, ScanRequest.Builder scan) {
+    List<Shard> shards = getSnapshot().getShards(bucket.homeRegion());
+    int shardId = shards.get(Math.floorMod(listingCount++, shards.size())).getId();
+    return router
+        .runQuery(
+            shardId,
+            createQuery(bucket).setList(scan.setPacksObjects(true)),
+            createDeadlineNanos(bucket))
+        .thenApply(
+            result ->
+                result.getPage().toBuilder()
+                    .addAllObjects(PackedObjects.decodeObjects(result.getPackedObjects()))
+                    .build());
+  }
+
+  private PendingWrite<CommandResult> submitWrite(
+      BucketRef bucket, String key, Write.Builder write) {
+    return submitWrite(bucket, key, write, Duration.ZERO);
+  }
+
+  private PendingWrite<CommandResult> submitWrite(
+      BucketRef bucket, String key, Write.Builder write, Duration elapsed) {
+    return writersByShardId
+        .computeIfAbsent(
+            KeyHash.getShardId(getSnapshot(), bucket, key),
+            shardId -> new ShardWriter(router, shardId, unavailableWriteCounter, linkWait))
+        .submitWrite(bucket, write, elapsed);
+  }
+
+  private void openReadConnections(ClusterSnapshot snapshot) {
+    for (Shard shard : snapshot.getShards()) {
+      for (int nodeId : shard.getPlacement().getVoterNodeIdsList()) {
+        router.getRpcClient().keepConnected(nodeId, TrafficClass.READ);
+      }
+    }
+  }
+
+  private long createDeadlineNanos(BucketRef bucket) {
+    return bucket.getCallDeadlineNanos(router.getScheduler().getNanoTime());
+  }
+
+  private ClusterSnapshot getSnapshot() {
+    return router.getClusterView().getSnapshot();
+  }
+
+  private Write.Builder createWrite(long sessionId, BucketRef bucket) {
+    return Write.newBuilder()
+        .setSessionId(sessionId)
+        .setTracksDates(hasFeatureVersion3())
+        .setMinimumDateMillis(
+            getSnapshot()
+                .findBucket(bucket.bucketId())
+                .map(Bucket::getMinimumDateMillis)
+                .orElse(0L))
+        .setBucketId(bucket.bucketId())
+        .setMapVersion(bucket.mapVersion())
+        .setPrincipalId(bucket.principalId());
+  }
+
+  private static Query.Builder createQuery(BucketRef bucket) {
+    return Query.newBuilder()
+        .setBucketId(bucket.bucketId())
+        .setMapVersion(bucket.mapVersion())
+        .setPrincipalId(bucket.principalId());
+  }
+
+  /** An empty fragment would share its owner row with the next range of the extent. */
+  private static void checkFragments(List<Fragment> fragments, long size) {
+    long totalLength = 0;
+    for (Fragment fragment : fragments) {
+      if (fragment.getLength() <= 0) {
+        throw new IllegalArgumentException("A fragment has length=" + fragment.getLength());
+      }
+      totalLength += fragment.getLength();
+    }
+    if (totalLength != size) {
+      throw new IllegalArgumentException(
+          "The fragments have totalLength=%d, but size=%d".formatted(totalLength, size));
+    }
+  }
+
+  private static IndexStatus getStatus(Throwable failure) {
+    return Futures.unwrap(failure) instanceof IndexException refusal
+        ? refusal.getStatus()
+        : IndexStatus.INDEX_STATUS_UNAVAILABLE;
+  }
+
+  private static <T> PendingWrite<T> mapAnswer(
+      PendingWrite<CommandResult> write, Function<CommandResult, T> mapper) {
+    return new PendingWrite<>(write.answer().thenApply(mapper), write.resolution());
+  }
+}

@@ -1,0 +1,55 @@
+package io.homeward.shard.client.routing;
+
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.Write;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+
+/** How a request travels, and how much longer than a small one it may take before it is hedged. */
+enum RequestClass {
+  SMALL(TrafficClass.CONTROL, 0),
+  /** The leader consults other shards, or reads many rows. */
+  COMPOUND(TrafficClass.CONTROL, 300),
+  /** The response is large, and shares the link with other reads. */
+  LARGE(TrafficClass.READ, 500),
+  /** The leader may read a thousand blocks from disk, so an early hedge would only add load. */
+  SCANNING(TrafficClass.READ, 1200);
+
+  private final TrafficClass trafficClass;
+  private final long extraDelayNanos;
+
+  RequestClass(TrafficClass trafficClass, int extraDelayMillis) {
+    this.trafficClass = trafficClass;
+    extraDelayNanos = Duration.ofMillis(extraDelayMillis).toNanos();
+  }
+
+  static RequestClass classify(ShardRequest request) {
+    if (request.hasCommand()) {
+      Write write = request.getCommand().getWrite();
+      boolean isCompound =
+          write.hasCompleteUpload()
+              || write.getPutObject().getVerifyDurability()
+              || write.getPutPart().getVerifyDurability()
+              || write.getDeleteObjects().getObjectsCount() > 1;
+      return isCompound ? COMPOUND : SMALL;
+    }
+    Query query = request.getQuery();
+    return switch (query.getKindCase()) {
+      case LOOKUP -> query.getLookup().getMaxInlineBytes() > 0 ? LARGE : SMALL;
+      case LIST_PARTS -> LARGE;
+      case LIST -> query.getList().getQuery().getDelimiter().isEmpty() ? LARGE : SCANNING;
+      case SCAN -> query.getScan().getQuery().getDelimiter().isEmpty() ? COMPOUND : SCANNING;
+      case FIND_KEYS, DANGLING_KEYS_CURSOR -> SCANNING;
+      default -> COMPOUND;
+    };
+  }
+
+  TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  long getExtraDelayNanos() {
+    return extraDelayNanos;
+  }
+}

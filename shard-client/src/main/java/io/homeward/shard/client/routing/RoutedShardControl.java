@@ -1,0 +1,50 @@
+package io.homeward.shard.client.routing;
+
+import io.homeward.cluster.view.ShardControl;
+import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends the requests of the map's leader through a router. */
+record RoutedShardControl(IndexRouter router) implements ShardControl {
+  @Override
+  public CompletableFuture<Boolean> isBucketEmpty(int shardId, long bucketId) {
+    return Futures.startOn(
+            router.getScheduler(),
+            () -> router.runQuery(shardId, Query.newBuilder().setEmptyBucketId(bucketId)))
+        .thenApply(QueryResult::getIsBucketEmpty);
+  }
+
+  @Override
+  public CompletableFuture<Long> closeBucket(int shardId, long bucketId, long attempt) {
+    Command.Builder command = Command.newBuilder().setCloseBucket(createAttempt(bucketId, attempt));
+    return Futures.startOn(router.getScheduler(), () -> router.runCommand(shardId, command))
+        .thenApply(CommandResult::getModifiedMillis);
+  }
+
+  @Override
+  public CompletableFuture<Void> reopenBucket(int shardId, long bucketId, long attempt) {
+    return submit(shardId, Command.newBuilder().setReopenBucket(createAttempt(bucketId, attempt)));
+  }
+
+  @Override
+  public CompletableFuture<Void> raiseMinimumMapVersion(
+      int shardId, long version, RecentWithdrawals recent) {
+    Command.Builder command = Command.newBuilder().setMinimumMapVersion(version);
+    return submit(
+        shardId, recent.getEntriesCount() == 0 ? command : command.setRecentWithdrawals(recent));
+  }
+
+  private CompletableFuture<Void> submit(int shardId, Command.Builder command) {
+    return Futures.startOn(router.getScheduler(), () -> router.submitCommand(shardId, command));
+  }
+
+  private static BucketAttempt createAttempt(long bucketId, long attempt) {
+    return BucketAttempt.newBuilder().setBucketId(bucketId).setAttempt(attempt).build();
+  }
+}

@@ -1,0 +1,166 @@
+package io.homeward.shard.client.routing;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.Envelope;
+import io.homeward.rpc.RpcClient;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.api.IndexMethods;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one idempotent request until the shard's leader answers or a deadline passes. The first
+ * attempt goes to the presumed leader. When an attempt fails or is late, the next goes to another
+ * replica, which forwards it to whichever node leads by then.
+ */
+final class ShardCall {
+  private static final int NO_NODE = -1;
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The latency estimate can exceed a request's deadline, which would leave it one attempt. */
+  private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final RpcClient rpcClient;
+  private final Scheduler scheduler;
+  private final ShardRoute route;
+  private final Supplier<ShardRequest> createRequest;
+  private final long deadlineNanos;
+  private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
+  private Cancellable timer = () -> {};
+
+  /** The node that has the last attempt, while that is unanswered and not waiting for a pacer. */
+  private int holderNodeId = NO_NODE;
+
+  private int lastNodeId;
+  private int attemptCount;
+  private int timedAttemptCount;
+
+  /** {@code createRequest} runs for each attempt, so that it can use the latest clock sample. */
+  ShardCall(
+      RpcClient rpcClient,
+      ShardRoute route,
+      Supplier<ShardRequest> createRequest,
+      long deadlineNanos) {
+    this.rpcClient = rpcClient;
+    this.route = route;
+    this.createRequest = createRequest;
+    this.deadlineNanos = deadlineNanos;
+    scheduler = rpcClient.getScheduler();
+  }
+
+  /** The result fails with {@code UNAVAILABLE}, and never before the deadline. */
+  CompletableFuture<Envelope<ShardResponse>> start() {
+    route.observeCall();
+    sendAttempt();
+    return result;
+  }
+
+  private void sendAttempt() {
+    long sentNanos = scheduler.getNanoTime();
+    if (sentNanos - deadlineNanos >= 0) {
+      result.completeExceptionally(
+          new IndexException(
+              IndexStatus.INDEX_STATUS_UNAVAILABLE,
+              "Index shard %d in the home region did not answer in time"
+                  .formatted(route.getShardId())));
+      return;
+    }
+    long timeoutNanos = deadlineNanos - sentNanos;
+    ShardRequest request =
+        createRequest.get().toBuilder()
+            .setTimeoutMillis((int) Math.max(1, timeoutNanos / 1_000_000))
+            .build();
+    RequestClass requestClass = RequestClass.classify(request);
+    var options =
+        new CallOptions(
+            requestClass.getTrafficClass(),
+            Duration.ofNanos(deadlineNanos - sentNanos),
+            /* isRedundant= */ true);
+    scheduleAttempt(
+        Math.min(route.getHedgeDelayNanos(), MAX_HEDGE_DELAY_NANOS)
+            + requestClass.getExtraDelayNanos()
+            + timedAttemptCount * RETRY_DELAY_NANOS);
+    lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
+    int attempt = ++attemptCount;
+    int nodeId = lastNodeId;
+    // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
+    boolean isPacedLookup = requestClass != RequestClass.SMALL && request.getQuery().hasLookup();
+    holderNodeId = isPacedLookup ? NO_NODE : nodeId;
+    rpcClient
+        .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
+        .whenComplete(
+            (response, _) -> finishAttempt(attempt, nodeId, request, sentNanos, response));
+  }
+
+  private void finishAttempt(
+      int attempt,
+      int nodeId,
+      ShardRequest request,
+      long sentNanos,
+      @Nullable Envelope<ShardResponse> response) {
+    if (response != null) {
+      long nowNanos = scheduler.getNanoTime();
+      route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
+      if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
+        RequestClass requestClass = RequestClass.classify(request);
+        route.observeAnswer(nodeId, nowNanos);
+        // A forwarded request may have waited for an election, or for its node's pause to end.
+        if (attempt == 1 && response.message().getLeader().getNodeId() == nodeId) {
+          long lateNanos =
+              nowNanos - sentNanos - route.getHedgeDelayNanos() - requestClass.getExtraDelayNanos();
+          route
+              .getQueueDelays()
+              .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
+          if (requestClass == RequestClass.SMALL) {
+            route.observeLatency(sentNanos, nowNanos);
+          }
+        }
+        if (result.isDone()) {
+          response.payload().release();
+        } else {
+          timer.cancel();
+          result.complete(response);
+        }
+        return;
+      }
+    }
+    if (attempt == attemptCount) {
+      holderNodeId = NO_NODE;
+    }
+    if (result.isDone() || attempt != attemptCount) {
+      return;
+    }
+    timer.cancel();
+    // An empty response comes from a node that is overloaded or knows no leader.
+    boolean isRefused = response != null && !response.message().hasLeader();
+    if (!isRefused && attemptCount < route.getHostNodeIds().size()) {
+      sendAttempt();
+    } else {
+      scheduleAttempt(RETRY_DELAY_NANOS);
+    }
+  }
+
+  private void scheduleAttempt(long delayNanos) {
+    long remainingNanos = deadlineNanos - scheduler.getNanoTime();
+    timer =
+        scheduler.schedule(
+            Duration.ofNanos(Math.max(0, Math.min(delayNanos, remainingNanos))), this::handleTimer);
+  }
+
+  private void handleTimer() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, nowNanos)) {
+      timedAttemptCount++;
+      sendAttempt();
+    } else {
+      scheduleAttempt(RETRY_DELAY_NANOS);
+    }
+  }
+}

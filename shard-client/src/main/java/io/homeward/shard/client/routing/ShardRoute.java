@@ -1,0 +1,179 @@
+package io.homeward.shard.client.routing;
+
+import io.homeward.cluster.view.ClusterHealth;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.common.load.HedgeBudget;
+import io.homeward.common.load.LatencyEstimator;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.index.ShardLeader;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a router knows about one shard: its replicas, its leader, its clock and its latency. */
+final class ShardRoute {
+  private static final Duration MIN_HEDGE_MARGIN = Duration.ofMillis(50);
+  private static final Duration INITIAL_LATENCY = Duration.ofMillis(300);
+
+  /** A node that has answered within this time is slow rather than dead. */
+  private static final long SILENCE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final int shardId;
+  private final ClusterHealth health;
+  private final QueueDelays queueDelays;
+  private final HedgeBudget hedgeBudget =
+      new HedgeBudget(/* callsPerHedge= */ 10, /* reserveCount= */ 20);
+  private final LatencyEstimator latency =
+      new LatencyEstimator(INITIAL_LATENCY, Duration.ZERO, MIN_HEDGE_MARGIN);
+  private final Map<Integer, Long> answerNanosByNodeId = new HashMap<>();
+  private final ShardClock clock = new ShardClock();
+  private List<Integer> hostNodeIds;
+  private int leaderNodeId;
+  private @Nullable LogPosition lastCommit;
+  private @Nullable LogPosition supersededCommit;
+  private long lastCommitReceivedNanos;
+
+  /** The replica that was last asked to forward a poll, or 0 if the leader has answered since. */
+  private int relayNodeId;
+
+  ShardRoute(Shard shard, ClusterHealth health, QueueDelays queueDelays) {
+    this.queueDelays = queueDelays;
+    this.health = health;
+    shardId = shard.getId();
+    hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
+    leaderNodeId = hostNodeIds.getFirst();
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  ShardClock getClock() {
+    return clock;
+  }
+
+  /**
+   * Returns the commit that a leader has named most recently, or the default instance if leaders
+   * have answered without one.
+   */
+  Optional<LogPosition> findLastCommit() {
+    return Optional.ofNullable(lastCommit);
+  }
+
+  /** Returns the last commit from before the latest resume, once. */
+  Optional<LogPosition> pollSupersededCommit() {
+    Optional<LogPosition> commit = Optional.ofNullable(supersededCommit);
+    supersededCommit = null;
+    return commit;
+  }
+
+  List<Integer> getHostNodeIds() {
+    return hostNodeIds;
+  }
+
+  void updatePlacement(Shard shard) {
+    hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
+  }
+
+  /** Returns the presumed leader, or another replica if that is down. */
+  int getPreferredNodeId() {
+    return health.isDown(leaderNodeId) ? getNodeIdAfter(leaderNodeId) : leaderNodeId;
+  }
+
+  /** Returns the next replica in rotation, and skips those that are down unless all are. */
+  int getNodeIdAfter(int nodeId) {
+    int index = hostNodeIds.indexOf(nodeId);
+    for (int distance = 1; distance < hostNodeIds.size(); distance++) {
+      int candidate = hostNodeIds.get((index + distance) % hostNodeIds.size());
+      if (!health.isDown(candidate)) {
+        return candidate;
+      }
+    }
+    return hostNodeIds.get((index + 1) % hostNodeIds.size());
+  }
+
+  /** Returns the next replica to forward a poll. The first is the one after the presumed leader. */
+  int selectRelayNodeId() {
+    relayNodeId = getNodeIdAfter(relayNodeId == 0 ? leaderNodeId : relayNodeId);
+    return relayNodeId;
+  }
+
+  void observeLeader(ShardLeader leader, long sentNanos, long receivedNanos) {
+    if (leader.getNodeId() != 0) {
+      leaderNodeId = leader.getNodeId();
+    }
+    if (leader.hasLastCommit() && !isReordered(leader.getLastCommit(), sentNanos)) {
+      if (lastCommit != null
+          && lastCommit.getIndex() > 0
+          && lastCommit.getResumeId() != leader.getLastCommit().getResumeId()) {
+        supersededCommit = lastCommit;
+      }
+      lastCommit = leader.getLastCommit();
+      lastCommitReceivedNanos = receivedNanos;
+    }
+    if (leader.hasTime()) {
+      clock.addSample(leader.getTime(), sentNanos, receivedNanos);
+      relayNodeId = 0;
+      if (lastCommit == null) {
+        lastCommit = LogPosition.getDefaultInstance();
+      }
+    }
+  }
+
+  /** Only a request that was sent after the last commit arrived can show a rollback. */
+  private boolean isReordered(LogPosition commit, long sentNanos) {
+    return lastCommit != null
+        && commit.getResumeId() == lastCommit.getResumeId()
+        && commit.getIndex() < lastCommit.getIndex()
+        && sentNanos - lastCommitReceivedNanos < 0;
+  }
+
+  /** Moves on from a presumed leader that did not answer as one. */
+  void doubtLeader(int nodeId) {
+    if (leaderNodeId == nodeId || health.isDown(leaderNodeId)) {
+      leaderNodeId = getNodeIdAfter(nodeId);
+    }
+  }
+
+  QueueDelays getQueueDelays() {
+    return queueDelays;
+  }
+
+  void observeCall() {
+    hedgeBudget.recordCall();
+  }
+
+  void observeAnswer(int nodeId, long nowNanos) {
+    answerNanosByNodeId.put(nodeId, nowNanos);
+  }
+
+  /**
+   * Returns whether a request that {@code nodeId} has not answered may be sent again now. Hedges
+   * add to a slow node's load, so they have a budget. Requests to a silent node are always hedged.
+   */
+  boolean tryHedge(int nodeId, long nowNanos) {
+    Long answerNanos = answerNanosByNodeId.get(nodeId);
+    if (answerNanos == null || nowNanos - answerNanos > SILENCE_NANOS) {
+      return true;
+    }
+    if (!hedgeBudget.allowsHedge()) {
+      return false;
+    }
+    hedgeBudget.recordHedge();
+    return true;
+  }
+
+  void observeLatency(long sentNanos, long receivedNanos) {
+    long nanos = receivedNanos - sentNanos;
+    latency.addSample(nanos);
+  }
+
+  /** Returns how long a small request takes at most, unless something is wrong. */
+  long getHedgeDelayNanos() {
+    return latency.getHedgeDelayNanos();
+  }
+}

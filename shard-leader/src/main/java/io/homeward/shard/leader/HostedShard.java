@@ -1,0 +1,51 @@
+package io.homeward.shard.leader;
+
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.Envelope;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/**
+ * A replica, which is opened on its scheduler once any predecessor has stopped. Any thread may call
+ * it.
+ */
+record HostedShard(
+    Scheduler scheduler,
+    CompletableFuture<ShardReplica> replica,
+    Executor writeExecutor,
+    Semaphore writePermits) {
+  /** About a second of a leader's work, so that the accepted writes meet their deadlines. */
+  private static final int MAX_PENDING_WRITE_COUNT = 32_768;
+
+  HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
+    this(
+        scheduler,
+        replica,
+        new BatchingExecutor(scheduler),
+        new Semaphore(MAX_PENDING_WRITE_COUNT));
+  }
+
+  <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
+    return callOn(scheduler, operation);
+  }
+
+  /** The refusal is an empty response, since only a logged result settles a write. */
+  CompletableFuture<Envelope<ShardResponse>> serveWrite(ShardRequest request) {
+    if (!writePermits.tryAcquire()) {
+      return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
+    }
+    return callOn(writeExecutor, opened -> opened.handleRequest(request))
+        .whenComplete((_, _) -> writePermits.release());
+  }
+
+  private <T> CompletableFuture<T> callOn(
+      Executor executor, Function<ShardReplica, CompletableFuture<T>> operation) {
+    return scheduler.isCurrentThread() && replica.isDone()
+        ? replica.thenCompose(operation)
+        : replica.thenComposeAsync(operation, executor);
+  }
+}

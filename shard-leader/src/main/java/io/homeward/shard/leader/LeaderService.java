@@ -1,0 +1,195 @@
+package io.homeward.shard.leader;
+
+import io.homeward.consensus.ReadSize;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.Write;
+import io.homeward.rpc.Envelope;
+import io.homeward.shard.leader.catalog.CatalogLeader;
+import io.homeward.shard.leader.catalog.ShardHandle;
+import io.homeward.shard.leader.read.DanglingKeyFinder;
+import io.homeward.shard.leader.read.PartLister;
+import io.homeward.shard.leader.recovery.ResumeRecovery;
+import io.homeward.shard.leader.session.SessionVerifier;
+import io.homeward.shard.leader.write.NewKeyMarker;
+import io.homeward.shard.leader.write.ReleaseDelivery;
+import io.homeward.shard.leader.write.UploadExpiry;
+import io.homeward.shard.leader.write.WriteProposer;
+import io.homeward.shard.state.ShardQueries;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Serves a shard's requests and runs its background work, for one term in which a replica leads.
+ */
+final class LeaderService implements AutoCloseable {
+  private static final CommandResult SESSION_EXPIRED =
+      CommandResult.newBuilder()
+          .setStatus(IndexStatus.INDEX_STATUS_SESSION_FENCED)
+          .setMessage("The session has expired")
+          .build();
+
+  private final String homeRegion;
+  private final ShardLoop loop;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final ResumeRecovery recovery;
+  private final SessionVerifier sessions;
+  private final WriteProposer writes;
+  private final CatalogLeader catalog;
+  private final ReleaseDelivery releases;
+  private final UploadExpiry uploadExpiry;
+  private boolean isClosed;
+
+  LeaderService(
+      Shard shard,
+      ShardLoop loop,
+      ReplicatedGroup<Command, CommandResult> group,
+      NewKeyMarker newKeys,
+      IndexSettings settings) {
+    this.loop = loop;
+    this.group = group;
+    homeRegion = shard.getHomeRegion();
+    recovery = new ResumeRecovery(shard, loop, group);
+    sessions =
+        new SessionVerifier(
+            homeRegion, loop.createCatalogClient(), ShardQueries.readHeader(group.getLocalState()));
+    writes = new WriteProposer(shard.getId(), loop, group, newKeys);
+    catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
+    releases = new ReleaseDelivery(loop, group);
+    uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());
+    getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
+  }
+
+  void handleQueuedRelease(int targetShardId) {
+    releases.scheduleDelivery(targetShardId);
+  }
+
+  /** Returns whether the shard refuses writes until it has fenced the sessions before a resume. */
+  boolean isRecovering() {
+    return recovery.isRunning();
+  }
+
+  CompletableFuture<Envelope<ShardResponse.Builder>> serveRequest(ShardRequest request) {
+    if (recovery.defersRequest(request)) {
+      return CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()));
+    }
+    if (request.hasQuery()) {
+      return serveQuery(request.getQuery())
+          .thenApply(result -> Envelope.of(ShardResponse.newBuilder().setQueryResult(result)));
+    }
+    Command command = request.getCommand();
+    if (command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
+      // Logging it would stop every replica of this release.
+      throw new IllegalArgumentException("The command needs a newer release");
+    }
+    if (command.hasWrite()) {
+      return sessions
+          .verifySession(command.getWrite().getSessionId())
+          .thenCompose(verdict -> serveWrite(command.getWrite(), verdict));
+    }
+    return group
+        .propose(command)
+        .thenApply(
+            result -> {
+              if (command.hasMinimumIncarnation()) {
+                sessions.handleResume();
+                catalog.recoverExpiredSessions();
+              }
+              return createResponse(result);
+            });
+  }
+
+  /** An empty response makes the caller send the write again. */
+  private CompletableFuture<Envelope<ShardResponse.Builder>> serveWrite(
+      Write write, SessionVerifier.Verdict verdict) {
+    Optional<CompletableFuture<CommandResult>> proposal =
+        switch (verdict) {
+          case ACTIVE -> isClosed ? Optional.empty() : writes.proposeWrite(write);
+          case EXPIRED -> Optional.of(CompletableFuture.completedFuture(SESSION_EXPIRED));
+          case UNKNOWN -> Optional.empty();
+        };
+    return proposal
+        .map(result -> result.thenApply(LeaderService::createResponse))
+        .orElseGet(
+            () -> CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder())));
+  }
+
+  private static Envelope<ShardResponse.Builder> createResponse(CommandResult result) {
+    return Envelope.of(ShardResponse.newBuilder().setCommandResult(result));
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    recovery.cancel();
+    catalog.close();
+    releases.cancel();
+    uploadExpiry.cancel();
+  }
+
+  private CompletableFuture<QueryResult> serveQuery(Query query) {
+    return switch (query.getKindCase()) {
+      case CATALOG ->
+          catalog
+              .handle(query.getCatalog())
+              .thenApply(response -> QueryResult.newBuilder().setCatalog(response).build());
+      case DANGLING_KEYS_CURSOR ->
+          new DanglingKeyFinder(loop, group)
+              .scanPage(query.getDanglingKeysCursor())
+              .thenApply(keys -> QueryResult.newBuilder().setFoundKeys(keys).build());
+      case LIST_PARTS -> new PartLister(loop, group).listParts(query);
+      default ->
+          group.readInBackground(
+              query.hasLookup() ? ReadSize.FEW_ROWS : ReadSize.MANY_ROWS,
+              store -> ShardQueries.runQuery(store, query));
+    };
+  }
+
+  private List<Shard> getRegionShards() {
+    return loop.router().getClusterView().getSnapshot().getShards(homeRegion);
+  }
+
+  private record CatalogHandle(ReplicatedGroup<Command, CommandResult> group)
+      implements ShardHandle {
+    @Override
+    public CompletableFuture<CatalogResponse> propose(CatalogCommand command) {
+      return group
+          .propose(Command.newBuilder().setCatalog(command).build())
+          .thenApply(CommandResult::getCatalog);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
+      return group.read(query);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readInBackground(
+        ReadSize size, Function<KeyValueReader, T> query) {
+      return group.readInBackground(size, query);
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
+      return group.prefetchRows(keys);
+    }
+
+    @Override
+    public KeyValueReader getLocalState() {
+      return group.getLocalState();
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.homeward.shard.leader;
+
+import io.homeward.cluster.group.GroupRegistry;
+import io.homeward.common.Cancellable;
+import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.Leadership;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.ShardLeader;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.VerifyCommitResponse;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.rpc.Envelope;
+import io.homeward.shard.client.witness.WitnessSurvey;
+import io.homeward.shard.leader.write.NewKeyMarker;
+import io.homeward.shard.leader.write.WriteProposer;
+import io.homeward.shard.state.ShardStateMachine;
+import io.homeward.shard.state.catalog.CatalogReader;
+import io.homeward.shard.state.catalog.ExtentCatalog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one shard. Construct and call it on its loop's scheduler. */
+final class ShardReplica {
+  private final int nodeId;
+  private final Shard shard;
+  private final ShardLoop loop;
+  private final IndexSettings settings;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final ShardStateMachine stateMachine;
+  private final NewKeyMarker newKeys;
+  private final LeaderRelay relay;
+  private final Cancellable registration;
+  private final Cancellable leadershipSubscription;
+  private @Nullable LeaderService leaderService;
+  private long leaderServiceTerm;
+
+  ShardReplica(
+      int nodeId,
+      Shard shard,
+      ShardLoop loop,
+      GroupHost groupHost,
+      GroupRegistry registry,
+      IndexSettings settings) {
+    this.nodeId = nodeId;
+    this.shard = shard;
+    this.loop = loop;
+    this.settings = settings;
+    var scheduler = loop.router().getScheduler();
+    var catalog = new ExtentCatalog(shard.getId(), shard.getHomeRegion());
+    stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
+    group =
+        groupHost.openGroup(
+            GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
+            scheduler,
+            stateMachine);
+    group.setCommitWitness(
+        () -> new WitnessSurvey(loop.router(), shard, stateMachine::excludesCommit).askWitnesses());
+    newKeys = new NewKeyMarker(group, loop.router().getClusterView());
+    relay =
+        new LeaderRelay(
+            nodeId, loop.router().getRpcClient(), group::getLeadership, this::serveLocally);
+    registration = registry.register(shard.getId(), scheduler, group);
+    leadershipSubscription = group.addLeadershipListener(this::handleLeadership);
+    handleLeadership(group.getLeadership());
+  }
+
+  CompletableFuture<Envelope<ShardResponse>> handleRequest(ShardRequest request) {
+    return relay.relayRequest(request);
+  }
+
+  /** Returns those of the extents that this replica has, or none while it may be cut off. */
+  List<ExtentLocation> findLocations(List<Long> extentIds) {
+    if (group.getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
+      return List.of();
+    }
+    List<ExtentRow> rows = new CatalogReader(group.getLocalState()).findExtents(extentIds);
+    return rows.stream().map(ExtentRow::getLocation).toList();
+  }
+
+  /** Unlike the other methods, any thread may call this one. */
+  ShardLeader getLeaderHint() {
+    return ShardLeader.newBuilder()
+        .setShardId(shard.getId())
+        .setNodeId(group.getLeadership().leaderNodeId())
+        .build();
+  }
+
+  /** Returns the leader that this replica knows, with its clock if it is this one. */
+  ShardLeader describeLeader() {
+    ShardLeader.Builder leader = getLeaderHint().toBuilder();
+    // Gateways admit no upload while they lack a recent reading of any shard's clock.
+    if (leaderService != null && !leaderService.isRecovering()) {
+      WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
+      stateMachine
+          .findLastCommit()
+          .map(commit -> commit.toBuilder().setSegmentId(group.getSegmentId(commit.getTerm())))
+          .ifPresent(leader::setLastCommit);
+    }
+    return leader.build();
+  }
+
+  CompletableFuture<VerifyCommitResponse> verifyCommit(LogPosition commit) {
+    return group.read(
+        _ ->
+            VerifyCommitResponse.newBuilder()
+                .setIsLost(stateMachine.isLostWithoutConsent(commit))
+                .build());
+  }
+
+  CompletableFuture<Boolean> confirmDeparture() {
+    return group.confirmDeparture();
+  }
+
+  CompletableFuture<Void> stop(boolean deletesData) {
+    registration.cancel();
+    leadershipSubscription.cancel();
+    stopLeaderService();
+    return deletesData ? group.destroy() : group.close();
+  }
+
+  private CompletableFuture<Envelope<ShardResponse>> serveLocally(ShardRequest request) {
+    if (leaderService == null) {
+      return CompletableFuture.failedFuture(
+          new ConsensusException(ConsensusException.Reason.NOT_LEADER, "shardId=" + shard.getId()));
+    }
+    return leaderService
+        .serveRequest(request)
+        .thenApply(
+            response ->
+                new Envelope<>(
+                    response.message().setLeader(describeLeader()).build(), response.payload()));
+  }
+
+  private void handleLeadership(Leadership leadership) {
+    if (!leadership.isLeader() || leadership.term() != leaderServiceTerm) {
+      stopLeaderService();
+    }
+    if (leadership.isLeader() && leaderService == null) {
+      leaderService = new LeaderService(shard, loop, group, newKeys, settings);
+      leaderServiceTerm = leadership.term();
+    }
+    if (leadership.isLeader()) {
+      loop.router().sampleLeader(nodeId);
+    }
+    relay.handleLeadershipChange();
+  }
+
+  private void stopLeaderService() {
+    LeaderService stopped = leaderService;
+    leaderService = null;
+    if (stopped != null) {
+      stopped.close();
+    }
+  }
+
+  private void handleQueuedRelease(int targetShardId) {
+    if (leaderService != null) {
+      leaderService.handleQueuedRelease(targetShardId);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.homeward.shard.leader.read;
+
+import com.google.protobuf.ByteString;
+import io.homeward.consensus.ReadSize;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.index.FoundKeys;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.leader.ShardLoop;
+import io.homeward.shard.state.ObjectFragments;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the objects that refer to an extent that does not exist, or to a released range. Only lost
+ * commits cause them: a lost registration, or a lost delete whose release took effect.
+ */
+public record DanglingKeyFinder(ShardLoop loop, ReplicatedGroup<?, ?> group) {
+  public CompletableFuture<FoundKeys> scanPage(ByteString cursor) {
+    return group
+        .readInBackground(ReadSize.MANY_ROWS, store -> ObjectFragments.readPage(store, cursor))
+        .thenCompose(
+            page ->
+                loop.createCatalogClient()
+                    .findDeadFragments(
+                        page.versions().stream()
+                            .flatMap(each -> each.fragments().stream())
+                            .toList())
+                    .thenCompose(dead -> confirmKeys(page, dead)));
+  }
+
+  /** A version that was replaced during the check has released its ranges regularly. */
+  private CompletableFuture<FoundKeys> confirmKeys(ObjectFragments page, Set<Fragment> dead) {
+    return group.readInBackground(
+        ReadSize.MANY_ROWS,
+        store ->
+            FoundKeys.newBuilder()
+                .setNextCursor(page.nextCursor())
+                .addAllKeys(
+                    page.versions().stream()
+                        .filter(version -> version.fragments().stream().anyMatch(dead::contains))
+                        .filter(version -> version.isCurrent(store))
+                        .map(ObjectFragments.Version::key)
+                        .toList())
+                .build());
+  }
+}

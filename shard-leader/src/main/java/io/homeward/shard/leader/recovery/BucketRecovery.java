@@ -1,0 +1,182 @@
+package io.homeward.shard.leader.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ReadSize;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.PurgeObjects;
+import io.homeward.shard.leader.ShardLoop;
+import io.homeward.shard.state.ShardQueries;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Repeats the steps of bucket deletions that a resume has lost, from the cluster map. A map that
+ * merely lacks a bucket proves nothing, because it may be stale or restored.
+ */
+final class BucketRecovery {
+  private static final int PAGE_SIZE = 1000;
+
+  private final String homeRegion;
+  private final ClusterView view;
+  private final Scheduler scheduler;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final Function<Command.Builder, CompletableFuture<CommandResult>> propose;
+  private final Set<DeletedBucket> purgedBuckets = new HashSet<>();
+
+  BucketRecovery(
+      Shard shard,
+      ShardLoop loop,
+      ReplicatedGroup<Command, CommandResult> group,
+      Function<Command.Builder, CompletableFuture<CommandResult>> propose) {
+    homeRegion = shard.getHomeRegion();
+    view = loop.router().getClusterView();
+    scheduler = loop.router().getScheduler();
+    this.group = group;
+    this.propose = propose;
+  }
+
+  /**
+   * Closes and reopens buckets as the map's leader has them, and returns its map. This node's copy
+   * would not do: an attempt that died with the map's region would close a live bucket for good.
+   */
+  CompletableFuture<ClusterSnapshot> repeatAttempts() {
+    return reopenBuckets().thenCompose(newest -> closeBuckets(newest).thenApply(_ -> newest));
+  }
+
+  /** Closes the buckets whose deletion may have found them closed and empty before the resume. */
+  private CompletableFuture<?> closeBuckets(ClusterSnapshot snapshot) {
+    return Futures.collectAll(
+        snapshot.getBuckets().stream()
+            .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
+            .filter(bucket -> bucket.hasDeletion() && !bucket.getDeletion().getIsReopening())
+            .map(bucket -> closeBucket(bucket.getId(), bucket.getDeletion().getAttempt()))
+            .toList());
+  }
+
+  /**
+   * Reopens the buckets whose deletion has failed, and returns the newest map. It reads the
+   * attempts first, so that the map is not older than any of them.
+   */
+  private CompletableFuture<ClusterSnapshot> reopenBuckets() {
+    List<BucketAttempt> attempts = ShardQueries.listClosingAttempts(group.getLocalState());
+    return refreshMap()
+        .thenCompose(
+            newest ->
+                Futures.collectAll(
+                        attempts.stream()
+                            .filter(attempt -> hasFailed(attempt, newest))
+                            .map(
+                                attempt ->
+                                    propose.apply(Command.newBuilder().setReopenBucket(attempt)))
+                            .toList())
+                    .thenApply(_ -> newest));
+  }
+
+  /**
+   * Does part of the remaining work, or returns true if this node's map shows none. Only then does
+   * it succeed without the map's leader.
+   */
+  CompletableFuture<Boolean> runStep() {
+    return group
+        .readInBackground(ReadSize.MANY_ROWS, ShardQueries::listClosingAttempts)
+        .thenCompose(
+            attempts ->
+                attempts.stream().anyMatch(attempt -> hasFailed(attempt, view.getSnapshot()))
+                    ? reopenBuckets().thenApply(_ -> false)
+                    : purgeNextBucket());
+  }
+
+  private CompletableFuture<Boolean> purgeNextBucket() {
+    List<DeletedBucket> deleted = listDeletedBuckets(view.getSnapshot());
+    purgedBuckets.retainAll(Set.copyOf(deleted));
+    List<DeletedBucket> unchecked =
+        deleted.stream().filter(bucket -> !purgedBuckets.contains(bucket)).toList();
+    if (unchecked.isEmpty()) {
+      return completedFuture(true);
+    }
+    return group
+        .readInBackground(
+            ReadSize.MANY_ROWS,
+            store ->
+                unchecked.stream()
+                    .filter(bucket -> ShardQueries.isClosedAndEmpty(store, bucket.getId()))
+                    .toList())
+        .thenCompose(
+            purged -> {
+              purgedBuckets.addAll(purged);
+              return unchecked.reversed().stream()
+                  .filter(bucket -> !purgedBuckets.contains(bucket))
+                  .findFirst()
+                  .map(this::purgePage)
+                  .orElseGet(() -> completedFuture(null));
+            })
+        .thenApply(_ -> false);
+  }
+
+  private CompletableFuture<ClusterSnapshot> refreshMap() {
+    return Futures.completeOn(scheduler, view.refresh());
+  }
+
+  /**
+   * The map's leader confirms the deletion before each page, because a resume of the map may have
+   * abandoned this node's copy and brought the bucket back.
+   */
+  private CompletableFuture<Void> purgePage(DeletedBucket bucket) {
+    return group
+        .readInBackground(
+            ReadSize.MANY_ROWS,
+            store -> ShardQueries.listObjectKeys(store, bucket.getId(), PAGE_SIZE))
+        .thenCompose(
+            keys ->
+                refreshMap()
+                    .thenCompose(
+                        newest -> {
+                          if (!listDeletedBuckets(newest).contains(bucket)) {
+                            return completedFuture(null);
+                          }
+                          var purge =
+                              PurgeObjects.newBuilder()
+                                  .setBucketId(bucket.getId())
+                                  .addAllKeys(keys);
+                          return CompletableFuture.allOf(
+                              closeBucket(bucket.getId(), bucket.getAttempt()),
+                              propose.apply(Command.newBuilder().setPurgeObjects(purge)));
+                        }));
+  }
+
+  private CompletableFuture<CommandResult> closeBucket(long bucketId, long attempt) {
+    return propose.apply(
+        Command.newBuilder()
+            .setCloseBucket(BucketAttempt.newBuilder().setBucketId(bucketId).setAttempt(attempt)));
+  }
+
+  private List<DeletedBucket> listDeletedBuckets(ClusterSnapshot snapshot) {
+    return snapshot.getMap().getDeletedBucketsList().stream()
+        .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
+        .filter(bucket -> snapshot.findBucket(bucket.getId()).isEmpty())
+        .toList();
+  }
+
+  private static boolean hasFailed(BucketAttempt attempt, ClusterSnapshot snapshot) {
+    return snapshot
+        .findBucket(attempt.getBucketId())
+        .filter(
+            bucket ->
+                bucket.getDeletion().getIsReopening()
+                    || bucket.getDeletion().getAttempt() != attempt.getAttempt())
+        .isPresent();
+  }
+}

@@ -1,0 +1,82 @@
+package io.homeward.shard.leader.session;
+
+import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.RecoverExtent;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.shard.leader.catalog.CatalogLog;
+import io.homeward.shard.leader.catalog.LeaderEnvironment;
+import io.micrometer.core.instrument.Counter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Settles the extents of a session that has ended. Once every shard has fenced the session, its
+ * owner rows can only shrink, so a range without one, and without a queued release, is garbage.
+ * Every step may run twice, and on two leaders at once.
+ */
+public final class SessionRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionRecovery.class);
+  private static final int EXTENTS_PER_ROUND = 8;
+
+  private final LeaderEnvironment environment;
+  private final CatalogLog log;
+  private final String homeRegion;
+
+  public SessionRecovery(LeaderEnvironment environment, CatalogLog log, String homeRegion) {
+    this.environment = environment;
+    this.log = log;
+    this.homeRegion = homeRegion;
+  }
+
+  /** Fails if any shard is unreachable. */
+  CompletableFuture<Void> recover(long sessionId) {
+    return log.propose(CatalogCommand.newBuilder().setExpireSessionId(sessionId))
+        .thenCompose(
+            _ -> callAllShards(shardId -> environment.router().fenceSession(shardId, sessionId)))
+        .thenCompose(_ -> settleExtents(sessionId))
+        .thenCompose(_ -> log.propose(CatalogCommand.newBuilder().setForgetSessionId(sessionId)))
+        .thenRun(
+            () ->
+                Counter.builder("homeward.sessions.recovered")
+                    .description("Expired gateway sessions whose extents were recovered")
+                    .register(environment.registry())
+                    .increment());
+  }
+
+  private CompletableFuture<Void> settleExtents(long sessionId) {
+    return log.read(catalog -> catalog.listUnsettledExtentIds(sessionId, EXTENTS_PER_ROUND))
+        .thenCompose(
+            extentIds ->
+                extentIds.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : Futures.collectAll(extentIds.stream().map(this::settleExtent).toList())
+                        .thenCompose(_ -> settleExtents(sessionId)));
+  }
+
+  private CompletableFuture<Void> settleExtent(long extentId) {
+    return callAllShards(shardId -> environment.router().listUnreleasedRanges(shardId, extentId))
+        .thenCompose(
+            rangesByShard -> {
+              List<ByteRange> owned =
+                  rangesByShard.stream()
+                      .flatMap(List::stream)
+                      .sorted(Comparator.comparingLong(ByteRange::getOffset))
+                      .toList();
+              var recover =
+                  RecoverExtent.newBuilder().setExtentId(extentId).addAllOwnedRanges(owned);
+              return log.propose(CatalogCommand.newBuilder().setRecoverExtent(recover));
+            })
+        .thenRun(() -> LOG.debug("Recovered extentId={}", "%016x".formatted(extentId)));
+  }
+
+  private <T> CompletableFuture<List<T>> callAllShards(IntFunction<CompletableFuture<T>> call) {
+    List<Shard> shards = environment.view().getSnapshot().getShards(homeRegion);
+    return Futures.collectAll(shards.stream().map(shard -> call.apply(shard.getId())).toList());
+  }
+}

@@ -1,0 +1,322 @@
+package io.homeward.shard.leader.task;
+
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.GrantLease;
+import io.homeward.protocol.extents.LeaseRef;
+import io.homeward.protocol.extents.RelocationTask;
+import io.homeward.protocol.extents.TaskKind;
+import io.homeward.protocol.extents.TaskLease;
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.shard.api.ExtentBackoff;
+import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.api.TaskPriority;
+import io.homeward.shard.leader.catalog.CatalogLog;
+import io.homeward.shard.leader.catalog.LeaderEnvironment;
+import io.homeward.shard.leader.catalog.NodeStates;
+import io.homeward.shard.leader.placement.LeasePlanner;
+import io.homeward.shard.leader.task.Task.Action;
+import io.homeward.shard.leader.task.Task.Route;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Queues the extents that have a task, and leases them to the workers that ask, lowest rank first.
+ * It hands out nothing for a region that is unreachable, or while the home region is full, so its
+ * retry traffic does not grow with the backlog.
+ */
+public final class TaskScheduler {
+  /** Tasks that are due later than this stay in the durable queue only. */
+  static final Duration HORIZON = Duration.ofSeconds(10);
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** How long smaller extents pass one that fits on too few home nodes. */
+  private static final Duration OVERSIZED_RETRY_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration AWAITED_DURATION = Duration.ofSeconds(5);
+  private static final int MAX_ENTRIES_PER_STEP = 64;
+
+  /** A request waits for the extent's repair, and could not confirm some of its replicas. */
+  private record AwaitedRepair(long untilNanos, Set<Long> silentReplicaIds) {}
+
+  private final LeaderEnvironment environment;
+  private final CatalogLog log;
+  private final TaskPlanner planner;
+  private final LeasePlanner leasePlanner;
+  private final WorkerHints hints;
+  private final NodeStates nodes;
+  private final TaskQueue queue = new TaskQueue();
+  private final ExtentBackoff backoff;
+  private final Map<Long, AwaitedRepair> awaitedRepairsByExtentId = new HashMap<>();
+  private final Map<Route, Long> blockedUntilNanosByRoute = new HashMap<>();
+
+  /** Extents for which a command of this scheduler is in flight. */
+  private final Set<Long> proposedExtentIds = new HashSet<>();
+
+  public TaskScheduler(
+      LeaderEnvironment environment,
+      CatalogLog log,
+      TaskPlanner planner,
+      LeasePlanner leasePlanner,
+      ExtentBackoff backoff,
+      WorkerHints hints) {
+    this.backoff = backoff;
+    this.environment = environment;
+    this.log = log;
+    this.planner = planner;
+    this.leasePlanner = leasePlanner;
+    this.hints = hints;
+    this.nodes = new NodeStates(environment.view(), environment.health());
+    log.addListener(response -> response.getRowsList().forEach(this::schedule));
+  }
+
+  /** Derives the extent's task again, for example because one of its nodes has failed. */
+  void reschedule(long extentId) {
+    queue.remove(extentId);
+    log.getLocalState().findExtent(extentId).ifPresent(this::schedule);
+  }
+
+  void scheduleIfAbsent(long extentId) {
+    if (!queue.contains(extentId)) {
+      reschedule(extentId);
+    }
+  }
+
+  /**
+   * For a few seconds, raises the task's priority and treats {@code silentReplicaIds} as failed.
+   */
+  public void expedite(long extentId, Set<Long> silentReplicaIds) {
+    long untilNanos = environment.getNanoTime() + AWAITED_DURATION.toNanos();
+    awaitedRepairsByExtentId.put(extentId, new AwaitedRepair(untilNanos, silentReplicaIds));
+    reschedule(extentId);
+  }
+
+  boolean takeRefillRequest() {
+    return queue.takeRefillRequest();
+  }
+
+  public void tick() {
+    long nowNanos = environment.getNanoTime();
+    awaitedRepairsByExtentId.values().removeIf(awaited -> awaited.untilNanos() - nowNanos < 0);
+    queue.takeDue(nowNanos, 4 * MAX_ENTRIES_PER_STEP).forEach(this::reschedule);
+    for (Route route : queue.listRoutes()) {
+      if (isOpen(route)) {
+        queue
+            .findFirst(route)
+            .ifPresent(first -> hints.remind(route, first.order(), queue.getSize(route)));
+      }
+    }
+  }
+
+  /** Leases the first task of {@code route} that can run now. The response may hold none. */
+  public CompletableFuture<CatalogResponse> acquire(
+      Route route, int workerNodeId, boolean onlyUrgent) {
+    int unleasedCount = 0;
+    for (int step = 0; step < MAX_ENTRIES_PER_STEP && isOpen(route); step++) {
+      TaskQueue.Entry first = queue.findFirst(route).orElse(null);
+      if (first == null || (onlyUrgent && !TaskPriority.isUrgent(first.order()))) {
+        break;
+      }
+      queue.remove(first.extentId());
+      ExtentRow row = log.getLocalState().findExtent(first.extentId()).orElse(null);
+      Task task = row == null ? null : plan(row).orElse(null);
+      if (row == null || task == null) {
+        continue;
+      }
+      if (!task.needsWorker() || !task.route().equals(route) || task.rank() > first.order()) {
+        schedule(row);
+        continue;
+      }
+      Optional<TaskLease> lease = planLease(task.getSourceRow(row), task, workerNodeId);
+      if (lease.isPresent()) {
+        return grant(row, task, lease.get());
+      }
+      if (++unleasedCount == MAX_ENTRIES_PER_STEP && !route.isLocal() && nodes.isReadable(row)) {
+        blockRoute(route);
+      }
+    }
+    return CompletableFuture.completedFuture(createResponse(route).build());
+  }
+
+  /** Returns no lease, and puts the task back, if its sources or its targets are unavailable. */
+  private Optional<TaskLease> planLease(ExtentRow row, Task task, int workerNodeId) {
+    long retryNanos = environment.getNanoTime() + RETRY_DELAY.toNanos();
+    boolean isReadable = nodes.isReadable(row);
+    Optional<TaskLease> lease =
+        isReadable ? leasePlanner.planLease(row, task, workerNodeId) : Optional.empty();
+    if (lease.isEmpty()) {
+      if (!isReadable || task.route().isLocal()) {
+        queue.defer(task.extentId(), retryNanos);
+      } else if (leasePlanner.hasFreeSpace(task.route().workerRegion())) {
+        queue.defer(task.extentId(), environment.getNanoTime() + OVERSIZED_RETRY_DELAY.toNanos());
+      } else {
+        blockRoute(task.route());
+        queue.add(task);
+      }
+    }
+    return lease;
+  }
+
+  private void blockRoute(Route route) {
+    blockedUntilNanosByRoute.put(route, environment.getNanoTime() + RETRY_DELAY.toNanos());
+  }
+
+  private CompletableFuture<CatalogResponse> grant(ExtentRow row, Task task, TaskLease lease) {
+    var grant =
+        GrantLease.newBuilder()
+            .setExtentId(task.extentId())
+            .setEpoch(row.getLocation().getEpoch())
+            .setLease(lease);
+    return propose(task.extentId(), CatalogCommand.newBuilder().setGrantLease(grant))
+        .thenApply(
+            result -> {
+              CatalogResponse.Builder response = createResponse(task.route());
+              result.getRowsList().forEach(leased -> response.setTask(describeTask(leased, task)));
+              return response.build();
+            });
+  }
+
+  private RelocationTask describeTask(ExtentRow row, Task task) {
+    TaskLease lease = row.getLease();
+    // A prefix copy first asks every source for its length, and waits 2 s for a silent one.
+    Set<Long> omittedReplicaIds =
+        task.action() == Action.COPY_PREFIX ? getSilentReplicaIds(task.extentId()) : Set.of();
+    RelocationTask.Builder description =
+        RelocationTask.newBuilder()
+            .setSource(omitRemovedNodes(task.getSourceRow(row).getLocation(), omittedReplicaIds))
+            .setLease(lease)
+            .setSealedLength(row.getLength())
+            .setRank(task.rank());
+    if (lease.getKind() == TaskKind.TASK_KIND_REWRITE) {
+      description.addAllRanges(log.getLocalState().listRewrittenRanges(row, lease));
+    } else if (lease.getKind() == TaskKind.TASK_KIND_STREAM) {
+      description.setSealedLength(leasePlanner.getReportedLength(row));
+    }
+    return description.build();
+  }
+
+  /**
+   * A worker would wait for a removed node forever, instead of reporting that bytes are missing.
+   */
+  private ExtentLocation omitRemovedNodes(ExtentLocation location, Set<Long> omittedReplicaIds) {
+    ExtentLocation.Builder source = location.toBuilder();
+    source
+        .getPlacementBuilder()
+        .clearReplicas()
+        .addAllReplicas(
+            location.getPlacement().getReplicasList().stream()
+                .filter(replica -> !nodes.isRemoved(replica.getNodeId()))
+                .filter(replica -> !omittedReplicaIds.contains(replica.getReplicaId()))
+                .toList());
+    return source.build();
+  }
+
+  private CatalogResponse.Builder createResponse(Route route) {
+    CatalogResponse.Builder response = CatalogResponse.newBuilder();
+    if (isOpen(route)) {
+      queue.findFirst(route).ifPresent(first -> response.setNextRank(first.order()));
+    }
+    return response;
+  }
+
+  private void schedule(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    boolean wasQueued = queue.contains(extentId);
+    queue.remove(extentId);
+    Task task = plan(row).orElse(null);
+    if (task == null || task.delayMillis() > HORIZON.toMillis()) {
+      return;
+    }
+    long nowNanos = environment.getNanoTime();
+    long delayNanos =
+        Math.max(
+            Duration.ofMillis(task.delayMillis()).toNanos(),
+            backoff.getRemainingNanos(extentId, nowNanos));
+    if (delayNanos > 0) {
+      queue.defer(extentId, nowNanos + delayNanos);
+    } else if (task.needsWorker()) {
+      queue.add(task);
+      if (!wasQueued && isOpen(task.route())) {
+        hints.announce(task.route(), task.rank(), queue.getSize(task.route()));
+      }
+    } else if (task.action() == Action.DROP) {
+      propose(extentId, CatalogCommand.newBuilder().setDropExtentId(extentId));
+    } else if (task.action() == Action.PREEMPT) {
+      var lease =
+          LeaseRef.newBuilder().setExtentId(extentId).setLeaseId(row.getLease().getLeaseId());
+      CatalogCommand.Builder command = CatalogCommand.newBuilder();
+      boolean mayContinue =
+          row.getSealed() && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2;
+      propose(
+          extentId, mayContinue ? command.setDisplaceLease(lease) : command.setRevokeLease(lease));
+    } else {
+      markLost(row);
+    }
+  }
+
+  /**
+   * An adoption revives a lost extent, but cannot undo the promotion of a home prefix, which
+   * retires the nearby replicas. So that waits until no interim replica can be offered.
+   */
+  private void markLost(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    CatalogCommand.Builder command = CatalogCommand.newBuilder().setMarkLost(row.getLocation());
+    if (!row.getLocation().hasHomePrefix() || !environment.hasFeatureVersion(FeatureVersion.V3)) {
+      propose(extentId, command);
+      return;
+    }
+    proposedExtentIds.add(extentId);
+    InterimReplicaSearch.mayHaveUnadoptedReplica(environment, row)
+        .thenAccept(
+            mustWait -> {
+              if (mustWait) {
+                proposedExtentIds.remove(extentId);
+                queue.defer(extentId, environment.getNanoTime() + RETRY_DELAY.toNanos());
+              } else {
+                propose(extentId, command);
+              }
+            });
+  }
+
+  private Optional<Task> plan(ExtentRow row) {
+    long extentId = ExtentRows.getId(row);
+    if (proposedExtentIds.contains(extentId)) {
+      return Optional.empty();
+    }
+    boolean isAwaited = awaitedRepairsByExtentId.containsKey(extentId);
+    return row.getSealed()
+        ? planner.planSealed(row, isAwaited, getSilentReplicaIds(extentId))
+        : planner.planOpen(row, log.getLocalState(), isAwaited, getSilentReplicaIds(extentId));
+  }
+
+  private Set<Long> getSilentReplicaIds(long extentId) {
+    AwaitedRepair awaited = awaitedRepairsByExtentId.get(extentId);
+    return awaited == null ? Set.of() : awaited.silentReplicaIds();
+  }
+
+  /** Whatever the outcome, the extent is examined again in the next tick. */
+  private CompletableFuture<CatalogResponse> propose(
+      long extentId, CatalogCommand.Builder command) {
+    proposedExtentIds.add(extentId);
+    return log.propose(command)
+        .whenComplete(
+            (_, _) -> {
+              proposedExtentIds.remove(extentId);
+              queue.defer(extentId, environment.getNanoTime());
+            });
+  }
+
+  private boolean isOpen(Route route) {
+    long nowNanos = environment.getNanoTime();
+    return environment.health().isRegionReachable(route.sourceRegion())
+        && blockedUntilNanosByRoute.getOrDefault(route, nowNanos) - nowNanos <= 0;
+  }
+}

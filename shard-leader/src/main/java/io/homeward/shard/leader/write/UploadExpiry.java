@@ -1,0 +1,113 @@
+package io.homeward.shard.leader.write;
+
+import com.google.common.collect.Comparators;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.UploadRow;
+import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.shard.state.ShardQueries;
+import io.homeward.shard.state.UploadTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Removes a leader's expired multipart uploads, and those of deleted buckets. It scans them in
+ * rotation, a page at a time.
+ */
+public final class UploadExpiry implements Cancellable {
+  private static final Duration MAX_ROTATION_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PAGE_INTERVAL = Duration.ofMillis(250);
+  private static final int PAGE_SIZE = 256;
+
+  private final IndexRouter router;
+  private final Scheduler scheduler;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final Duration configuredExpiry;
+  private long nextNumber;
+  private boolean isCancelled;
+
+  public UploadExpiry(
+      IndexRouter router,
+      ReplicatedGroup<Command, CommandResult> group,
+      Duration configuredExpiry) {
+    this.router = router;
+    this.group = group;
+    this.configuredExpiry = configuredExpiry;
+    scheduler = router.getScheduler();
+    scheduler.schedule(getRotationInterval(), this::expirePage);
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  private Duration getExpiry() {
+    return router
+        .getClusterView()
+        .getSnapshot()
+        .findSharedSettings()
+        .map(shared -> Duration.ofMillis(shared.getMultipartExpiryMillis()))
+        .orElse(configuredExpiry);
+  }
+
+  private Duration getRotationInterval() {
+    return Comparators.min(getExpiry().dividedBy(4), MAX_ROTATION_INTERVAL);
+  }
+
+  private void expirePage() {
+    if (isCancelled) {
+      return;
+    }
+    List<UploadRow> page = UploadTable.readUploads(group.getLocalState(), nextNumber, PAGE_SIZE);
+    boolean isLastPage = page.size() < PAGE_SIZE;
+    nextNumber = isLastPage ? 0 : UploadTable.getNumber(page.getLast()) + 1;
+    findSnapshot(page)
+        .thenCompose(snapshot -> expireUploads(page, snapshot))
+        .whenComplete(
+            (_, _) ->
+                scheduler.schedule(
+                    isLastPage ? getRotationInterval() : PAGE_INTERVAL, this::expirePage));
+  }
+
+  /** A map copy that lacks a bucket may only be older than the bucket, unless it is refreshed. */
+  private CompletableFuture<ClusterSnapshot> findSnapshot(List<UploadRow> page) {
+    ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
+    return page.stream().allMatch(upload -> snapshot.findBucket(upload.getBucketId()).isPresent())
+        ? CompletableFuture.completedFuture(snapshot)
+        : Futures.completeOn(scheduler, router.getClusterView().refresh());
+  }
+
+  private CompletableFuture<List<CommandResult>> expireUploads(
+      List<UploadRow> page, ClusterSnapshot snapshot) {
+    long oldestMillis = scheduler.getEpochMillis() - getExpiry().toMillis();
+    // The record of a completion has the key's name, which must not outlast the erase deadline.
+    long oldestCompletionMillis =
+        snapshot
+            .findSharedSettings()
+            .map(shared -> scheduler.getEpochMillis() - shared.getEraseDeadlineMillis() / 4)
+            .orElse(oldestMillis);
+    List<CompletableFuture<CommandResult>> removals = new ArrayList<>();
+    for (UploadRow upload : page) {
+      long changedMillis =
+          Math.max(
+              upload.getInfo().getInitiatedMillis(),
+              upload.getCompletedObject().getLastModifiedMillis());
+      if (changedMillis < oldestMillis
+          || (changedMillis < oldestCompletionMillis
+              && ShardQueries.isObjectGone(group.getLocalState(), upload))
+          || snapshot.findBucket(upload.getBucketId()).isEmpty()) {
+        var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));
+        removals.add(group.propose(command.build()));
+      }
+    }
+    return Futures.collectAll(removals);
+  }
+}

@@ -1,0 +1,218 @@
+package io.homeward.shard.state;
+
+import com.google.common.primitives.Ints;
+import io.homeward.cluster.view.Withdrawals;
+import io.homeward.consensus.Terms;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.BucketRow;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ShardHeader;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.api.SessionIds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The rows that make a shard refuse requests: fenced sessions, closed buckets, and the header with
+ * the minimum map version. Every write checks them, so they are also held in memory.
+ */
+final class Fences {
+  private static final int FORMAT_VERSION = 1;
+  private static final byte[] HEADER_KEY = RowKeys.createKey(RowKeys.HEADER);
+
+  /** Apart from the header, which every query parses. */
+  private static final byte[] WITHDRAWALS_KEY = RowKeys.createKey(RowKeys.HEADER, 1);
+
+  private final Map<Integer, Integer> fencedIncarnationsBySlot = new HashMap<>();
+  private final Set<Long> closedBucketIds = new HashSet<>();
+  private ShardHeader header = ShardHeader.getDefaultInstance();
+
+  void reloadState(KeyValueReader store) {
+    header = readHeader(store);
+    if (header.getFormatVersion() > FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "The shard has format_version=%d, but this release reads up to %d"
+              .formatted(header.getFormatVersion(), FORMAT_VERSION));
+    }
+    fencedIncarnationsBySlot.clear();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.FENCE))) {
+      for (; cursor.isValid(); cursor.next()) {
+        fencedIncarnationsBySlot.put(
+            (int) RowKeys.getFirstNumber(cursor.getKey()), Ints.fromByteArray(cursor.getValue()));
+      }
+    }
+    closedBucketIds.clear();
+    listClosingAttempts(store).forEach(attempt -> closedBucketIds.add(attempt.getBucketId()));
+  }
+
+  static List<BucketAttempt> listClosingAttempts(KeyValueReader store) {
+    List<BucketAttempt> attempts = new ArrayList<>();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.BUCKET))) {
+      for (; cursor.isValid(); cursor.next()) {
+        BucketRow row = Rows.parseRow(BucketRow.parser(), cursor.getValue());
+        if (row.getIsClosed()) {
+          attempts.add(
+              BucketAttempt.newBuilder()
+                  .setBucketId(RowKeys.getFirstNumber(cursor.getKey()))
+                  .setAttempt(row.getAttempt())
+                  .build());
+        }
+      }
+    }
+    return attempts;
+  }
+
+  void createHeaderIfAbsent(KeyValueBatch batch) {
+    if (header.getFormatVersion() == 0) {
+      putHeader(batch, header.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+    }
+  }
+
+  /**
+   * Without entries in {@code recent}, which exist only from feature version 3, {@code version}
+   * applies to every principal. No earlier or later withdrawal lifts that.
+   */
+  void raiseMinimumMapVersion(KeyValueBatch batch, long version, RecentWithdrawals recent) {
+    RecentWithdrawals stored = readWithdrawals(batch);
+    long storedVersion = header.getMinimumMapVersion();
+    RecentWithdrawals next = version > storedVersion ? recent : stored;
+    if (next.getEntriesCount() > 0) {
+      long baseVersion =
+          Math.max(getBaseVersion(stored, storedVersion), getBaseVersion(recent, version));
+      next = next.toBuilder().setBaseVersion(baseVersion).build();
+    }
+    if (!next.equals(stored)) {
+      batch.put(WITHDRAWALS_KEY, next.toByteArray());
+    }
+    if (version > storedVersion) {
+      putHeader(batch, header.toBuilder().setMinimumMapVersion(version).build());
+    }
+  }
+
+  /** Returns the map version below which every principal is refused. */
+  private static long getBaseVersion(RecentWithdrawals recent, long minimumVersion) {
+    return recent.getEntriesCount() > 0 ? recent.getBaseVersion() : minimumVersion;
+  }
+
+  /** Returns false if the resume that began {@code term} has been started before. */
+  boolean startResume(KeyValueBatch batch, long term) {
+    long resumeNumber = Terms.getResumeNumber(term);
+    if (resumeNumber == header.getResumeNumber()) {
+      return false;
+    }
+    putHeader(batch, header.toBuilder().setResumeNumber(resumeNumber).setIsResuming(true).build());
+    return true;
+  }
+
+  void finishResume(KeyValueBatch batch) {
+    putHeader(batch, header.toBuilder().clearIsResuming().build());
+  }
+
+  void fenceSessionsBelow(KeyValueBatch batch, int incarnation) {
+    if (incarnation > header.getMinimumIncarnation()) {
+      putHeader(batch, header.toBuilder().setMinimumIncarnation(incarnation).build());
+    }
+  }
+
+  /** Returns the highest incarnation that is fenced in any slot. */
+  int getHighestIncarnation() {
+    return fencedIncarnationsBySlot.values().stream()
+        .reduce(header.getMinimumIncarnation(), Math::max);
+  }
+
+  void fenceSession(KeyValueBatch batch, long sessionId) {
+    int slot = SessionIds.getSlot(sessionId);
+    int incarnation =
+        fencedIncarnationsBySlot.merge(slot, SessionIds.getIncarnation(sessionId), Math::max);
+    batch.put(RowKeys.createKey(RowKeys.FENCE, slot), Ints.toByteArray(incarnation));
+  }
+
+  /** Within one attempt a reopen is final, so that a late close has no effect. */
+  void setBucketClosed(KeyValueBatch batch, BucketAttempt attempt, boolean isClosed) {
+    byte[] rowKey = RowKeys.createKey(RowKeys.BUCKET, attempt.getBucketId());
+    BucketRow row = Rows.findRow(batch, BucketRow.parser(), rowKey);
+    if (row != null
+        && (attempt.getAttempt() < row.getAttempt()
+            || (attempt.getAttempt() == row.getAttempt() && isClosed))) {
+      return;
+    }
+    var changed = BucketRow.newBuilder().setAttempt(attempt.getAttempt()).setIsClosed(isClosed);
+    batch.put(rowKey, changed.build().toByteArray());
+    if (isClosed) {
+      closedBucketIds.add(attempt.getBucketId());
+    } else {
+      closedBucketIds.remove(attempt.getBucketId());
+    }
+  }
+
+  void checkSession(long sessionId) {
+    int fencedIncarnation = fencedIncarnationsBySlot.getOrDefault(SessionIds.getSlot(sessionId), 0);
+    int incarnation = SessionIds.getIncarnation(sessionId);
+    if (incarnation <= fencedIncarnation || incarnation < header.getMinimumIncarnation()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_SESSION_FENCED, "sessionId=%x has expired".formatted(sessionId));
+    }
+  }
+
+  void checkAccess(KeyValueReader store, long bucketId, long mapVersion, long principalId) {
+    checkMapVersion(store, header, mapVersion, principalId);
+    checkBucketOpen(closedBucketIds.contains(bucketId));
+  }
+
+  /** Like {@link #checkAccess}, for a snapshot on another thread. */
+  static void checkStoredAccess(
+      KeyValueReader store, long bucketId, long mapVersion, long principalId) {
+    checkMapVersion(store, readHeader(store), mapVersion, principalId);
+    checkBucketOpen(isStoredBucketClosed(store, bucketId));
+  }
+
+  boolean isBucketClosed(long bucketId) {
+    return closedBucketIds.contains(bucketId);
+  }
+
+  static boolean isStoredBucketClosed(KeyValueReader store, long bucketId) {
+    BucketRow bucket =
+        Rows.findRow(store, BucketRow.parser(), RowKeys.createKey(RowKeys.BUCKET, bucketId));
+    return bucket != null && bucket.getIsClosed();
+  }
+
+  static ShardHeader readHeader(KeyValueReader store) {
+    ShardHeader stored = Rows.findRow(store, ShardHeader.parser(), HEADER_KEY);
+    return stored == null ? ShardHeader.getDefaultInstance() : stored;
+  }
+
+  private static RecentWithdrawals readWithdrawals(KeyValueReader store) {
+    RecentWithdrawals stored = Rows.findRow(store, RecentWithdrawals.parser(), WITHDRAWALS_KEY);
+    return stored == null ? RecentWithdrawals.getDefaultInstance() : stored;
+  }
+
+  private static void checkMapVersion(
+      KeyValueReader store, ShardHeader header, long mapVersion, long principalId) {
+    if (mapVersion < header.getMinimumMapVersion()
+        && !Withdrawals.isUnaffected(readWithdrawals(store), principalId, mapVersion)) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_STALE_MAP,
+          "mapVersion=%d is below minimumMapVersion=%d"
+              .formatted(mapVersion, header.getMinimumMapVersion()));
+    }
+  }
+
+  private static void checkBucketOpen(boolean isBucketClosed) {
+    if (isBucketClosed) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The bucket is deleted or being deleted");
+    }
+  }
+
+  private void putHeader(KeyValueBatch batch, ShardHeader changed) {
+    header = changed;
+    batch.put(HEADER_KEY, changed.toByteArray());
+  }
+}

@@ -1,0 +1,136 @@
+package io.homeward.shard.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.homeward.consensus.store.KeyValueCursor;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.store.Keys;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.ScanEntry;
+import io.homeward.protocol.index.ScanRequest;
+import io.homeward.protocol.index.ScanResult;
+import io.homeward.protocol.index.ScannedObject;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.UploadInfo;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Reads one shard's share of a listing of objects or uploads. A common prefix costs one seek,
+ * however many keys it covers.
+ */
+final class KeyScanner {
+  private final long bucketId;
+  private final ListQuery query;
+  private final boolean listsUploads;
+
+  KeyScanner(long bucketId, ScanRequest request) {
+    this.bucketId = bucketId;
+    query = request.getQuery();
+    listsUploads = request.getListsUploads();
+  }
+
+  ScanResult scan(KeyValueReader store) {
+    var result = ScanResult.newBuilder();
+    try (var cursor = store.openPrefixCursor(encodePrefix(query.getPrefix()))) {
+      if (!query.getStartAfter().isEmpty()) {
+        cursor.seek(getStartKey());
+      }
+      while (cursor.isValid() && result.getEntriesCount() < query.getMaxEntryCount()) {
+        result.addEntries(readEntry(cursor));
+      }
+      return result.setHasMore(cursor.isValid()).build();
+    }
+  }
+
+  /** A common prefix at or before start_after was on an earlier page, with all its keys. */
+  private byte[] getStartKey() {
+    String startAfter = query.getStartAfter();
+    Optional<String> commonPrefix = findCommonPrefix(startAfter);
+    if (commonPrefix.isPresent()) {
+      return Keys.getPrefixEnd(encodePrefix(commonPrefix.get()));
+    }
+    if (!listsUploads) {
+      return Keys.getSuccessor(encodePrefix(startAfter));
+    }
+    byte[] marker =
+        RowKeys.createUploadListingKey(bucketId, startAfter, query.getStartAfterUploadId());
+    return query.getStartAfterUploadId().isEmpty()
+        ? Keys.getPrefixEnd(marker)
+        : Keys.getSuccessor(marker);
+  }
+
+  /** Returns the entry at {@code cursor}, and moves it past the rows that the entry covers. */
+  private ScanEntry.Builder readEntry(KeyValueCursor cursor) {
+    var entry = ScanEntry.newBuilder();
+    String key =
+        listsUploads
+            ? entry
+                .setUpload(Rows.parseRow(UploadInfo.parser(), cursor.getValue()))
+                .getUpload()
+                .getKey()
+            : RowKeys.getObjectKey(cursor.getKey());
+    Optional<String> commonPrefix = findCommonPrefix(key);
+    if (commonPrefix.isPresent()) {
+      cursor.seek(Keys.getPrefixEnd(encodePrefix(commonPrefix.get())));
+      return entry.setCommonPrefix(commonPrefix.get());
+    }
+    if (!listsUploads) {
+      entry.setObject(
+          ScannedObject.newBuilder()
+              .setKey(ByteString.copyFromUtf8(key))
+              .setInfo(extractInfo(cursor.getValue())));
+    }
+    cursor.next();
+    return entry;
+  }
+
+  /** Returns the info of an encoded {@link ObjectRow} without its metadata, still encoded. */
+  private static ByteString extractInfo(byte[] row) {
+    CodedInputStream input = CodedInputStream.newInstance(row);
+    try {
+      seekField(input, ObjectRow.INFO_FIELD_NUMBER);
+      int length = input.readUInt32();
+      int start = input.getTotalBytesRead();
+      input.pushLimit(length);
+      int metadataStart = seekField(input, ObjectInfo.METADATA_FIELD_NUMBER);
+      if (!input.isAtEnd()) {
+        input.skipField(input.getLastTag());
+      }
+      int metadataEnd = input.getTotalBytesRead();
+      return ByteString.copyFrom(row, start, metadataStart - start)
+          .concat(ByteString.copyFrom(row, metadataEnd, start + length - metadataEnd));
+    } catch (IOException e) {
+      throw Rows.createCorruption(row, e);
+    }
+  }
+
+  /** Reads through the tag of a field, and returns the tag's offset or else that of the end. */
+  private static int seekField(CodedInputStream input, int fieldNumber) throws IOException {
+    while (true) {
+      int offset = input.getTotalBytesRead();
+      int tag = input.readTag();
+      if (tag == 0 || WireFormat.getTagFieldNumber(tag) == fieldNumber) {
+        return offset;
+      }
+      input.skipField(tag);
+    }
+  }
+
+  private Optional<String> findCommonPrefix(String key) {
+    String delimiter = query.getDelimiter();
+    if (delimiter.isEmpty() || !key.startsWith(query.getPrefix())) {
+      return Optional.empty();
+    }
+    int index = key.indexOf(delimiter, query.getPrefix().length());
+    return index < 0 ? Optional.empty() : Optional.of(key.substring(0, index + delimiter.length()));
+  }
+
+  private byte[] encodePrefix(String keyPrefix) {
+    return listsUploads
+        ? RowKeys.createUploadListingPrefix(bucketId, keyPrefix)
+        : RowKeys.createObjectKey(bucketId, keyPrefix);
+  }
+}

@@ -1,0 +1,137 @@
+package io.homeward.shard.state;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.index.DeletedDatesRow;
+import io.homeward.protocol.index.DeletedDatesRow.Deletion;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.object.ObjectInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns each version a Last-Modified that is not before that of the key's previous version,
+ * whatever the leaders' clocks read, and marks a date that does not tell the two apart. Deleted
+ * keys share a bounded number of rows. Each row has the dates of its latest deletions by
+ * fingerprint, and one upper bound for all earlier ones.
+ */
+final class ModificationDates {
+  private static final byte[] LATEST_DATE_KEY = RowKeys.createKey(RowKeys.DELETED_DATE);
+  private static final int HASH_MASK = 0xFFFF;
+  private static final int MAX_DELETIONS_PER_ROW = 8;
+
+  /** Far exceeds the difference between two leaders' clocks. */
+  private static final long MAX_DELETION_AGE_MILLIS = 60_000;
+
+  /** The maximum over all rows, which saves a put the read of its own. */
+  private long latestDeletedMillis;
+
+  void reloadState(KeyValueReader store) {
+    latestDeletedMillis = readMillis(store, LATEST_DATE_KEY);
+  }
+
+  /** Dates {@code info}, which replaces {@code previous} in the row {@code rowKey}. */
+  void assignDate(
+      KeyValueReader store,
+      WriteTime time,
+      byte[] rowKey,
+      @Nullable ObjectRow previous,
+      ObjectInfo.Builder info) {
+    long previousMillis = 0;
+    if (previous != null) {
+      previousMillis = previous.getInfo().getLastModifiedMillis();
+    } else if (!isLaterSecond(time.nowMillis(), latestDeletedMillis)) {
+      previousMillis = getDeletedMillis(readRow(store, rowKey), rowKey);
+    }
+    previousMillis = Math.max(previousMillis, time.minimumDateMillis());
+    info.setLastModifiedMillis(Math.max(time.nowMillis(), previousMillis))
+        .setIsDateAmbiguous(time.tracksDates() && !isLaterSecond(time.nowMillis(), previousMillis));
+  }
+
+  void recordDeletion(KeyValueBatch batch, WriteTime time, byte[] rowKey, ObjectInfo deleted) {
+    if (!time.tracksDates()) {
+      return;
+    }
+    long modifiedMillis = deleted.getLastModifiedMillis();
+    long bucketId = RowKeys.getFirstNumber(rowKey);
+    if (modifiedMillis > readBucketMillis(batch, bucketId)) {
+      batch.put(
+          RowKeys.createKey(RowKeys.BUCKET_DATE, bucketId), Longs.toByteArray(modifiedMillis));
+    }
+    DeletedDatesRow row = readRow(batch, rowKey);
+    if (modifiedMillis <= getDeletedMillis(row, rowKey)) {
+      return;
+    }
+    batch.put(createDateKey(rowKey), addDeletion(row, time, rowKey, modifiedMillis).toByteArray());
+    if (modifiedMillis > latestDeletedMillis) {
+      latestDeletedMillis = modifiedMillis;
+      batch.put(LATEST_DATE_KEY, Longs.toByteArray(modifiedMillis));
+    }
+  }
+
+  /** Returns the latest date of the bucket's deleted objects, which bounds its successor's. */
+  static long readBucketMillis(KeyValueReader store, long bucketId) {
+    return readMillis(store, RowKeys.createKey(RowKeys.BUCKET_DATE, bucketId));
+  }
+
+  private static DeletedDatesRow addDeletion(
+      DeletedDatesRow row, WriteTime time, byte[] rowKey, long modifiedMillis) {
+    long fingerprint = computeFingerprint(rowKey);
+    List<Deletion> deletions = new ArrayList<>(row.getDeletionsList());
+    deletions.removeIf(deletion -> deletion.getFingerprint() == fingerprint);
+    deletions.add(
+        Deletion.newBuilder()
+            .setFingerprint(fingerprint)
+            .setModifiedMillis(modifiedMillis)
+            .build());
+    deletions.sort(Comparator.comparingLong(Deletion::getModifiedMillis));
+    long earlierMillis = row.getEarlierMillis();
+    while (!deletions.isEmpty()
+        && (deletions.size() > MAX_DELETIONS_PER_ROW
+            || deletions.getFirst().getModifiedMillis()
+                < time.nowMillis() - MAX_DELETION_AGE_MILLIS)) {
+      earlierMillis = Math.max(earlierMillis, deletions.removeFirst().getModifiedMillis());
+    }
+    return DeletedDatesRow.newBuilder()
+        .setEarlierMillis(earlierMillis)
+        .addAllDeletions(deletions)
+        .build();
+  }
+
+  /** Returns a time that is not before the date of the key's last deleted version. */
+  private static long getDeletedMillis(DeletedDatesRow row, byte[] rowKey) {
+    long fingerprint = computeFingerprint(rowKey);
+    return row.getDeletionsList().stream()
+        .filter(deletion -> deletion.getFingerprint() == fingerprint)
+        .mapToLong(Deletion::getModifiedMillis)
+        .findFirst()
+        .orElse(row.getEarlierMillis());
+  }
+
+  private static DeletedDatesRow readRow(KeyValueReader store, byte[] rowKey) {
+    DeletedDatesRow row = Rows.findRow(store, DeletedDatesRow.parser(), createDateKey(rowKey));
+    return row == null ? DeletedDatesRow.getDefaultInstance() : row;
+  }
+
+  private static long computeFingerprint(byte[] rowKey) {
+    return Hashing.farmHashFingerprint64().hashBytes(rowKey).asLong();
+  }
+
+  private static boolean isLaterSecond(long millis, long otherMillis) {
+    return millis / 1000 > otherMillis / 1000;
+  }
+
+  private static byte[] createDateKey(byte[] rowKey) {
+    int hash = Hashing.murmur3_32_fixed().hashBytes(rowKey).asInt();
+    return RowKeys.createKey(RowKeys.DELETED_DATE, hash & HASH_MASK);
+  }
+
+  private static long readMillis(KeyValueReader store, byte[] dateKey) {
+    byte[] value = store.get(dateKey);
+    return value == null ? 0 : Longs.fromByteArray(value);
+  }
+}

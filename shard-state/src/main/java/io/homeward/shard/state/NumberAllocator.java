@@ -1,0 +1,41 @@
+package io.homeward.shard.state;
+
+import com.google.common.primitives.Longs;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+
+/** Allocates a shard's increasing numbers: versions, upload numbers and release sequences. */
+final class NumberAllocator {
+  private static final byte[] COUNTER_KEY = RowKeys.createKey(RowKeys.COUNTER);
+  private static final int BITS_PER_FORCED_RESUME = 48;
+  private static final long MIN_SKIP = 1L << 40;
+
+  /** The lost commits may include an earlier resume from the same state. */
+  private static final long MAX_RANDOM_SKIP = 1L << 48;
+
+  private long nextNumber = 1;
+
+  void reloadState(KeyValueReader store) {
+    byte[] value = store.get(COUNTER_KEY);
+    nextNumber = value == null ? 1 : Longs.fromByteArray(value);
+  }
+
+  /** Skips the numbers that commits lost in a forced resume may have used. */
+  void observeEntry(EntryContext context) {
+    nextNumber =
+        Math.max(nextNumber, (long) context.getForcedResumeCount() << BITS_PER_FORCED_RESUME);
+  }
+
+  /** Skips the numbers that lost commits may have used. {@code seed} is random. */
+  void skipNumbers(KeyValueBatch batch, long seed) {
+    nextNumber += MIN_SKIP + Math.floorMod(seed, MAX_RANDOM_SKIP);
+    allocateNumber(batch);
+  }
+
+  long allocateNumber(KeyValueBatch batch) {
+    long number = nextNumber++;
+    batch.put(COUNTER_KEY, Longs.toByteArray(nextNumber));
+    return number;
+  }
+}

@@ -1,0 +1,185 @@
+package io.homeward.shard.state;
+
+import com.google.protobuf.ByteString;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.store.Keys;
+import io.homeward.protocol.index.FindKeysRequest;
+import io.homeward.protocol.index.FoundKey;
+import io.homeward.protocol.index.FoundKeys;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.SegmentRow;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.api.ExtentTails;
+import io.homeward.shard.api.IndexException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Reads one version of an object, and maps a selection of its bytes to fragments. */
+final class ObjectLookup {
+  private static final int MAX_FRAGMENTS_PER_LOOKUP = 8192;
+  private static final int ROWS_PER_KEY_SCAN = 10_000;
+
+  private final KeyValueReader store;
+  private final ObjectRow row;
+  private final LookupResult.Builder result = LookupResult.newBuilder();
+
+  private ObjectLookup(KeyValueReader store, ObjectRow row) {
+    this.store = store;
+    this.row = row;
+  }
+
+  static LookupResult lookUpObject(KeyValueReader store, long bucketId, LookupRequest request) {
+    byte[] rowKey = RowKeys.createObjectKey(bucketId, request.getKey());
+    ObjectRow row = Rows.findRow(store, ObjectRow.parser(), rowKey);
+    long requiredVersion = request.getRequiredVersion();
+    if (requiredVersion != 0 && (row == null || row.getInfo().getVersion() != requiredVersion)) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_VERSION_CHANGED, "The object changed while it was being read");
+    }
+    if (row == null) {
+      throw new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "The key does not exist");
+    }
+    return new ObjectLookup(store, row).createResult(request);
+  }
+
+  static FoundKeys findKeys(KeyValueReader store, FindKeysRequest request) {
+    Map<Long, Long> offsets = new HashMap<>();
+    request
+        .getExtentIdsList()
+        .forEach(id -> offsets.put(id, request.getStartOffsetsOrDefault(id, 0)));
+    var tails = new ExtentTails(offsets);
+    if (request.getScansUploads()) {
+      return UploadTable.findUploads(store, tails, request.getCursor(), ROWS_PER_KEY_SCAN);
+    }
+    var found = FoundKeys.newBuilder();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT))) {
+      cursor.seek(request.getCursor().toByteArray());
+      for (int rowCount = 0; cursor.isValid() && rowCount < ROWS_PER_KEY_SCAN; rowCount++) {
+        ObjectRow row = Rows.parseRow(ObjectRow.parser(), cursor.getValue());
+        if (ObjectTable.readAllFragments(store, row).stream().anyMatch(tails::overlaps)) {
+          found.addKeys(
+              FoundKey.newBuilder()
+                  .setBucketId(RowKeys.getFirstNumber(cursor.getKey()))
+                  .setKey(RowKeys.getObjectKey(cursor.getKey())));
+        }
+        found.setNextCursor(ByteString.copyFrom(Keys.getSuccessor(cursor.getKey())));
+        cursor.next();
+      }
+      return (cursor.isValid() ? found : found.clearNextCursor()).build();
+    }
+  }
+
+  private LookupResult createResult(LookupRequest request) {
+    long size = row.getInfo().getSize();
+    result.setInfo(row.getInfo());
+    switch (request.getSelectionCase()) {
+      case RANGE -> selectRange(request.getRange().getOffset(), request.getRange().getLength());
+      case SUFFIX_LENGTH -> {
+        long length = minUnsigned(request.getSuffixLength(), size);
+        selectRange(size - length, length);
+      }
+      case PART_NUMBER -> selectPart(request.getPartNumber());
+      case SELECTION_NOT_SET -> result.setRange(ByteRange.newBuilder().setLength(size));
+    }
+    if (request.getIncludeFragments() && result.getRange().getLength() > 0) {
+      addSelectedFragments();
+    }
+    if (request.getMaxPartCount() > 0 && row.getInfo().getPartCount() > 0) {
+      addParts(request.getPartNumberMarker(), request.getMaxPartCount());
+    }
+    return result.build();
+  }
+
+  private void selectRange(long offset, long length) {
+    long size = row.getInfo().getSize();
+    if (Long.compareUnsigned(offset, size) < 0) {
+      result.setRange(
+          ByteRange.newBuilder().setOffset(offset).setLength(minUnsigned(length, size - offset)));
+    }
+  }
+
+  /** Parts count from 1 without gaps here, whatever numbers they were uploaded with. */
+  private void selectPart(int partNumber) {
+    if (row.getInfo().getPartCount() == 0) {
+      if (partNumber == 1) {
+        result.setRange(ByteRange.newBuilder().setLength(row.getInfo().getSize()));
+      }
+    } else if (partNumber >= 1 && partNumber <= row.getSegmentCount()) {
+      SegmentRow segment = ObjectTable.getSegment(store, row, partNumber - 1);
+      result.addParts(segment.getPart());
+      result
+          .getRangeBuilder()
+          .setOffset(segment.getOffset())
+          .setLength(segment.getPart().getSize());
+    }
+  }
+
+  private void addSelectedFragments() {
+    if (row.getSegmentCount() == 0) {
+      addOverlaps(0, row.getFragmentsList());
+      return;
+    }
+    long start = result.getRange().getOffset();
+    int index = findFirstSegment(segment -> segment.getOffset() > start) - 1;
+    boolean needsMore = true;
+    for (; needsMore && index < row.getSegmentCount(); index++) {
+      SegmentRow segment = ObjectTable.getSegment(store, row, index);
+      needsMore = addOverlaps(segment.getOffset(), segment.getFragmentsList());
+    }
+  }
+
+  /** Adds what the selection covers of {@code fragments}. Returns whether later ones are needed. */
+  private boolean addOverlaps(long firstOffset, List<Fragment> fragments) {
+    long start = result.getRange().getOffset();
+    long end = start + result.getRange().getLength();
+    long offset = firstOffset;
+    for (Fragment fragment : fragments) {
+      long overlapStart = Math.max(start, offset);
+      long overlapEnd = Math.min(end, offset + fragment.getLength());
+      if (overlapStart < overlapEnd) {
+        result.addFragments(
+            fragment.toBuilder()
+                .setOffset(fragment.getOffset() + overlapStart - offset)
+                .setLength(overlapEnd - overlapStart));
+      }
+      offset += fragment.getLength();
+      if (offset >= end || result.getFragmentsCount() == MAX_FRAGMENTS_PER_LOOKUP) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void addParts(int partNumberMarker, int maxPartCount) {
+    int index = findFirstSegment(segment -> segment.getPart().getPartNumber() > partNumberMarker);
+    for (; index < row.getSegmentCount() && result.getPartsCount() < maxPartCount; index++) {
+      result.addParts(ObjectTable.getSegment(store, row, index).getPart());
+    }
+    result.setHasMoreParts(index < row.getSegmentCount());
+  }
+
+  /** Returns the index of the first segment that meets a monotonic condition, or their count. */
+  private int findFirstSegment(Predicate<SegmentRow> condition) {
+    int low = 0;
+    int high = row.getSegmentCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (condition.test(ObjectTable.getSegment(store, row, middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private static long minUnsigned(long first, long second) {
+    return Long.compareUnsigned(first, second) < 0 ? first : second;
+  }
+}

@@ -1,0 +1,115 @@
+package io.homeward.shard.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The keys of a shard's rows. The first byte names the table, and numbers are big-endian. The
+ * extent catalog's tables start at 0x80.
+ */
+final class RowKeys {
+  /** To a ShardHeader. */
+  static final byte HEADER = 0x01;
+
+  /** To the next unused number, from which versions, upload ids and release sequences come. */
+  static final byte COUNTER = 0x02;
+
+  /** Bucket id and object key, to an ObjectRow. */
+  static final byte OBJECT = 0x03;
+
+  /** Version and segment index, to a SegmentRow. */
+  static final byte SEGMENT = 0x04;
+
+  /** Extent id and offset, to a ByteRange with only its length. */
+  static final byte OWNER = 0x05;
+
+  /** Upload number, to an UploadRow. */
+  static final byte UPLOAD = 0x06;
+
+  /** Bucket id, shifted object key, 0x00 and upload id, to an UploadInfo without metadata. */
+  static final byte UPLOAD_LISTING = 0x07;
+
+  /** Upload number and part number, to a SegmentRow. */
+  static final byte PART = 0x08;
+
+  /** Gateway slot and request slot, to a ResultRow. */
+  static final byte RESULT = 0x09;
+
+  /** Gateway slot, to its highest fenced incarnation. */
+  static final byte FENCE = 0x0A;
+
+  /** Bucket id, to a BucketRow. */
+  static final byte BUCKET = 0x0B;
+
+  /** Catalog shard id and sequence, to a ReleaseRow. */
+  static final byte RELEASE = 0x0C;
+
+  /**
+   * A 16-bit hash of an object's row key, to a DeletedDatesRow. The table byte alone, to the latest
+   * modification time of all deleted objects.
+   */
+  static final byte DELETED_DATE = 0x0D;
+
+  /** Bucket id, to the latest modification time of its deleted objects. */
+  static final byte BUCKET_DATE = 0x0E;
+
+  /** To a ResumeHistory. */
+  static final byte RESUME_HISTORY = 0x20;
+
+  /** The size of a table byte and one number. */
+  static final int PREFIX_SIZE = 1 + Long.BYTES;
+
+  private RowKeys() {}
+
+  static byte[] createKey(byte table) {
+    return new byte[] {table};
+  }
+
+  static byte[] createKey(byte table, long number) {
+    return ByteBuffer.allocate(PREFIX_SIZE).put(table).putLong(number).array();
+  }
+
+  static byte[] createKey(byte table, long firstNumber, long secondNumber) {
+    return ByteBuffer.allocate(PREFIX_SIZE + Long.BYTES)
+        .put(table)
+        .putLong(firstNumber)
+        .putLong(secondNumber)
+        .array();
+  }
+
+  static long getFirstNumber(byte[] rowKey) {
+    return ByteBuffer.wrap(rowKey).getLong(1);
+  }
+
+  static long getSecondNumber(byte[] rowKey) {
+    return ByteBuffer.wrap(rowKey).getLong(PREFIX_SIZE);
+  }
+
+  static byte[] createObjectKey(long bucketId, String key) {
+    return Bytes.concat(createKey(OBJECT, bucketId), key.getBytes(UTF_8));
+  }
+
+  static String getObjectKey(byte[] rowKey) {
+    return new String(rowKey, PREFIX_SIZE, rowKey.length - PREFIX_SIZE, UTF_8);
+  }
+
+  /**
+   * Returns what the listing keys of all uploads under {@code keyPrefix} start with. Adding 1 to
+   * each byte keeps the order and frees 0x00 as a terminator, since UTF-8 has no 0xFF.
+   */
+  static byte[] createUploadListingPrefix(long bucketId, String keyPrefix) {
+    byte[] shifted = keyPrefix.getBytes(UTF_8);
+    for (int i = 0; i < shifted.length; i++) {
+      shifted[i]++;
+    }
+    return Bytes.concat(createKey(UPLOAD_LISTING, bucketId), shifted);
+  }
+
+  static byte[] createUploadListingKey(long bucketId, String key, String uploadId) {
+    byte[] prefix = createUploadListingPrefix(bucketId, key);
+    return Bytes.concat(Arrays.copyOf(prefix, prefix.length + 1), uploadId.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,116 @@
+package io.homeward.shard.state;
+
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.index.BucketAttempt;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ResumeState;
+import io.homeward.protocol.index.ShardHeader;
+import io.homeward.protocol.index.UploadRow;
+import io.homeward.protocol.index.Write;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.state.catalog.CatalogReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The queries that need only one shard's rows. They keep no state, so any thread may run them. */
+public final class ShardQueries {
+  private ShardQueries() {}
+
+  public static boolean hasObject(KeyValueReader store, long bucketId, String key) {
+    return store.get(RowKeys.createObjectKey(bucketId, key)) != null;
+  }
+
+  /** Returns whether {@code upload} is complete, and its object has been deleted or replaced. */
+  public static boolean isObjectGone(KeyValueReader store, UploadRow upload) {
+    if (!upload.hasCompletedObject()) {
+      return false;
+    }
+    byte[] rowKey = RowKeys.createObjectKey(upload.getBucketId(), upload.getInfo().getKey());
+    ObjectRow row = Rows.findRow(store, ObjectRow.parser(), rowKey);
+    return row == null || row.getInfo().getVersion() != upload.getCompletedObject().getVersion();
+  }
+
+  public static QueryResult runQuery(KeyValueReader store, Query query) {
+    var result = QueryResult.newBuilder();
+    long bucketId = query.getBucketId();
+    try {
+      if (bucketId != 0) {
+        Fences.checkStoredAccess(store, bucketId, query.getMapVersion(), query.getPrincipalId());
+      }
+      switch (query.getKindCase()) {
+        case LOOKUP ->
+            result.setLookup(ObjectLookup.lookUpObject(store, bucketId, query.getLookup()));
+        case LIST_PARTS ->
+            result.setParts(UploadTable.listParts(store, bucketId, query.getListParts()));
+        case SCAN -> result.setScan(new KeyScanner(bucketId, query.getScan()).scan(store));
+        case OWNED_RANGES ->
+            result.setOwnedRanges(RangeOwnership.listOwnedRanges(store, query.getOwnedRanges()));
+        case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
+        case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
+        case RESUME_STATE -> result.setResumeState(readResumeState(store));
+        case CATALOG, LIST, DANGLING_KEYS_CURSOR, KIND_NOT_SET ->
+            throw new IllegalArgumentException("Unsupported query kind=" + query.getKindCase());
+      }
+    } catch (IndexException refusal) {
+      result.setStatus(refusal.getStatus()).setMessage(refusal.getDescription());
+    }
+    return result.build();
+  }
+
+  /** Returns the keys of the object rows that {@code write} reads when it is applied. */
+  public static List<byte[]> listObjectRowKeys(Write write) {
+    List<String> keys =
+        switch (write.getMutationCase()) {
+          case PUT_OBJECT -> List.of(write.getPutObject().getKey());
+          case COMPLETE_UPLOAD -> List.of(write.getCompleteUpload().getKey());
+          case DELETE_OBJECTS ->
+              write.getDeleteObjects().getObjectsList().stream().map(DeleteObject::getKey).toList();
+          case CREATE_UPLOAD, PUT_PART, ABORT_UPLOAD, IS_NOT_DURABLE, MUTATION_NOT_SET -> List.of();
+        };
+    return keys.stream().map(key -> RowKeys.createObjectKey(write.getBucketId(), key)).toList();
+  }
+
+  public static ShardHeader readHeader(KeyValueReader store) {
+    return Fences.readHeader(store);
+  }
+
+  /** Returns the deletion attempts that hold a bucket closed. */
+  public static List<BucketAttempt> listClosingAttempts(KeyValueReader store) {
+    return Fences.listClosingAttempts(store);
+  }
+
+  public static boolean isClosedAndEmpty(KeyValueReader store, long bucketId) {
+    return Fences.isStoredBucketClosed(store, bucketId) && isEmpty(store, bucketId);
+  }
+
+  /** Returns the first keys of a bucket, even of a closed one. */
+  public static List<String> listObjectKeys(KeyValueReader store, long bucketId, int maxCount) {
+    List<String> keys = new ArrayList<>();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
+      for (; cursor.isValid() && keys.size() < maxCount; cursor.next()) {
+        keys.add(RowKeys.getObjectKey(cursor.getKey()));
+      }
+    }
+    return keys;
+  }
+
+  private static ResumeState readResumeState(KeyValueReader store) {
+    var fences = new Fences();
+    fences.reloadState(store);
+    return ResumeState.newBuilder()
+        .setHighestIncarnation(
+            Math.max(
+                fences.getHighestIncarnation(), new CatalogReader(store).getHighestIncarnation()))
+        .setIsResuming(readHeader(store).getIsResuming())
+        .build();
+  }
+
+  private static boolean isEmpty(KeyValueReader store, long bucketId) {
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
+      return !cursor.isValid();
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.homeward.shard.state;
+
+import com.google.protobuf.Parser;
+import io.homeward.consensus.EntryContext;
+import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.consensus.ResumeMark;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ResultRow;
+import io.homeward.protocol.index.Write;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.state.catalog.ExtentCatalog;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One index shard's rows as a function of its log. */
+public final class ShardStateMachine implements StateMachine<Command, CommandResult> {
+  private final NumberAllocator numbers = new NumberAllocator();
+  private final ModificationDates dates = new ModificationDates();
+  private final Fences fences = new Fences();
+  private final Resumes resumes = new Resumes();
+  private final WriteResults results = new WriteResults();
+  private final ExtentCatalog catalog;
+  private final ObjectTable objects;
+  private final UploadTable uploads;
+  private @Nullable EntryContext lastEntry;
+
+  /** {@code onReleaseQueued} receives the id of the catalog shard for which a release waits. */
+  public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
+    this.catalog = catalog;
+    var ownership = new RangeOwnership(numbers, onReleaseQueued);
+    objects = new ObjectTable(numbers, ownership, dates);
+    uploads = new UploadTable(numbers, ownership, objects);
+  }
+
+  @Override
+  public Parser<Command> getCommandParser() {
+    return Command.parser();
+  }
+
+  @Override
+  public void reloadState(KeyValueReader store) {
+    fences.reloadState(store);
+    numbers.reloadState(store);
+    dates.reloadState(store);
+    resumes.reloadState(store);
+    results.clearCache();
+    lastEntry = null;
+  }
+
+  /** Returns the entry of the last command since the state was loaded. */
+  public Optional<LogPosition> findLastCommit() {
+    return Optional.ofNullable(lastEntry)
+        .map(
+            entry ->
+                LogPosition.newBuilder()
+                    .setTerm(entry.term())
+                    .setIndex(entry.index())
+                    .setResumeId(getLastResume().getId())
+                    .build());
+  }
+
+  @Override
+  public ResumeMark getLastResume() {
+    return resumes.getLastMark();
+  }
+
+  /** Returns whether the log lacks {@code commit}, although no forced resume has followed it. */
+  public boolean isLostWithoutConsent(LogPosition commit) {
+    return resumes.isLostWithoutConsent(commit);
+  }
+
+  /** Like {@link #isLostWithoutConsent}, for a replica that may lag behind the log. */
+  public boolean excludesCommit(LogPosition commit) {
+    return resumes.excludesCommit(commit);
+  }
+
+  @Override
+  public CommandResult applyCommand(KeyValueBatch batch, EntryContext context, Command command) {
+    fences.createHeaderIfAbsent(batch);
+    numbers.observeEntry(context);
+    lastEntry = context;
+    switch (command.getKindCase()) {
+      case WRITE -> {
+        return applyWriteOnce(batch, context, command.getWrite(), command.getIsNewKey());
+      }
+      case CATALOG -> {
+        return CommandResult.newBuilder()
+            .setCatalog(catalog.apply(batch, context, command.getCatalog()))
+            .build();
+      }
+      case FENCE_SESSION_ID -> fences.fenceSession(batch, command.getFenceSessionId());
+      case CLOSE_BUCKET -> {
+        fences.setBucketClosed(batch, command.getCloseBucket(), true);
+        long bucketId = command.getCloseBucket().getBucketId();
+        return CommandResult.newBuilder()
+            .setModifiedMillis(ModificationDates.readBucketMillis(batch, bucketId))
+            .build();
+      }
+      case REOPEN_BUCKET -> fences.setBucketClosed(batch, command.getReopenBucket(), false);
+      case MINIMUM_MAP_VERSION ->
+          fences.raiseMinimumMapVersion(
+              batch, command.getMinimumMapVersion(), command.getRecentWithdrawals());
+      case START_RESUME -> {
+        if (fences.startResume(batch, context.term())) {
+          numbers.skipNumbers(batch, command.getStartResume());
+          catalog.skipIds(batch, context, command.getStartResume());
+          if (command.hasResumedAfterIndex()) {
+            resumes.recordResume(
+                batch, context, command.getStartResume(), command.getResumedAfterIndex());
+          }
+        }
+      }
+      case MINIMUM_INCARNATION -> {
+        fences.fenceSessionsBelow(batch, command.getMinimumIncarnation());
+        catalog.expireSessionsBelow(batch, context, command.getMinimumIncarnation());
+      }
+      case FINISH_RESUME -> fences.finishResume(batch);
+      case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
+      case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
+      case PURGE_OBJECTS -> {
+        if (fences.isBucketClosed(command.getPurgeObjects().getBucketId())) {
+          objects.purgeObjects(batch, context.epochMillis(), command.getPurgeObjects());
+        }
+      }
+      case KIND_NOT_SET ->
+          throw new IllegalStateException(
+              "The command at index=" + context.index() + " needs a newer release");
+    }
+    return CommandResult.getDefaultInstance();
+  }
+
+  /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
+  private CommandResult applyWriteOnce(
+      KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
+    ResultRow last = results.findRowNotBefore(batch, write);
+    if (last != null) {
+      if (WriteResults.compareWrite(write, last.getIncarnation(), last.getSequence()) == 0) {
+        return last.getResult();
+      }
+      // This copy has no effect, but an earlier one may have had: its result is overwritten.
+      return createRefusal(
+          new IndexException(
+              IndexStatus.INDEX_STATUS_UNAVAILABLE, "A later write has superseded this one"));
+    }
+    CommandResult result;
+    try {
+      result = applyWrite(batch, context, write, isNewKey);
+    } catch (IndexException refusal) {
+      result = createRefusal(refusal);
+    }
+    results.putResult(batch, write, result);
+    return result;
+  }
+
+  private CommandResult applyWrite(
+      KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
+    fences.checkSession(write.getSessionId());
+    // Entries are logged in the order of (term, stamp). So a write that passes this check precedes
+    // every write that began after its gateway stopped waiting.
+    if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET
+        || context.term() != write.getDeadline().getTerm()
+        || context.stampMillis() > write.getDeadline().getMillis()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_EXPIRED,
+          "The write did not reach the index before its deadline");
+    }
+    long bucketId = write.getBucketId();
+    long nowMillis = context.epochMillis();
+    var time = new WriteTime(nowMillis, write.getTracksDates(), write.getMinimumDateMillis());
+    fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
+    return switch (write.getMutationCase()) {
+      case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
+      case DELETE_OBJECTS -> objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
+      case CREATE_UPLOAD ->
+          uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());
+      case PUT_PART -> uploads.putPart(batch, nowMillis, bucketId, write.getPutPart());
+      case COMPLETE_UPLOAD ->
+          uploads.completeUpload(batch, time, bucketId, write.getCompleteUpload());
+      case ABORT_UPLOAD -> uploads.abortUpload(batch, bucketId, write.getAbortUpload());
+      case IS_NOT_DURABLE, MUTATION_NOT_SET ->
+          throw new IndexException(
+              IndexStatus.INDEX_STATUS_NOT_DURABLE,
+              "Some of the uploaded bytes have too few copies until their repair ends");
+    };
+  }
+
+  private static CommandResult createRefusal(IndexException refusal) {
+    return CommandResult.newBuilder()
+        .setStatus(refusal.getStatus())
+        .setMessage(refusal.getDescription())
+        .build();
+  }
+}

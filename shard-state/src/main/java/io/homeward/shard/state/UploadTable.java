@@ -1,0 +1,280 @@
+package io.homeward.shard.state;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.index.AbortUpload;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.CompleteUpload;
+import io.homeward.protocol.index.FoundKeys;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.SegmentRow;
+import io.homeward.protocol.index.UploadRow;
+import io.homeward.protocol.object.CompletedPart;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.api.ExtentTails;
+import io.homeward.shard.api.IndexException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Multipart uploads and their parts. A method that refuses has changed nothing. */
+public final class UploadTable {
+  private final NumberAllocator numbers;
+  private final RangeOwnership ownership;
+  private final ObjectTable objects;
+
+  UploadTable(NumberAllocator numbers, RangeOwnership ownership, ObjectTable objects) {
+    this.numbers = numbers;
+    this.ownership = ownership;
+    this.objects = objects;
+  }
+
+  CommandResult createUpload(
+      KeyValueBatch batch, long nowMillis, long bucketId, UploadInfo upload) {
+    long number = numbers.allocateNumber(batch);
+    String uploadId = HexFormat.of().toHexDigits(number) + upload.getUploadIdSuffix();
+    var info =
+        upload.toBuilder()
+            .clearUploadIdSuffix()
+            .setUploadId(uploadId)
+            .setInitiatedMillis(nowMillis);
+    putUpload(batch, number, UploadRow.newBuilder().setBucketId(bucketId).setInfo(info).build());
+    batch.put(
+        RowKeys.createUploadListingKey(bucketId, upload.getKey(), uploadId),
+        info.clearMetadata().build().toByteArray());
+    return CommandResult.newBuilder().setUploadId(uploadId).setModifiedMillis(nowMillis).build();
+  }
+
+  CommandResult putPart(KeyValueBatch batch, long nowMillis, long bucketId, PutPart put) {
+    long number = getNumber(getOpenUpload(batch, bucketId, put.getKey(), put.getUploadId()));
+    byte[] rowKey = RowKeys.createKey(RowKeys.PART, number, put.getPart().getPartNumber());
+    SegmentRow previous = Rows.findRow(batch, SegmentRow.parser(), rowKey);
+    if (previous != null) {
+      ownership.releaseRanges(batch, previous.getFragmentsList());
+    }
+    var part =
+        SegmentRow.newBuilder()
+            .setPart(put.getPart().toBuilder().setLastModifiedMillis(nowMillis))
+            .addAllFragments(put.getFragmentsList());
+    batch.put(rowKey, part.build().toByteArray());
+    ownership.acquireRanges(batch, put.getFragmentsList());
+    return CommandResult.newBuilder().setModifiedMillis(nowMillis).build();
+  }
+
+  /** The named parts' ranges pass to the new version with their owner rows unchanged. */
+  CommandResult completeUpload(
+      KeyValueBatch batch, WriteTime time, long bucketId, CompleteUpload complete) {
+    UploadCompletion completion = complete.getCompletion();
+    UploadRow upload = getUpload(batch, bucketId, complete.getKey(), completion.getUploadId());
+    ByteString partsDigest = PartAssembly.digestPartList(completion);
+    if (upload.hasCompletedObject()) {
+      if (!upload.getCompletedPartsDigest().equals(partsDigest)) {
+        throw createNoSuchUpload();
+      }
+      if (completion.getIsStrict()) {
+        PartAssembly.checkExpectedValues(completion, upload.getCompletedObject());
+      }
+      return CommandResult.newBuilder().setCompletedObject(upload.getCompletedObject()).build();
+    }
+    NavigableMap<Integer, SegmentRow> parts = readParts(batch, getNumber(upload));
+    List<SegmentRow> segments = PartAssembly.selectParts(completion, parts);
+    ObjectInfo info = PartAssembly.createObjectInfo(upload.getInfo(), completion, segments);
+    ObjectInfo stored =
+        objects.replaceVersion(
+            batch,
+            time,
+            RowKeys.createObjectKey(bucketId, complete.getKey()),
+            completion.getCondition(),
+            ObjectRow.newBuilder().setInfo(info),
+            segments);
+    for (CompletedPart part : completion.getPartsList()) {
+      parts.remove(part.getPartNumber());
+      batch.delete(RowKeys.createKey(RowKeys.PART, getNumber(upload), part.getPartNumber()));
+    }
+    closeUpload(batch, upload, parts);
+    ObjectInfo completed = stored.toBuilder().clearMetadata().build();
+    putUpload(
+        batch,
+        getNumber(upload),
+        upload.toBuilder()
+            .setInfo(upload.getInfo().toBuilder().clearMetadata())
+            .setCompletedObject(completed)
+            .setCompletedPartsDigest(partsDigest)
+            .build());
+    return CommandResult.newBuilder().setCompletedObject(completed).build();
+  }
+
+  CommandResult abortUpload(KeyValueBatch batch, long bucketId, AbortUpload abort) {
+    deleteUpload(
+        batch, getNumber(getOpenUpload(batch, bucketId, abort.getKey(), abort.getUploadId())));
+    return CommandResult.getDefaultInstance();
+  }
+
+  /** Deletes an upload in any state, if it exists. */
+  void deleteUpload(KeyValueBatch batch, long number) {
+    byte[] rowKey = RowKeys.createKey(RowKeys.UPLOAD, number);
+    UploadRow upload = Rows.findRow(batch, UploadRow.parser(), rowKey);
+    if (upload != null) {
+      closeUpload(batch, upload, readParts(batch, number));
+      batch.delete(rowKey);
+    }
+  }
+
+  static PartPage listParts(KeyValueReader store, long bucketId, ListPartsRequest request) {
+    UploadRow upload = getOpenUpload(store, bucketId, request.getKey(), request.getUploadId());
+    long number = getNumber(upload);
+    var page = PartPage.newBuilder().setUpload(upload.getInfo());
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.PART, number))) {
+      cursor.seek(RowKeys.createKey(RowKeys.PART, number, request.getPartNumberMarker() + 1L));
+      for (; cursor.isValid() && page.getPartsCount() < request.getMaxPartCount(); cursor.next()) {
+        page.addParts(Rows.parseRow(SegmentRow.parser(), cursor.getValue()).getPart());
+      }
+      return page.setTruncated(cursor.isValid() && request.getMaxPartCount() > 0).build();
+    }
+  }
+
+  /** Returns the fragments of those of {@code partNumbers} that exist, by part number. */
+  public static NavigableMap<Integer, List<Fragment>> readPartFragments(
+      KeyValueReader store, String uploadId, List<Integer> partNumbers) {
+    long number = parseUploadId(uploadId);
+    NavigableMap<Integer, List<Fragment>> fragmentsByPartNumber = new TreeMap<>();
+    for (int partNumber : partNumbers) {
+      SegmentRow part =
+          Rows.findRow(
+              store, SegmentRow.parser(), RowKeys.createKey(RowKeys.PART, number, partNumber));
+      if (part != null) {
+        fragmentsByPartNumber.put(partNumber, part.getFragmentsList());
+      }
+    }
+    return fragmentsByPartNumber;
+  }
+
+  /** Returns up to {@code maxCount} uploads in any state, from {@code startNumber} on. */
+  public static List<UploadRow> readUploads(KeyValueReader store, long startNumber, int maxCount) {
+    List<UploadRow> uploads = new ArrayList<>();
+    try (var cursor =
+        store.openCursor(
+            RowKeys.createKey(RowKeys.UPLOAD, startNumber),
+            RowKeys.createKey(RowKeys.UPLOAD, Long.MAX_VALUE))) {
+      for (; cursor.isValid() && uploads.size() < maxCount; cursor.next()) {
+        uploads.add(Rows.parseRow(UploadRow.parser(), cursor.getValue()));
+      }
+    }
+    return uploads;
+  }
+
+  /**
+   * Scans up to {@code maxRowCount} parts, and returns each upload with bytes in {@code tails}
+   * once.
+   */
+  static FoundKeys findUploads(
+      KeyValueReader store, ExtentTails tails, ByteString startCursor, int maxRowCount) {
+    var found = FoundKeys.newBuilder();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.PART))) {
+      cursor.seek(startCursor.toByteArray());
+      for (int rowCount = 0; cursor.isValid() && rowCount < maxRowCount; rowCount++) {
+        SegmentRow part = Rows.parseRow(SegmentRow.parser(), cursor.getValue());
+        if (part.getFragmentsList().stream().noneMatch(tails::overlaps)) {
+          cursor.next();
+          continue;
+        }
+        long number = RowKeys.getFirstNumber(cursor.getKey());
+        UploadRow upload =
+            Objects.requireNonNull(
+                Rows.findRow(store, UploadRow.parser(), RowKeys.createKey(RowKeys.UPLOAD, number)),
+                "A part lacks its upload row");
+        found
+            .addKeysBuilder()
+            .setBucketId(upload.getBucketId())
+            .setKey(upload.getInfo().getKey())
+            .setUploadId(upload.getInfo().getUploadId());
+        cursor.seek(RowKeys.createKey(RowKeys.PART, number + 1));
+      }
+      if (cursor.isValid()) {
+        found.setNextCursor(ByteString.copyFrom(cursor.getKey()));
+      }
+      return found.build();
+    }
+  }
+
+  public static long getNumber(UploadRow upload) {
+    return parseUploadId(upload.getInfo().getUploadId());
+  }
+
+  /** Removes the upload from listings, and releases {@code parts}. */
+  private void closeUpload(
+      KeyValueBatch batch, UploadRow upload, NavigableMap<Integer, SegmentRow> parts) {
+    List<Fragment> fragments = new ArrayList<>();
+    parts.forEach(
+        (partNumber, part) -> {
+          fragments.addAll(part.getFragmentsList());
+          batch.delete(RowKeys.createKey(RowKeys.PART, getNumber(upload), partNumber));
+        });
+    ownership.releaseRanges(batch, fragments);
+    UploadInfo info = upload.getInfo();
+    batch.delete(
+        RowKeys.createUploadListingKey(upload.getBucketId(), info.getKey(), info.getUploadId()));
+  }
+
+  private static NavigableMap<Integer, SegmentRow> readParts(KeyValueReader store, long number) {
+    NavigableMap<Integer, SegmentRow> parts = new TreeMap<>();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.PART, number))) {
+      for (; cursor.isValid(); cursor.next()) {
+        SegmentRow part = Rows.parseRow(SegmentRow.parser(), cursor.getValue());
+        parts.put(part.getPart().getPartNumber(), part);
+      }
+    }
+    return parts;
+  }
+
+  private static void putUpload(KeyValueBatch batch, long number, UploadRow upload) {
+    batch.put(RowKeys.createKey(RowKeys.UPLOAD, number), upload.toByteArray());
+  }
+
+  private static UploadRow getOpenUpload(
+      KeyValueReader store, long bucketId, String key, String uploadId) {
+    UploadRow upload = getUpload(store, bucketId, key, uploadId);
+    if (upload.hasCompletedObject()) {
+      throw createNoSuchUpload();
+    }
+    return upload;
+  }
+
+  private static UploadRow getUpload(
+      KeyValueReader store, long bucketId, String key, String uploadId) {
+    byte[] rowKey = RowKeys.createKey(RowKeys.UPLOAD, parseUploadId(uploadId));
+    UploadRow upload = Rows.findRow(store, UploadRow.parser(), rowKey);
+    if (upload == null
+        || upload.getBucketId() != bucketId
+        || !upload.getInfo().getKey().equals(key)
+        || !upload.getInfo().getUploadId().equals(uploadId)) {
+      throw createNoSuchUpload();
+    }
+    return upload;
+  }
+
+  /** Returns 0, which no upload has, for a malformed id. */
+  private static long parseUploadId(String uploadId) {
+    int suffixIndex = uploadId.indexOf('-');
+    String digits = suffixIndex < 0 ? uploadId : uploadId.substring(0, suffixIndex);
+    return Objects.requireNonNullElse(Longs.tryParse(digits, 16), 0L);
+  }
+
+  private static IndexException createNoSuchUpload() {
+    return new IndexException(
+        IndexStatus.INDEX_STATUS_NO_SUCH_UPLOAD,
+        "The upload id is unknown, or the upload was aborted, completed or has expired");
+  }
+}

@@ -1,0 +1,71 @@
+package io.homeward.shard.state.catalog;
+
+import io.homeward.protocol.extents.OpenSession;
+import io.homeward.protocol.extents.SessionRow;
+import io.homeward.protocol.extents.SlotRow;
+import io.homeward.shard.api.SessionIds;
+import io.homeward.shard.state.catalog.CatalogKeys.Table;
+
+/** Opens, expires and forgets sessions. */
+final class SessionCommands {
+  /** Before feature version 2, each forced resume starts a new block of incarnations. */
+  private static final int INCARNATIONS_PER_RESUME_BITS = 24;
+
+  private final CatalogTransaction transaction;
+  private final CatalogReader reader;
+
+  SessionCommands(CatalogTransaction transaction) {
+    this.transaction = transaction;
+    this.reader = transaction.getReader();
+  }
+
+  void openSession(OpenSession open) {
+    SlotRow slot = reader.findSlot(open.getSlot()).orElse(SlotRow.getDefaultInstance());
+    long sessionId = SessionIds.create(open.getSlot(), slot.getIncarnation());
+    if (slot.getOpenToken() != open.getOpenToken() || !reader.isSessionActive(sessionId)) {
+      // Invariant: only a slot's last session is active, because a fence covers all earlier ones.
+      expireSession(sessionId);
+      int incarnation = Math.max(slot.getIncarnation() + 1, getMinimumIncarnation());
+      sessionId = SessionIds.create(open.getSlot(), incarnation);
+      transaction.put(
+          CatalogKeys.create(Table.SLOT, open.getSlot()),
+          SlotRow.newBuilder()
+              .setIncarnation(incarnation)
+              .setOpenToken(open.getOpenToken())
+              .build());
+      putSession(sessionId, SessionRow.getDefaultInstance());
+    }
+    transaction.getResponse().setSessionId(sessionId);
+  }
+
+  private int getMinimumIncarnation() {
+    int logged = reader.getHeader().getMinimumIncarnation();
+    return logged > 0 ? logged : transaction.getForcedResumeCount() << INCARNATIONS_PER_RESUME_BITS;
+  }
+
+  void expireSessionsBelow(int incarnation) {
+    transaction.getIds().raiseMinimumIncarnation(incarnation);
+    reader.listSessionIds().stream()
+        .filter(sessionId -> SessionIds.getIncarnation(sessionId) < incarnation)
+        .forEach(this::expireSession);
+  }
+
+  void expireSession(long sessionId) {
+    if (reader.isSessionActive(sessionId)) {
+      putSession(sessionId, SessionRow.newBuilder().setExpired(true).build());
+    }
+  }
+
+  void forgetSession(long sessionId) {
+    if (reader.isSessionActive(sessionId)
+        || !reader.listUnsettledExtentIds(sessionId, 1).isEmpty()) {
+      transaction.reject();
+    } else {
+      transaction.delete(CatalogKeys.create(Table.SESSION, sessionId));
+    }
+  }
+
+  void putSession(long sessionId, SessionRow session) {
+    transaction.put(CatalogKeys.create(Table.SESSION, sessionId), session);
+  }
+}
