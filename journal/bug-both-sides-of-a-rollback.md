@@ -24,7 +24,7 @@ term: that id, and the id and last entry of each earlier segment of the best log
 resumes. Preferring the side with more disks: either side may hold the only copy of acknowledged writes.
 
 **Tests.** `ResumeConsentTest.disksFromBothSidesOfARollbackLoseNoWritesWithoutConsent` and
-`aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `SurveyDivergenceTest`; `DivergedGroupWarningTest`.
+`aDiskOfALostHistoryThatTakesPartInAResumeDoesNotDiverge`; `ReplicaReportsDivergenceTest`; `DivergedGroupWarningTest`.
 
 **Without the fix.** Without a lineage, both cases of `ResumeConsentTest` resume without consent; without only
 the erasure at a resume, the new voter keeps a value of the lost history.

@@ -21,7 +21,7 @@ monitoring keys, and a repetition waits for the same nodes as the first attempt.
 ## Test
 
 `AuthorizationTest.asksAShardEvenForRequestsWithoutEffect`,
-`WithdrawalTest.failsARepeatedRevocationWhileANodeCouldAcceptTheKey`.
+`RevocationTest.failsARepeatedRevocationWhileANodeCouldAcceptTheKey`.
 
 ## Without the fix
 

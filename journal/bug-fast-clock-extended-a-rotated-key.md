@@ -10,4 +10,4 @@ later, the old key deleted an object through a gateway with a correct clock.
 **Fix.** Index nodes use the median clock of their region. The
 [entry on deleted uploads](bug-leader-clock-deletes-uploads.md) has that fix, its limits and its cost.
 
-**Test.** `ClockSurveyTest` covers the median clock. No test rotates a key under a skewed clock.
+**Test.** `ClockSynchronizerTest` covers the median clock. No test rotates a key under a skewed clock.

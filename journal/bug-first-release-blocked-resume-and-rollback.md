@@ -18,7 +18,7 @@ These do not, because 0.2.0 ignores them and no replica's state depends on them:
 `unapplied-` files, the `history` file of a storage directory, and new fields of the status. A node of 0.2.0
 shows `AWAITING_WITNESS` as `AWAITING_VOTERS` or `NO_LEADER`.
 
-**Tests.** `WitnessSurveyTest` and `DataDirectoryTest.keepsTheRaftLogWhileTheFirstReleaseMayReturn`. Neither
+**Tests.** `WitnessCollectorTest` and `DataDirectoryTest.keepsTheRaftLogWhileTheFirstReleaseMayReturn`. Neither
 runs release 0.1.0.
 
 **Cost.** `consensus.log_directory` needs one more restart after an upgrade from 0.1.0.

@@ -26,6 +26,6 @@ Two other fixes were not built:
 of a lost commit answers". It now passes the witnesses' report to the lineage, as a resume does.
 `ResumeConsentTest.aWitnessedCommitBehindTheLogNeedsConsentOnlyIfItsResumeWasLost` runs the rollback and the plain power cut
 on Raft with disks. Without the comparison, the rollback elects a leader and the test fails with "Fail fast condition
-triggered". `SurveyDivergenceTest` covers segment ends, forced resumes and logs without a lineage.
+triggered". `ReplicaReportsDivergenceTest` covers segment ends, forced resumes and logs without a lineage.
 
 **Cost.** After a shard's first resume, each commit that its leader names is 9 bytes longer.

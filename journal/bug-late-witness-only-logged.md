@@ -24,7 +24,7 @@ after each resume.
 
 If the leader's node returned with such a disk before the election, the group resumed from that longer log, and lost
 later writes. A running majority whose identities the best log does not know now elects its leader instead
-(`SurveyElectionTest`).
+(`ReplicaReportsElectionTest`).
 
 [A lineage in the log](bug-both-sides-of-a-rollback.md) covers disks of both histories that start together.
 

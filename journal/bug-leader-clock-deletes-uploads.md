@@ -11,7 +11,7 @@ Grace periods, erase deadlines and the revocation of rotated keys trusted one cl
 
 **Fix.** A check before each deletion would leave the stored times wrong, so the fix is at their
 common source. From feature version 3, each index node reads the system clocks of its region's other
-index nodes every second (`ClockSurvey`). With three or more clocks, it uses their median whenever
+index nodes every second (`ClockSynchronizer`). With three or more clocks, it uses their median whenever
 its own is more than 2 s away (`WallClock`). The median advances with the monotonic clock, so a step
 of the system clock is ignored at once.
 
@@ -29,7 +29,7 @@ below feature version 3, and for a second after the rise.
 **Cost.** One small call per second between each pair of a region's index nodes. A replica starts
 up to about half a second later.
 
-**Tests.** `WrongClockIT`, `UnconfirmedClockTest` and `ClockSurveyTest`.
+**Tests.** `WrongClockIT`, `UnconfirmedClockTest` and `ClockSynchronizerTest`.
 
-**Without the fix.** If `WallClock` returns the system clock, `ClockSurveyTest` reads times that are 8 days
+**Without the fix.** If `WallClock` returns the system clock, `ClockSynchronizerTest` reads times that are 8 days
 off, and `WrongClockIT` loses new uploads.

@@ -22,9 +22,9 @@ home order these reads and writes:
 
 A read still gets 503 if the shards know of a change that the gateway cannot fetch.
 
-**Test.** `LostFirstHomeIT`, and `WithdrawalTest.neitherAcknowledgesNorReturnsCorsDocumentBeforeOlderMapsAreFenced`.
+**Test.** `LostFirstHomeIT`, and `RevocationTest.neitherAcknowledgesNorReturnsCorsDocumentBeforeOlderMapsAreFenced`.
 
-**Without the fix.** Without step 1, the change in `WithdrawalTest` succeeds although a shard is unreachable,
+**Without the fix.** Without step 1, the change in `RevocationTest` succeeds although a shard is unreachable,
 and without step 3 the read does.
 
 **Cost.** While a bucket's own home is down, CreateBucket of it gets 503 instead of 409, and so do reads of its

@@ -19,6 +19,6 @@ Waiting until a second region appears was built. `aHomeWithoutALaterRegionStopsW
 such a cluster never resumed. Any finite wait fails for a longer partition. Waiting for every node in `peers.yaml` was not
 built: the home's file need not name the later region, and one that was generated but never started would block the recovery.
 
-**Tests.** `LaterRegionsTest`, with an expected failure for the open case.
+**Tests.** `RegionDiscoveryTest`, with an expected failure for the open case.
 
 **Cost.** A single-region cluster resumes 4 s later. One call and one field, from feature version 3.

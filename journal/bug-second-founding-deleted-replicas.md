@@ -14,7 +14,7 @@ when it joins the other history, and leaves the directory out from its next star
 there.
 
 **Test.** `StorageDirectoriesTest.leavesOutADirectoryWithDataOfAnotherHistory` and
-`FoundingTest.refusesInitWhileAStorageDirectoryHoldsData`.
+`BootstrapTest.refusesInitWhileAStorageDirectoryHoldsData`.
 
 **Without the fix.** Without `bindHistory`, the first test lists the other history's replica; without
 `recordExistingData`, `init` succeeds in the second.

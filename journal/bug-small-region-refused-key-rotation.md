@@ -4,10 +4,10 @@ Found by a developer, a model, from reading the fix for [wrong clocks](bug-leade
 
 **Symptom.** An index node in a region with one or two index nodes never confirmed its clock, which `key rotate` requires.
 
-**Cause.** `ClockSurvey` needs three clocks, and read only those of its own region.
+**Cause.** `ClockSynchronizer` needs three clocks, and read only those of its own region.
 
 **Fix.** Such a node reads the index nodes of all regions.
 
-**Test.** `ClockSurveyTest.aRegionWithTooFewIndexNodesReadsTheClocksOfOtherRegions`.
+**Test.** `ClockSynchronizerTest.aRegionWithTooFewIndexNodesReadsTheClocksOfOtherRegions`.
 
 **Cost.** One small call per second from such a node to each other index node.

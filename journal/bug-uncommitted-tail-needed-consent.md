@@ -17,6 +17,6 @@ replicas have such entries, or they follow a resume that the best log lacks. Rep
 A power cut can lose that index, so the replica [keeps a copy](bug-returning-disk-erased-lost-commits.md) of its history,
 and `status` reports it. A real loss happened at the earlier resume, and is neither erased nor silent.
 
-**Tests.** `DivergedCopyTest.anUncommittedTailIsCopiedAndNeedsNoConsent` and `SurveyDivergenceTest`.
+**Tests.** `DivergedCopyTest.anUncommittedTailIsCopiedAndNeedsNoConsent` and `ReplicaReportsDivergenceTest`.
 
 **Cost.** One field, from feature version 3. The harmless case also warns and pages until the copy is deleted.

@@ -36,7 +36,7 @@ a home is unreachable or destroyed, would close the gap. A 503 after the creatio
 client's retry learns that the bucket exists.
 
 **Test.** `DomainSettingTest`, `TlsTest.acceptsPathStyleOnHostThatCertificateListsLiterally`,
-`OutdatedMapSimulationTest` and `WithdrawalTest`, whose `fencesMapsWithoutNewBucketInUnreachableShard` is
+`OutdatedMapSimulationTest` and `RevocationTest`, whose `fencesMapsWithoutNewBucketInUnreachableShard` is
 the expected failure.
 
 **Without the fix.** Without the repeated check, `refusesHostOfBucketThatAnotherGatewayHasJustCreated` gets

@@ -18,7 +18,7 @@ Nodes confirm the version on disk, and repeat a missing save every 3 s.
 
 ## Test
 
-`WithdrawalTest.failsARevocationUntilEveryIndexNodeHasSavedIt`.
+`RevocationTest.failsARevocationUntilEveryIndexNodeHasSavedIt`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ forced resume still apply to all. The later lookups of a running download pass t
 ## Test
 
 `CommitProtocolTest.refusesAnOlderMapOnlyForTheWithdrawnPrincipal`,
-`WithdrawalTest.sparesOtherPrincipalsUntilARegionIsFenced` and
+`RevocationTest.sparesOtherPrincipalsUntilARegionIsFenced` and
 `refusesAMapFromBeforeAnEvictedWithdrawal`.
 
 ## Without the fix

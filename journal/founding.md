@@ -41,7 +41,7 @@ one history and then join the other.
 
 ## What went wrong
 
-The first `FoundingIT` passed with the check of histories disabled. The likely cause: the second history
+The first `BootstrapIT` passed with the check of histories disabled. The likely cause: the second history
 had issued too few ids to take the old replicas for retired. The test now restarts the home gateways
 twice before healing, and without the check it loses the pending objects.
 

@@ -95,7 +95,7 @@ the S3, RPC, storage and client tests, it read the removed lines and their repla
 |---|---|---|
 | `RateControllerTest` | Deleted with its controller, in favour of `PacerModelTest`, which has five senders | **Weaker at 10 Mbps**: utilization 0.95 and a queue of 16 ms, from 0.97 and 12 ms. The other cases have counterparts with equal or tighter bounds, except that noise is modelled differently. |
 | `RaftGroupTest.acknowledgesNothingThatAMajorityFailedToWrite` | A replica now recovers, so it asserts a disk fault in place of `FAILED`, and then the recovery | It accepted a damaged leader. As strict since `56e16eb`. |
-| `WithdrawalIT` (new) | After a failure, a grace period of 15 s in place of 10, and a listing before the partition | The period loosens nothing. The listing removed the case of a gateway that missed the rotation. `56e16eb` adds it, though that gateway may learn of the rotation in time. |
+| `RevocationIT` (new) | After a failure, a grace period of 15 s in place of 10, and a listing before the partition | The period loosens nothing. The listing removed the case of a gateway that missed the rotation. `56e16eb` adds it, though that gateway may learn of the rotation in time. |
 | `CommitProtocolTest` | The latency bound under stalls of a round trip went with the duplication policy | Narrower. `BatchExchangeTest` bounds the delay under loss, for the transport alone. |
 | `GatewayFailureIT` | Proves each in-flight state in place of sleeps; waits for the recovery itself | Stricter |
 | `CopyHomeIT` | Requires a 503 for the object's tail; repeats the setup until the clip is in one extent | Stricter on the answer. It no longer reads the first bytes while cut off. |

@@ -4,11 +4,11 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import io.homeward.protocol.cluster.AnnouncementResponse;
+import io.homeward.protocol.cluster.BootstrapRequest;
+import io.homeward.protocol.cluster.BootstrapResponse;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.FeatureRequest;
 import io.homeward.protocol.cluster.FeatureResponse;
-import io.homeward.protocol.cluster.FoundingRequest;
-import io.homeward.protocol.cluster.FoundingResponse;
 import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.HeartbeatResponse;
 import io.homeward.protocol.cluster.HistoryRequest;
@@ -85,13 +85,13 @@ public final class ClusterMethods {
           HistoryRequest.parser(),
           HistoryResponse.parser());
 
-  public static final RpcMethod<FoundingRequest, FoundingResponse> PREPARE_FOUNDING =
+  public static final RpcMethod<BootstrapRequest, BootstrapResponse> PREPARE_FOUNDING =
       new RpcMethod<>(
           211,
           "cluster.prepareFounding",
           Callers.INDEX_NODES,
-          FoundingRequest.parser(),
-          FoundingResponse.parser());
+          BootstrapRequest.parser(),
+          BootstrapResponse.parser());
 
   /** Returns an index node's uncorrected time, in milliseconds since the epoch. */
   public static final RpcMethod<Empty, Int64Value> READ_SYSTEM_CLOCK =

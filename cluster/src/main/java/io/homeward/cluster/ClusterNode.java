@@ -6,14 +6,14 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.access.MapTrust;
-import io.homeward.cluster.bootstrap.Founding;
+import io.homeward.cluster.bootstrap.Bootstrap;
 import io.homeward.cluster.bootstrap.MapSearch;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.bucket.BucketService;
 import io.homeward.cluster.group.InboundReachability;
 import io.homeward.cluster.group.LeaderBalancer;
 import io.homeward.cluster.group.LocalGroups;
-import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.health.Heartbeats;
 import io.homeward.cluster.map.FeatureUpgrade;
 import io.homeward.cluster.map.MapCopy;
@@ -23,7 +23,7 @@ import io.homeward.cluster.map.MapGroupClient;
 import io.homeward.cluster.map.MapService;
 import io.homeward.cluster.map.MapTransfers;
 import io.homeward.cluster.map.MapUpdater;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.map.SettingsPublisher;
 import io.homeward.cluster.topology.NodeAnnouncer;
 import io.homeward.cluster.topology.Topology;
@@ -74,15 +74,15 @@ public final class ClusterNode implements AutoCloseable {
   private final MapGroupClient view;
   private final MapGossip gossip;
   private final MapUpdater updater;
-  private final HealthBoard health;
+  private final HealthTable health;
   private final Topology topology;
   private final NodeAnnouncer announcer;
   private final FeatureUpgrade upgrade;
   private final LocalGroups groups;
   private final InboundReachability reachability;
-  private final Founding founding;
+  private final Bootstrap founding;
   private final MapSearch mapSearch;
-  private final MapVersionSurvey versionSurvey;
+  private final MapVersionCollector versionCollector;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<Cancellable> subscriptions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Supplier<DiskUsage> diskUsage;
@@ -112,8 +112,8 @@ public final class ClusterNode implements AutoCloseable {
     view = new MapGroupClient(copy, transfers, client);
     updater = new MapUpdater(view, scheduler, random);
     var trust = new MapTrust(environment);
-    versionSurvey = new MapVersionSurvey(copy, view, trust, transfers, client);
-    health = new HealthBoard(self.getRegion());
+    versionCollector = new MapVersionCollector(copy, view, trust, transfers, client);
+    health = new HealthTable(self.getRegion());
     gossip = new MapGossip(self, copy, transfers, environment, health, client, server);
     topology = new Topology(view, updater, health);
     announcer =
@@ -127,12 +127,12 @@ public final class ClusterNode implements AutoCloseable {
     raiseFormatVersion.accept(copy.getSnapshot().featureVersion());
     groups = new LocalGroups(copy, view, topology);
     reachability = new InboundReachability(self.getId(), view, client, server);
-    founding = new Founding(copy, view, client, server, random);
+    founding = new Bootstrap(copy, view, client, server, random);
     mapSearch = new MapSearch(copy, gossip, client, random);
     subscriptions.add(mapSearch.start());
     subscriptions.add(scheduler.scheduleRepeatedly(SAVE_RETRY_PERIOD, copy::saveIfUnsaved));
     subscriptions.add(
-        new MapService(self.getId(), copy, trust, versionSurvey, groupHost, groups, scheduler)
+        new MapService(self.getId(), copy, trust, versionCollector, groupHost, groups, scheduler)
             .start(server));
     subscriptions.add(
         new Heartbeats(self, copy, gossip, client, health).start(server, this::createReport));
@@ -187,7 +187,7 @@ public final class ClusterNode implements AutoCloseable {
   /** Reports this node as alive from now on, and starts its periodic work. */
   public ClusterServices startServices(ShardControl shardControl, Supplier<DiskUsage> diskUsage) {
     this.diskUsage = diskUsage;
-    var enforcer = new AccessEnforcer(view, updater, shardControl, versionSurvey, scheduler);
+    var enforcer = new AccessEnforcer(view, updater, shardControl, versionCollector, scheduler);
     var deleter = new BucketDeleter(view, updater, shardControl);
     var accessKeys = new AccessKeys(view, updater, enforcer, scheduler);
     var maintenance = new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer);
@@ -233,7 +233,7 @@ public final class ClusterNode implements AutoCloseable {
     return copy;
   }
 
-  public HealthBoard getHealth() {
+  public HealthTable getHealth() {
     return health;
   }
 
@@ -255,8 +255,8 @@ public final class ClusterNode implements AutoCloseable {
                 .thenCompose(_ -> topology.setRegionState(region, RegionState.REGION_STATE_LOST)));
   }
 
-  public MapVersionSurvey getVersionSurvey() {
-    return versionSurvey;
+  public MapVersionCollector getVersionCollector() {
+    return versionCollector;
   }
 
   /** Call it once, on an index node. */
@@ -265,7 +265,7 @@ public final class ClusterNode implements AutoCloseable {
         new SettingsPublisher(self.getId(), view, updater, scheduler).start(configured));
   }
 
-  public Founding getFounding() {
+  public Bootstrap getFounding() {
     return founding;
   }
 

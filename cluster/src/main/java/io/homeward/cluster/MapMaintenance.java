@@ -3,7 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketDeleter;
-import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.topology.VoterPlanner;
 import io.homeward.cluster.topology.VoterPlanner.VoterMove;
@@ -29,7 +29,7 @@ final class MapMaintenance {
   private record DeletionAttempt(long bucketId, long number) {}
 
   private final ClusterSettings settings;
-  private final HealthBoard health;
+  private final HealthTable health;
   private final Topology topology;
   private final BucketDeleter deleter;
   private final AccessKeys accessKeys;
@@ -39,7 +39,7 @@ final class MapMaintenance {
 
   MapMaintenance(
       ClusterSettings settings,
-      HealthBoard health,
+      HealthTable health,
       Topology topology,
       BucketDeleter deleter,
       AccessKeys accessKeys,

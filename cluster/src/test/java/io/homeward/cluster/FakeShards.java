@@ -3,7 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.cluster.RecentRevocations;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +20,7 @@ final class FakeShards implements ShardControl {
   private record Attempt(long number, boolean isClosed) {}
 
   final Map<Integer, Long> minimumVersions = new HashMap<>();
-  final Map<Integer, RecentWithdrawals> recentWithdrawals = new HashMap<>();
+  final Map<Integer, RecentRevocations> recentRevocations = new HashMap<>();
   final Set<Integer> unreachableShardIds = new HashSet<>();
   double timeoutProbability;
   private final Map<ShardBucket, Attempt> attempts = new HashMap<>();
@@ -84,13 +84,13 @@ final class FakeShards implements ShardControl {
 
   @Override
   public CompletableFuture<Void> raiseMinimumMapVersion(
-      int shardId, long version, RecentWithdrawals recent) {
+      int shardId, long version, RecentRevocations recent) {
     return run(
         shardId,
         () -> {
           if (version > minimumVersions.getOrDefault(shardId, -1L)) {
             minimumVersions.put(shardId, version);
-            recentWithdrawals.put(shardId, recent);
+            recentRevocations.put(shardId, recent);
           }
         });
   }

@@ -58,7 +58,7 @@ class MapResumeTest {
       isolateEdge();
     }
 
-    var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
+    var report = cluster.scheduler.await(cluster.witnessCollectorsByNodeId.get(1).get());
 
     assertThat(report.isSufficient()).isEqualTo(!isPartitioned);
   }
@@ -94,7 +94,7 @@ class MapResumeTest {
       }
     }
 
-    var confirmed = cluster.getNode(5).getVersionSurvey().confirmSnapshot();
+    var confirmed = cluster.getNode(5).getVersionCollector().confirmSnapshot();
 
     assertThat(cluster.scheduler.await(confirmed).findAccessKey(keyId)).isEmpty();
   }
@@ -156,7 +156,7 @@ class MapResumeTest {
     cluster.restartNodeWithMap(EDGE_NODE_ID, backup.map());
     runGossip();
 
-    var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
+    var report = cluster.scheduler.await(cluster.witnessCollectorsByNodeId.get(1).get());
 
     assertThat(report.isSufficient()).as("the map resumes with a wiped witness").isFalse();
   }
@@ -170,7 +170,7 @@ class MapResumeTest {
     cluster.restartNode(EDGE_NODE_ID);
     runGossip();
 
-    var report = cluster.scheduler.await(cluster.witnessSurveysByNodeId.get(1).get());
+    var report = cluster.scheduler.await(cluster.witnessCollectorsByNodeId.get(1).get());
 
     assertThat(report.isSufficient()).isTrue();
   }

@@ -68,7 +68,7 @@ final class SimulatedCluster {
   final Map<Integer, Integer> deletedCopyGroupIdsByNodeId = new TreeMap<>();
 
   /** The survey of witnesses that each node's replica of the map would run before a resume. */
-  final Map<Integer, Supplier<CompletableFuture<WitnessReport>>> witnessSurveysByNodeId =
+  final Map<Integer, Supplier<CompletableFuture<WitnessReport>>> witnessCollectorsByNodeId =
       new TreeMap<>();
 
   /** The format version of each node's data directory. */
@@ -240,7 +240,7 @@ final class SimulatedCluster {
                 recordOptions(newOptions);
               }
               if (method.getName().equals("setCommitWitness")) {
-                witnessSurveysByNodeId.put(
+                witnessCollectorsByNodeId.put(
                     nodeId, (Supplier<CompletableFuture<WitnessReport>>) arguments[0]);
               }
               return method.invoke(group, arguments);

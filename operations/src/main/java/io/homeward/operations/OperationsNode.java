@@ -16,7 +16,7 @@ import io.homeward.operations.online.NodeOperations;
 import io.homeward.operations.online.RegionOperations;
 import io.homeward.operations.online.RollingRestart;
 import io.homeward.operations.status.LocalState;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.operations.status.StatusCollector;
 import io.homeward.operations.status.StatusGauges;
 import io.homeward.protocol.operations.ForceResumeResponse;
@@ -51,7 +51,7 @@ public final class OperationsNode {
     router =
         new AdminRouter(
             context.cluster().getView(),
-            context.cluster().getVersionSurvey(),
+            context.cluster().getVersionCollector(),
             context.rpc().getScheduler()::getEpochMillis,
             forwarder);
     var localState = new LocalState(context.cluster(), roles, meters);
@@ -80,7 +80,7 @@ public final class OperationsNode {
     router.permitMonitoring(
         AdminMethods.GET_STATUS, AdminMethods.LOCATE_OBJECT, AdminMethods.LIST_BUCKETS);
     new AccessAdmin(context).registerRoutes(router);
-    new FoundingAdmin(context, authorityCertificate).registerRoutes(router);
+    new BootstrapAdmin(context, authorityCertificate).registerRoutes(router);
     new NodeOperations(context).registerRoutes(router);
     new RegionOperations(context).registerRoutes(router);
     new GroupOperations(context).registerRoutes(router);
@@ -128,7 +128,7 @@ public final class OperationsNode {
     IndexFileCheck.Findings findings = new IndexFileCheck(context).checkNodes(verifiesBlocks);
     return findings.addTo(
         context.callReplication(admin -> admin.checkConsistency(verifiesBlocks)).join(),
-        NodeSurvey.collect(context).listStorageFaults());
+        NodeReports.collect(context).listStorageFaults());
   }
 
   private HttpReply scrapeClusterMetrics() {

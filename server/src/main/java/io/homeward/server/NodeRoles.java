@@ -11,7 +11,7 @@ import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
-import io.homeward.operations.console.UploadSurvey;
+import io.homeward.operations.console.UploadActivityCollector;
 import io.homeward.relocation.ReplicationService;
 import io.homeward.relocation.interim.PendingPlacements;
 import io.homeward.relocation.placement.FilePlacementStore;
@@ -128,7 +128,7 @@ final class NodeRoles {
                 gateways.stream().map(Gateway::shutDown).toArray(CompletableFuture<?>[]::new)));
 
     var s3 = new S3Server(config.s3(), services.eventLoops(), gateways, services.meters());
-    UploadSurvey.registerGateway(
+    UploadActivityCollector.registerGateway(
         services.rpcServer(), relayLoop.scheduler(), s3::getUploadActivity);
     InetSocketAddress address = config.getListenAddress(config.network().s3Port());
     if (config.https().isPresent()) {

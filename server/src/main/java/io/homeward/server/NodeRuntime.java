@@ -5,7 +5,7 @@ import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.MapAuthorizer;
-import io.homeward.cluster.health.ClockSurvey;
+import io.homeward.cluster.health.ClockSynchronizer;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.view.DiskUsage;
@@ -216,7 +216,8 @@ public final class NodeRuntime implements AutoCloseable {
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
     if (config.hasRole(NodeRole.INDEX)) {
       var survey =
-          new ClockSurvey(config.toMapEntry(), mapCopy::getSnapshot, wallClock, controlClient);
+          new ClockSynchronizer(
+              config.toMapEntry(), mapCopy::getSnapshot, wallClock, controlClient);
       shutdown.add("clock survey", (AutoCloseable) survey.start(rpc)::cancel);
     }
     GroupHost groupHost =

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.homeward.cli.AdminTarget;
 import io.homeward.cli.ClusterFile;
-import io.homeward.cli.topology.ClusterFounder;
+import io.homeward.cli.topology.ClusterBootstrapper;
 import io.homeward.cli.topology.ClusterGenerator;
 import io.homeward.linksimulator.LinkSimulator;
 import io.homeward.server.ServerMain;
@@ -131,7 +131,7 @@ final class DevCluster {
             file.accessKey(),
             file.secretKey(),
             Optional.of(directory.resolve(ClusterFile.CA_CERTIFICATE_NAME)));
-    new ClusterFounder(directory, target).foundCluster(timeout, _ -> {});
+    new ClusterBootstrapper(directory, target).foundCluster(timeout, _ -> {});
   }
 
   ManagedProcess getProcess(String name) {

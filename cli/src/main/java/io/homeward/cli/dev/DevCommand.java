@@ -2,7 +2,7 @@ package io.homeward.cli.dev;
 
 import io.homeward.cli.ClusterFile;
 import io.homeward.cli.DirectoryOption;
-import io.homeward.cli.topology.ClusterFounder;
+import io.homeward.cli.topology.ClusterBootstrapper;
 import io.homeward.linksimulator.LinkConditions;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -73,8 +73,8 @@ public final class DevCommand implements Callable<Integer> {
     try {
       var membership = StoredMembership.read(ClusterFile.read(directory));
       if (membership.isFounded()) {
-        ClusterFounder.recordFounding(directory);
-      } else if (ClusterFounder.isRecorded(directory)) {
+        ClusterBootstrapper.recordBootstrap(directory);
+      } else if (ClusterBootstrapper.isRecorded(directory)) {
         throw new IOException(
             "no node has the data of the cluster in %1$s; restore %1$s/data, or delete %1$s to start anew"
                 .formatted(directory));

@@ -33,7 +33,7 @@ public final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
-    new ClusterFounder(clusterOptions.getDirectory(), clusterOptions.resolveTarget())
+    new ClusterBootstrapper(clusterOptions.getDirectory(), clusterOptions.resolveTarget())
         .foundCluster(timeout, output::println);
     output.println("The cluster is founded.");
     return 0;

@@ -1,6 +1,6 @@
 package io.homeward.cluster.view;
 
-import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.cluster.RecentRevocations;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,5 +30,5 @@ public interface ShardControl {
    * those that {@code recent} proves to be unaffected.
    */
   CompletableFuture<Void> raiseMinimumMapVersion(
-      int shardId, long version, RecentWithdrawals recent);
+      int shardId, long version, RecentRevocations recent);
 }

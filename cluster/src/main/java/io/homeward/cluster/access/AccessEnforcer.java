@@ -3,11 +3,11 @@ package io.homeward.cluster.access;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.map.MapUpdater;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.cluster.view.ShardControl;
-import io.homeward.cluster.view.Withdrawals;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -29,14 +29,14 @@ public final class AccessEnforcer {
   private final ClusterView view;
   private final MapUpdater updater;
   private final ShardControl shardControl;
-  private final MapVersionSurvey survey;
+  private final MapVersionCollector survey;
   private final Scheduler scheduler;
 
   public AccessEnforcer(
       ClusterView view,
       MapUpdater updater,
       ShardControl shardControl,
-      MapVersionSurvey survey,
+      MapVersionCollector survey,
       Scheduler scheduler) {
     this.view = view;
     this.updater = updater;
@@ -63,7 +63,7 @@ public final class AccessEnforcer {
    * Waits until {@code shards} have logged the map's required version and {@code nodes} have it in
    * their copies. Returns the names of those that did not in time.
    */
-  public CompletableFuture<List<String>> confirmWithdrawal(List<Shard> shards, List<Node> nodes) {
+  public CompletableFuture<List<String>> confirmRevocation(List<Shard> shards, List<Node> nodes) {
     ClusterSnapshot snapshot = view.getSnapshot();
     long version = snapshot.getMap().getRequiredVersion();
     long deadlineNanos = scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos();
@@ -95,7 +95,7 @@ public final class AccessEnforcer {
                             .raiseMinimumMapVersion(
                                 shard.getId(),
                                 map.getRequiredVersion(),
-                                Withdrawals.getRecentWithdrawals(map))
+                                Revocations.getRecentRevocations(map))
                             .handle(
                                 (_, failure) ->
                                     failure == null ? List.<Shard>of() : List.of(shard)))

@@ -10,7 +10,7 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.Withdrawals;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;
@@ -80,12 +80,12 @@ public final class AccessKeys {
                 map.setAccessKeys(index, oldKey.toBuilder().setRevokeAtMillis(revokeAtMillis));
               }
               // Gateways check the expiry themselves, so none may keep a map without it.
-              Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(oldKey));
+              Revocations.revokePrincipal(map, Revocations.getPrincipalId(oldKey));
               return addKey(map, oldKey);
             })
         .thenCompose(
             newKey ->
-                confirmWithdrawal(newKey)
+                confirmRevocation(newKey)
                     .thenApply(unconfirmed -> new Rotation(newKey, unconfirmed)));
   }
 
@@ -99,7 +99,7 @@ public final class AccessKeys {
         .updateMap(map -> removeKey(map, keyId))
         .thenCompose(
             key ->
-                confirmWithdrawal(key)
+                confirmRevocation(key)
                     .thenAccept(unconfirmed -> requireConfirmed(keyId, unconfirmed)))
         .exceptionallyCompose(
             failure -> {
@@ -113,7 +113,7 @@ public final class AccessKeys {
                       && (revoked.isPresent() || !view.getSnapshot().isAccessEnforced());
               CompletableFuture<Void> original = CompletableFuture.failedFuture(failure);
               return mayBeRepetition
-                  ? confirmWithdrawal(revoked.orElse(AccessKey.getDefaultInstance()))
+                  ? confirmRevocation(revoked.orElse(AccessKey.getDefaultInstance()))
                       .thenAccept(unconfirmed -> requireConfirmed(keyId, unconfirmed))
                       .thenCompose(_ -> original)
                   : original;
@@ -123,7 +123,7 @@ public final class AccessKeys {
   private static AccessKey removeKey(ClusterMap.Builder map, String keyId) {
     int index = getIndex(map, keyId);
     AccessKey removed = map.getAccessKeys(index);
-    Withdrawals.withdrawPrincipal(map.removeAccessKeys(index), Withdrawals.getPrincipalId(removed));
+    Revocations.revokePrincipal(map.removeAccessKeys(index), Revocations.getPrincipalId(removed));
     recordAdminPortKey(map, removed);
     require(
         !removed.getIsAdmin()
@@ -138,11 +138,11 @@ public final class AccessKeys {
    * Waits for all that decide on a key like {@code key}: shards for S3, and nodes for the admin
    * port.
    */
-  private CompletableFuture<List<String>> confirmWithdrawal(AccessKey key) {
+  private CompletableFuture<List<String>> confirmRevocation(AccessKey key) {
     ClusterSnapshot snapshot = view.getSnapshot();
     return key.getIsMonitoring()
-        ? enforcer.confirmWithdrawal(List.of(), snapshot.getNodes())
-        : enforcer.confirmWithdrawal(
+        ? enforcer.confirmRevocation(List.of(), snapshot.getNodes())
+        : enforcer.confirmRevocation(
             snapshot.getShards(), key.getIsAdmin() ? snapshot.getIndexNodes() : List.of());
   }
 

@@ -51,12 +51,12 @@ public final class MapAccess {
             .setEvictedDateMillis(next.getEvictedDateMillis())
             .setRequiredVersion(next.getRequiredVersion())
             .setEnforcedVersion(next.getEnforcedVersion())
-            .clearRecentWithdrawals()
+            .clearRecentRevocations()
             .clearSignature()
             .build();
-    return next.toBuilder().clearRecentWithdrawals().clearSignature().build().equals(permitted)
+    return next.toBuilder().clearRecentRevocations().clearSignature().build().equals(permitted)
         && (next.getRequiredVersion() == next.getVersion()
-            || next.getRecentWithdrawals().equals(current.getRecentWithdrawals()))
+            || next.getRecentRevocations().equals(current.getRecentRevocations()))
         && isBetween(next.getRequiredVersion(), current.getRequiredVersion(), next.getVersion())
         && isBetween(
             next.getEnforcedVersion(), current.getEnforcedVersion(), next.getRequiredVersion());

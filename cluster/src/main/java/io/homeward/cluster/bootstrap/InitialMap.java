@@ -66,7 +66,7 @@ public final class InitialMap {
    * Returns the first map of a history. Nodes learn of it only from the map group's log, so it
    * already marks that group as established.
    */
-  public static ClusterMap createFoundingMap(
+  public static ClusterMap createBootstrapMap(
       ClusterMap initialMap, long historyId, AccessKey adminKey) {
     return FeatureVersion.setLatest(initialMap.toBuilder())
         .setVersion(2)

@@ -11,7 +11,7 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.Withdrawals;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
@@ -90,7 +90,7 @@ public final class BucketService implements BucketClient {
               return snapshot.featureVersion() < FeatureVersion.V3
                   ? completedFuture(bucket)
                   : enforcer
-                      .confirmWithdrawal(snapshot.getShards(), List.of())
+                      .confirmRevocation(snapshot.getShards(), List.of())
                       .thenApply(_ -> bucket);
             });
   }
@@ -146,7 +146,7 @@ public final class BucketService implements BucketClient {
             .build();
     map.addBuckets(bucket);
     if (map.getFeatureVersion() >= FeatureVersion.V3) {
-      Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+      Revocations.revokePrincipal(map, Revocations.getPrincipalId(bucket));
     }
     return new Creation(bucket, deletedBucketId);
   }
@@ -197,14 +197,14 @@ public final class BucketService implements BucketClient {
   /** Returns the shards that must confirm the change. */
   private static List<Shard> withdrawDocuments(ClusterMap.Builder map, String name) {
     Bucket bucket = map.getBuckets(getBucketIndex(map, name));
-    Withdrawals.withdrawPrincipal(map, Withdrawals.getPrincipalId(bucket));
+    Revocations.revokePrincipal(map, Revocations.getPrincipalId(bucket));
     return new ClusterSnapshot(map.build()).getShards(bucket.getHomeRegion());
   }
 
   private CompletableFuture<Void> confirmChange(
       List<Shard> shards, String documentName, String name) {
     return enforcer
-        .confirmWithdrawal(shards, List.of())
+        .confirmRevocation(shards, List.of())
         .thenAccept(
             unconfirmed ->
                 require(

@@ -2,7 +2,7 @@ package io.homeward.cluster.group;
 
 import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 
-import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.topology.GroupPlacements;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Scheduler;
@@ -32,7 +32,7 @@ public final class LeaderBalancer {
 
   private final int nodeId;
   private final ClusterView view;
-  private final HealthBoard health;
+  private final HealthTable health;
   private final LocalGroups groups;
   private final InboundReachability reachability;
   private final Scheduler scheduler;
@@ -42,7 +42,7 @@ public final class LeaderBalancer {
   public LeaderBalancer(
       int nodeId,
       ClusterView view,
-      HealthBoard health,
+      HealthTable health,
       LocalGroups groups,
       InboundReachability reachability,
       Scheduler scheduler,

@@ -123,7 +123,7 @@ public final class LocalGroups implements GroupRegistry {
             placement -> {
               boolean mayCreate =
                   groupId == ClusterSnapshot.MAP_GROUP_ID
-                      ? copy.findFoundingMap().isPresent()
+                      ? copy.findBootstrapMap().isPresent()
                       : isMapCurrent && !placement.getIsEstablished();
               List<Integer> nodeIds =
                   mayCreate && groupId != ClusterSnapshot.MAP_GROUP_ID

@@ -44,7 +44,7 @@ public final class Heartbeats {
   private final MapGossip gossip;
   private final RpcClient client;
   private final Scheduler scheduler;
-  private final HealthBoard board;
+  private final HealthTable healthTable;
   private final RegionTable table;
   private final Map<String, RemoteRegion> remoteRegions = new TreeMap<>();
   private final Set<Integer> awaitedNodeIds = new HashSet<>();
@@ -56,12 +56,12 @@ public final class Heartbeats {
   private boolean isOutdated = true;
 
   public Heartbeats(
-      Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthBoard board) {
+      Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthTable healthTable) {
     this.self = self;
     this.copy = copy;
     this.gossip = gossip;
     this.client = client;
-    this.board = board;
+    this.healthTable = healthTable;
     scheduler = client.getScheduler();
     table = new RegionTable(self.getRegion());
   }
@@ -70,7 +70,7 @@ public final class Heartbeats {
   public Cancellable start(RpcServer server, Supplier<NodeReport.Builder> ownReport) {
     server.register(ClusterMethods.HEARTBEAT, scheduler, this::handleHeartbeat);
     scheduler.execute(() -> runRound(ownReport.get()));
-    return scheduler.scheduleRepeatedly(HealthBoard.ROUND_PERIOD, () -> runRound(ownReport.get()));
+    return scheduler.scheduleRepeatedly(HealthTable.ROUND_PERIOD, () -> runRound(ownReport.get()));
   }
 
   private void runRound(NodeReport.Builder ownState) {
@@ -78,13 +78,13 @@ public final class Heartbeats {
     List<Node> nodes = snapshot.getNodes(self.getRegion());
     NodeReport ownReport = ownState.setNodeId(self.getId()).setSequence(++round).build();
     table.startRound(nodes, ownReport);
-    board.publishReport(table.createReport());
+    healthTable.publishReport(table.createReport());
     remoteRegions.forEach(
         (name, region) -> {
           region.startRound();
-          board.publishSilence(name, region.isSilent());
+          healthTable.publishSilence(name, region.isSilent());
           if (!region.isReachable()) {
-            board.publishUnreachable(name);
+            healthTable.publishUnreachable(name);
           }
         });
     wasHub = reportToHubs(snapshot, ownReport);
@@ -94,7 +94,7 @@ public final class Heartbeats {
   /** Also probes the silent nodes that precede the hubs. Returns whether this node is a hub. */
   private boolean reportToHubs(ClusterSnapshot snapshot, NodeReport ownReport) {
     boolean lacksRemoteRegion =
-        !snapshot.getRegionNames().stream().allMatch(board::isRegionReachable);
+        !snapshot.getRegionNames().stream().allMatch(healthTable::isRegionReachable);
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setSender(ownReport)
@@ -144,20 +144,20 @@ public final class Heartbeats {
   private void acceptOwnRegion(RegionReport report) {
     report.getNodesList().forEach(this::mergeReport);
     if (report.getIsPartial()) {
-      isOutdated |= !board.agreesWithOmissions(report);
+      isOutdated |= !healthTable.agreesWithOmissions(report);
       table.confirmOmittedNodes(PartialReports.getNodeIds(report.getNodesList()));
     }
-    board.publishReport(table.createReport());
+    healthTable.publishReport(table.createReport());
   }
 
   private void acceptRemoteRegion(RegionReport report) {
-    if (report.getIsPartial() && !board.agreesWithOmissions(report)) {
+    if (report.getIsPartial() && !healthTable.agreesWithOmissions(report)) {
       isOutdated = true;
     } else if (getRemoteRegion(report.getRegion()).acceptRelayedReport(report)) {
       if (report.getIsPartial()) {
-        board.publishPartialReport(report);
+        healthTable.publishPartialReport(report);
       } else {
-        board.publishReport(report);
+        healthTable.publishReport(report);
       }
     }
   }
@@ -204,7 +204,7 @@ public final class Heartbeats {
               long elapsedMicros = (scheduler.getNanoTime() - startNanos) / 1000;
               region
                   .acceptFetchedReport(sourceNodeId, response.getOwnRegion(), elapsedMicros)
-                  .ifPresent(board::publishReport);
+                  .ifPresent(healthTable::publishReport);
               gossip.observeVersion(sourceNodeId, response.getMapVersion());
               if (response.getIsCallerUnknown()
                   && response.getMapVersion() < request.getMapVersion()) {

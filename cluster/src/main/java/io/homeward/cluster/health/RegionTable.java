@@ -83,13 +83,13 @@ final class RegionTable {
     remainingConfirmedRoundCount = CONFIRMATION_LIFETIME_ROUND_COUNT;
     reports.replaceAll(
         (nodeId, report) ->
-            nodeId == ownNodeId || HealthBoard.isSilent(report)
+            nodeId == ownNodeId || HealthTable.isSilent(report)
                 ? report
-                : report.toBuilder().setSilentRoundCount(HealthBoard.DOWN_ROUND_COUNT).build());
+                : report.toBuilder().setSilentRoundCount(HealthTable.DOWN_ROUND_COUNT).build());
   }
 
   private boolean hasLostContact() {
-    return roundsWithoutContact >= HealthBoard.DOWN_ROUND_COUNT;
+    return roundsWithoutContact >= HealthTable.DOWN_ROUND_COUNT;
   }
 
   RegionReport createReport() {

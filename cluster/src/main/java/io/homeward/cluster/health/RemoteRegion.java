@@ -80,7 +80,7 @@ final class RemoteRegion {
 
   /** Returns whether those probes have been unanswered for long enough to mark a node as down. */
   boolean isSourceSoleSurvivor() {
-    return soleReportCount >= HealthBoard.DOWN_ROUND_COUNT;
+    return soleReportCount >= HealthTable.DOWN_ROUND_COUNT;
   }
 
   /**
@@ -110,7 +110,7 @@ final class RemoteRegion {
   private static long countHeardNodes(RegionReport report) {
     return report.getIsIsolated()
         ? 1
-        : report.getNodesList().stream().filter(node -> !HealthBoard.isSilent(node)).count();
+        : report.getNodesList().stream().filter(node -> !HealthTable.isSilent(node)).count();
   }
 
   /** Returns whether a report that a hub relayed is newer than the known one. */

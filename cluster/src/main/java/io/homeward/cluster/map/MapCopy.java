@@ -122,7 +122,7 @@ public final class MapCopy implements PeerDirectory {
   /**
    * Returns the first map of the history, if this process was asked to found it and has not yet.
    */
-  public Optional<ClusterMap> findFoundingMap() {
+  public Optional<ClusterMap> findBootstrapMap() {
     return isFounded() ? Optional.empty() : Optional.ofNullable(foundingMap);
   }
 
@@ -137,11 +137,11 @@ public final class MapCopy implements PeerDirectory {
   }
 
   /** Returns false, and changes nothing, if this node has another history. */
-  public synchronized boolean prepareFounding(long newHistoryId, AccessKey adminKey) {
+  public synchronized boolean prepareBootstrap(long newHistoryId, AccessKey adminKey) {
     if (!bindToHistory(newHistoryId)) {
       return false;
     }
-    foundingMap = InitialMap.createFoundingMap(initialMap, newHistoryId, adminKey);
+    foundingMap = InitialMap.createBootstrapMap(initialMap, newHistoryId, adminKey);
     listeners.publish(snapshot);
     return true;
   }

@@ -84,7 +84,7 @@ final class MapResumes {
    * Returns the successor of {@code current} that has the revocations, expiries and policies of
    * {@code abandoned}. Keys and policies from after the resume stay as they are.
    */
-  static ClusterMap repeatWithdrawals(ClusterMap current, MapResume resume, ClusterMap abandoned) {
+  static ClusterMap repeatRevocations(ClusterMap current, MapResume resume, ClusterMap abandoned) {
     var lost = new ClusterSnapshot(abandoned);
     long version = current.getVersion() + 1;
     ClusterMap.Builder map = current.toBuilder().setVersion(version).setRequiredVersion(version);

@@ -12,7 +12,7 @@ import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.group.ReplicaRetention;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.LaterRegions;
+import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
@@ -49,7 +49,7 @@ public final class MapService {
   private final int nodeId;
   private final MapCopy copy;
   private final MapTrust trust;
-  private final MapVersionSurvey survey;
+  private final MapVersionCollector survey;
   private final GroupHost host;
   private final GroupRegistry registry;
   private final Scheduler scheduler;
@@ -63,7 +63,7 @@ public final class MapService {
       int nodeId,
       MapCopy copy,
       MapTrust trust,
-      MapVersionSurvey survey,
+      MapVersionCollector survey,
       GroupHost host,
       GroupRegistry registry,
       Scheduler scheduler) {
@@ -127,7 +127,7 @@ public final class MapService {
       Replica opened = replica;
       group.setCommitWitness(
           () ->
-              LaterRegions.awaitSnapshot(copy::getSnapshot, scheduler)
+              RegionDiscovery.awaitSnapshot(copy::getSnapshot, scheduler)
                   .thenCompose(this::askWitnesses));
       group.addLeadershipListener(_ -> recoverFromResume(opened));
     } else if (!isHost && replica != null) {
@@ -169,7 +169,7 @@ public final class MapService {
     if (request.hasAbandonedMap()) {
       result =
           result.thenCompose(
-              map -> repeatWithdrawals(current, map, sourceNodeId, request.getAbandonedMap()));
+              map -> repeatRevocations(current, map, sourceNodeId, request.getAbandonedMap()));
     }
     return result.thenApply(map -> createResponse(map, sourceNodeId, request));
   }
@@ -230,7 +230,7 @@ public final class MapService {
             });
   }
 
-  private CompletableFuture<ClusterMap> repeatWithdrawals(
+  private CompletableFuture<ClusterMap> repeatRevocations(
       Replica current, ClusterMap map, int sourceNodeId, ClusterMap abandoned) {
     MapResume resume = MapResumes.findAbandoningResume(map, abandoned.getVersion()).orElse(null);
     if (resume == null) {
@@ -246,7 +246,7 @@ public final class MapService {
         current,
         MapReplacement.newBuilder()
             .setExpectedVersion(map.getVersion())
-            .setMap(MapResumes.repeatWithdrawals(map, resume, abandoned)));
+            .setMap(MapResumes.repeatRevocations(map, resume, abandoned)));
   }
 
   /** Judges the change against the map that it expects, which is the only one it can replace. */
@@ -283,7 +283,7 @@ public final class MapService {
    * resume below feature version 3 has lost changes. Logging the copy handles both.
    */
   private void proposeNewerCopy(Replica current) {
-    ClusterMap map = copy.findFoundingMap().orElseGet(() -> copy.getSnapshot().getMap());
+    ClusterMap map = copy.findBootstrapMap().orElseGet(() -> copy.getSnapshot().getMap());
     if (InitialMap.isFounded(map)
         && map.getVersion() > current.stateMachine().getMap().getVersion()) {
       proposeSigned(current, MapReplacement.newBuilder().setMap(map));

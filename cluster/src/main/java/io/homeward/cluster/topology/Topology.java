@@ -6,14 +6,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bootstrap.InitialMap;
-import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.topology.VoterPlanner.VoterMove;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.Withdrawals;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -37,9 +37,9 @@ public final class Topology {
 
   private final ClusterView view;
   private final MapUpdater updater;
-  private final HealthBoard health;
+  private final HealthTable health;
 
-  public Topology(ClusterView view, MapUpdater updater, HealthBoard health) {
+  public Topology(ClusterView view, MapUpdater updater, HealthTable health) {
     this.view = view;
     this.updater = updater;
     this.health = health;
@@ -235,7 +235,7 @@ public final class Topology {
               "region=%s must drain before it is removed".formatted(region));
           map.setRegions(index, map.getRegions(index).toBuilder().setState(state));
           if (state != RegionState.REGION_STATE_ACTIVE) {
-            Withdrawals.withdrawAllPrincipals(map);
+            Revocations.withdrawAllPrincipals(map);
           }
           if (isFinal(state)) {
             snapshot

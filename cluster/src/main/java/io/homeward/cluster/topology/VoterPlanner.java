@@ -3,7 +3,7 @@ package io.homeward.cluster.topology;
 import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 
 import com.google.common.collect.Comparators;
-import io.homeward.cluster.health.HealthBoard;
+import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
 import io.homeward.protocol.cluster.GroupPlacement;
@@ -26,9 +26,9 @@ public final class VoterPlanner {
   public record VoterMove(int groupId, int sourceNodeId, int targetNodeId) {}
 
   private final ClusterSnapshot snapshot;
-  private final HealthBoard health;
+  private final HealthTable health;
 
-  public VoterPlanner(ClusterSnapshot snapshot, HealthBoard health) {
+  public VoterPlanner(ClusterSnapshot snapshot, HealthTable health) {
     this.snapshot = snapshot;
     this.health = health;
   }

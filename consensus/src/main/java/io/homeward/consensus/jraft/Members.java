@@ -6,7 +6,7 @@ import io.homeward.protocol.consensus.Member;
 import java.util.Collection;
 import java.util.List;
 
-/** Encodes a {@link Member} as a JRaft address, with host {@code NODE_ID-INCARNATION}. */
+/** Encodes a {@link Member} as a JRaft address, with host {@code NODE_ID-INSTANCE_ID}. */
 public final class Members {
   private static final int UNUSED_PORT = 1;
   private static final int RADIX = 36;
@@ -15,7 +15,7 @@ public final class Members {
 
   static PeerId toPeerId(Member member) {
     return new PeerId(
-        member.getNodeId() + "-" + Long.toUnsignedString(member.getIncarnation(), RADIX),
+        member.getNodeId() + "-" + Long.toUnsignedString(member.getInstanceId(), RADIX),
         UNUSED_PORT);
   }
 
@@ -28,7 +28,7 @@ public final class Members {
     int separator = host.indexOf('-');
     return Member.newBuilder()
         .setNodeId(Integer.parseInt(host, 0, separator, 10))
-        .setIncarnation(Long.parseUnsignedLong(host, separator + 1, host.length(), RADIX))
+        .setInstanceId(Long.parseUnsignedLong(host, separator + 1, host.length(), RADIX))
         .build();
   }
 

@@ -67,7 +67,7 @@ final class RaftSender implements RpcClient {
     RaftRequest wrapped =
         RaftRequest.newBuilder()
             .setGroupId(options.groupId)
-            .setTargetIncarnation(target.getIncarnation())
+            .setTargetInstanceId(target.getInstanceId())
             .setKind(type.kind())
             .setBody(((Message) request).toByteString())
             .build();

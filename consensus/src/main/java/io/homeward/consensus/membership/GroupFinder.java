@@ -150,7 +150,7 @@ public final class GroupFinder {
   }
 
   /** Asks the witnesses before the voters, whose logs must then hold what the witnesses saw. */
-  private CompletableFuture<Void> resumeGroup(Survey earlier, boolean isForced) {
+  private CompletableFuture<Void> resumeGroup(ReplicaReports earlier, boolean isForced) {
     boolean needsWitnesses = !earlier.isEveryLogEmpty() && !earlier.isBeingCreated();
     return (needsWitnesses ? askWitnesses.get() : completedFuture(WitnessReport.NOT_NEEDED))
         .thenCompose(
@@ -243,7 +243,7 @@ public final class GroupFinder {
                     : completedFuture(response));
   }
 
-  private CompletableFuture<Duration> handleLeaderless(Survey survey) {
+  private CompletableFuture<Duration> handleLeaderless(ReplicaReports survey) {
     boolean isElectionExpected = survey.isResuming() || survey.canElectLeader();
     awaitedNodeIds = isElectionExpected ? null : survey.listAbsentNodeIds();
     isConsentNeeded = survey.needsConsent();
@@ -259,7 +259,7 @@ public final class GroupFinder {
     return completedFuture(isOverdue ? IDLE_INTERVAL : SURVEY_INTERVAL);
   }
 
-  private CompletableFuture<Survey> surveyGroup() {
+  private CompletableFuture<ReplicaReports> surveyGroup() {
     List<Integer> initialNodeIds = replica.getOptions().voterNodeIds();
     Set<Integer> nodeIds = new TreeSet<>(reportedNodeIds);
     nodeIds.add(nodeId);
@@ -274,7 +274,7 @@ public final class GroupFinder {
                 throw new ConsensusException(
                     ConsensusException.Reason.REFUSED, "None of nodeIds=" + nodeIds + " answers");
               }
-              var survey = new Survey(reports, initialNodeIds, witnesses);
+              var survey = new ReplicaReports(reports, initialNodeIds, witnesses);
               reportedNodeIds.clear();
               reportedNodeIds.addAll(survey.getVoterNodeIds());
               reports.values().forEach(report -> reportedNodeIds.add(report.getLeaderNodeId()));

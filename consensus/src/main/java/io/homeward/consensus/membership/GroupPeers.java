@@ -40,7 +40,7 @@ public record GroupPeers(int groupId, RpcClient rpcClient, Scheduler scheduler) 
                         .thenAccept(
                             report -> {
                               reports.put(nodeId, report);
-                              if (Survey.isLeader(report)) {
+                              if (ReplicaReports.isLeader(report)) {
                                 result.complete(Map.copyOf(reports));
                               }
                             }))

@@ -82,7 +82,7 @@ public record Lineage(List<LogPosition> segmentEnds) {
    */
   public boolean mayLackCommitsOf(ReplicaReportOrBuilder report) {
     return excludesEntryWithoutConsent(fromReport(report).getLastEntry())
-        && (Survey.isVoterInOwnLog(report) || !mayHaveUncommittedTail(report));
+        && (ReplicaReports.isVoterInOwnLog(report) || !mayHaveUncommittedTail(report));
   }
 
   /**

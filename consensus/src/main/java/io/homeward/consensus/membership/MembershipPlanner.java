@@ -67,7 +67,9 @@ record MembershipPlanner(
         .map(TransferLeadership::new);
   }
 
-  /** Returns whether {@code voter} is an earlier incarnation of a replica that has caught up. */
+  /**
+   * Returns whether {@code voter} is an earlier replica instance of a replica that has caught up.
+   */
   private boolean isSuperseded(Member voter) {
     // A voter counts as live for a moment after its death, so a joiner overrides that.
     List<Member> successors = liveVoters.contains(voter) ? List.of() : liveVoters;

@@ -47,7 +47,7 @@ final class ResumeCoordinator {
   }
 
   /** With {@code isForced}, a majority of the voters is enough, and commits may be lost. */
-  CompletableFuture<Void> resumeGroup(Survey survey, boolean isForced) {
+  CompletableFuture<Void> resumeGroup(ReplicaReports survey, boolean isForced) {
     requireResumable(survey, isForced);
     List<Integer> nodeIds =
         survey.getNextVoterNodeIds().stream().filter(survey.reports()::containsKey).toList();
@@ -58,17 +58,17 @@ final class ResumeCoordinator {
               if (reports.size() < nodeIds.size()) {
                 throw createRefusal("not all of nodeIds=" + nodeIds + " stopped");
               }
-              var frozen = new Survey(reports, survey.initialNodeIds(), survey.witnesses());
+              var frozen = new ReplicaReports(reports, survey.initialNodeIds(), survey.witnesses());
               requireResumable(frozen, isForced);
               return startReplicas(frozen);
             });
   }
 
-  private void requireResumable(Survey survey, boolean isForced) {
+  private void requireResumable(ReplicaReports survey, boolean isForced) {
     if (survey.findLeader().isPresent()) {
       throw createRefusal("it has a leader");
     }
-    if (survey.mayResumeUnaided() || (isForced && survey.hasMajority())) {
+    if (survey.canRecoverAutomatically() || (isForced && survey.hasMajority())) {
       return;
     }
     if (survey.isComplete()) {
@@ -81,7 +81,7 @@ final class ResumeCoordinator {
                 .formatted(survey.listAbsentNodeIds(), survey.getVoterNodeIds()));
   }
 
-  private CompletableFuture<Void> startReplicas(Survey frozen) {
+  private CompletableFuture<Void> startReplicas(ReplicaReports frozen) {
     ReplicaReport best = frozen.getBestReport();
     Map<Integer, ReplicaReport> reports = frozen.reports();
     // An absent node stays a voter, under an identity that never runs, so that the quorum is as
@@ -121,7 +121,7 @@ final class ResumeCoordinator {
   }
 
   /** A stored lineage proves feature version 3, even if this node's copy of the map is older. */
-  private LogLineage createLineage(Survey frozen) {
+  private LogLineage createLineage(ReplicaReports frozen) {
     boolean hasLineage =
         frozen.reports().values().stream()
             .anyMatch(report -> report.getLineage().getSegmentEndsCount() > 0);

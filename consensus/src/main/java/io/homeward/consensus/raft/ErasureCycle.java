@@ -28,7 +28,7 @@ final class ErasureCycle {
   /** Leaves time for slow compactions, and for a cycle that a restart interrupts. */
   private static final int CYCLES_PER_DEADLINE = 4;
 
-  private final Incarnation.Context<?, ?> context;
+  private final ReplicaInstance.Context<?, ?> context;
   private final HostContext host;
   private final Scheduler scheduler;
   private final RaftNode node;
@@ -41,7 +41,8 @@ final class ErasureCycle {
   private boolean isStepRunning;
   private Step nextStep = Step.COMPACT_ROWS;
 
-  ErasureCycle(Incarnation.Context<?, ?> context, RaftNode node, ProposalQueue<?, ?> proposals) {
+  ErasureCycle(
+      ReplicaInstance.Context<?, ?> context, RaftNode node, ProposalQueue<?, ?> proposals) {
     this.context = context;
     this.node = node;
     this.proposals = proposals;

@@ -133,11 +133,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private void runMaintenance() {
     supervisor.checkForStall();
     exceedsCache = supervisor.getApplier().getStoreSizeBytes() > host.settings().blockCacheBytes();
-    Incarnation<C, R> incarnation = getLifecycle().findRunning();
-    if (incarnation != null) {
-      incarnation.runMaintenance();
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    if (instance != null) {
+      instance.runMaintenance();
       if (eraseDeadline != null && isVoter()) {
-        incarnation.runErasure(eraseDeadline);
+        instance.runErasure(eraseDeadline);
       }
     }
     // The entry that makes this identity a voter follows the leader's whole history.
@@ -153,14 +153,14 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   /** Runs on the network scheduler. */
   CompletableFuture<RaftResponse> handleRaftRequest(RaftRequest request) {
     host.runtime().getNetworkScheduler().checkOwnership("the Raft messages");
-    Incarnation<C, R> incarnation = getLifecycle().findRunning();
-    if (incarnation == null
-        || incarnation.getNode().getMember().getIncarnation() != request.getTargetIncarnation()) {
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    if (instance == null
+        || instance.getNode().getMember().getInstanceId() != request.getTargetInstanceId()) {
       return failedFuture(
           new ConsensusException(
-              ConsensusException.Reason.REFUSED, "The request's incarnation is not running"));
+              ConsensusException.Reason.REFUSED, "The request's replica instance is not running"));
     }
-    return incarnation.getNode().handleRequest(request);
+    return instance.getNode().handleRequest(request);
   }
 
   CompletableFuture<ReplicaReport> handleInspect() {
@@ -312,11 +312,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   private <T> CompletableFuture<T> callAsLeader(
-      Function<Incarnation<C, R>, CompletableFuture<T>> operation) {
+      Function<ReplicaInstance<C, R>, CompletableFuture<T>> operation) {
     scheduler.checkOwnership("the replica");
-    Incarnation<C, R> incarnation = getLifecycle().findRunning();
-    return incarnation != null && getLeadership().isLeader()
-        ? operation.apply(incarnation)
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    return instance != null && getLeadership().isLeader()
+        ? operation.apply(instance)
         : failedFuture(tracker.createNotLeaderError());
   }
 
@@ -355,8 +355,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   public GroupStatus getStatus() {
     scheduler.checkOwnership("the replica");
     List<Integer> targetNodeIds = getAppliedState().getTargetVoterNodeIdsList();
-    Incarnation<C, R> incarnation = getLifecycle().findRunning();
-    VoterState voterState = incarnation == null ? null : incarnation.findVoterState();
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    VoterState voterState = instance == null ? null : instance.findVoterState();
     State state = isVoter() ? State.FOLLOWER : State.JOINING;
     List<Integer> unavailableNodeIds = List.of();
     List<Integer> divergedNodeIds = List.of();
@@ -439,14 +439,14 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public List<Member> listVoters() {
-    Incarnation<C, R> incarnation = getLifecycle().findRunning();
-    return incarnation == null ? List.of() : incarnation.getNode().listVoters();
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    return instance == null ? List.of() : instance.getNode().listVoters();
   }
 
   @Override
   public boolean isVoter() {
-    Incarnation<C, R> incarnation = getLifecycle().findRunning();
-    return incarnation != null && listVoters().contains(incarnation.getNode().getMember());
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    return instance != null && listVoters().contains(instance.getNode().getMember());
   }
 
   @Override

@@ -34,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts and stops a replica's incarnations, one operation at a time. A replica begins stopped, and
- * never runs under an identity that it had before (invariant I8).
+ * Starts and stops a replica's replica instances, one operation at a time. A replica begins
+ * stopped, and never runs under an identity that it had before (invariant I8).
  */
 final class ReplicaLifecycle<C extends MessageLite, R> {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
@@ -44,13 +44,13 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   /** How long after a resume its election has before another resume may start. */
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Incarnation.Context<C, R> context;
+  private final ReplicaInstance.Context<C, R> context;
   private final HostContext host;
   private final Scheduler scheduler;
   private final CompletableFuture<GroupDisk> groupDisk;
   private final Scrubber scrubber = new Scrubber();
   private CompletableFuture<?> lastOperation;
-  private volatile @Nullable Incarnation<C, R> running;
+  private volatile @Nullable ReplicaInstance<C, R> running;
 
   /** The stored lineage, as of the resume or join that precedes each admission as a voter. */
   private volatile LogLineage storedLineage = LogLineage.getDefaultInstance();
@@ -66,7 +66,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
    * @param shouldDiagnose whether the predecessor's failure may come from damage to its own files
    */
   ReplicaLifecycle(
-      Incarnation.Context<C, R> context,
+      ReplicaInstance.Context<C, R> context,
       CompletableFuture<Void> predecessorClosed,
       boolean shouldDiagnose) {
     this.context = context;
@@ -99,7 +99,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   }
 
   /** Any thread may call it. */
-  @Nullable Incarnation<C, R> findRunning() {
+  @Nullable ReplicaInstance<C, R> findRunning() {
     return running;
   }
 
@@ -165,7 +165,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     long leaderTerm = leader.getLastLogTerm();
     return enqueue(
         disk -> {
-          Incarnation<C, R> current = running;
+          ReplicaInstance<C, R> current = running;
           if (current != null && current.getResumeNumber() >= Terms.getResumeNumber(leaderTerm)) {
             return completedFuture(member);
           }
@@ -271,8 +271,8 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
 
   private CompletableFuture<Void> start(GroupDisk disk, long term, List<Member> voters) {
     isFrozen = false;
-    var incarnation = new Incarnation<>(context, disk, member, term);
-    RaftNode node = incarnation.getNode();
+    var instance = new ReplicaInstance<>(context, disk, member, term);
+    RaftNode node = instance.getNode();
     Duration electionTimeout = context.backoff().getTimeout();
     return runBlocking(
             () -> {
@@ -281,7 +281,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
             })
         .thenCompose(
             _ -> {
-              running = incarnation;
+              running = instance;
               return voters.isEmpty()
                   ? completedFuture(null)
                   : runBlocking(() -> node.campaign(voters));
@@ -289,10 +289,10 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   }
 
   private CompletableFuture<Void> stopRunning() {
-    Incarnation<C, R> current = running;
+    ReplicaInstance<C, R> current = running;
     running = null;
     resumeDeadlineNanos = scheduler.getNanoTime();
-    // Queued behind the last entries that the incarnation has delivered.
+    // Queued behind the last entries that the replica instance has delivered.
     return current == null
         ? completedFuture(null)
         : current.stop().whenCompleteAsync((_, _) -> {}, scheduler);
@@ -403,7 +403,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
   }
 
   private Member drawMember() {
-    return member.toBuilder().setIncarnation(RANDOM.nextLong(1, Long.MAX_VALUE)).build();
+    return member.toBuilder().setInstanceId(RANDOM.nextLong(1, Long.MAX_VALUE)).build();
   }
 
   private CompletableFuture<Void> runBlocking(HostContext.BlockingTask task) {

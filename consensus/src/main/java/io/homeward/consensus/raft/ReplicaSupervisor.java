@@ -37,7 +37,7 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
       applier = new LogApplier<>(host, scheduler, stateMachine, onFailure);
       lifecycle =
           new ReplicaLifecycle<>(
-              new Incarnation.Context<>(
+              new ReplicaInstance.Context<>(
                   host, groupId, scheduler, tracker, applier, backoff, stallDetector, onFailure),
               predecessorClosed,
               shouldDiagnose);

@@ -110,11 +110,11 @@ class MembershipPlannerTest {
     }
   }
 
-  private static List<Member> createMembers(long incarnation, int... nodeIds) {
-    return IntStream.of(nodeIds).mapToObj(nodeId -> createMember(incarnation, nodeId)).toList();
+  private static List<Member> createMembers(long instanceId, int... nodeIds) {
+    return IntStream.of(nodeIds).mapToObj(nodeId -> createMember(instanceId, nodeId)).toList();
   }
 
-  private static Member createMember(long incarnation, int nodeId) {
-    return Member.newBuilder().setNodeId(nodeId).setIncarnation(incarnation).build();
+  private static Member createMember(long instanceId, int nodeId) {
+    return Member.newBuilder().setNodeId(nodeId).setInstanceId(instanceId).build();
   }
 }

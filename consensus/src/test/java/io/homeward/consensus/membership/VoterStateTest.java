@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class VoterStateTest {
   private static final Member LEADER = Member.newBuilder().setNodeId(1).build();
   private static final Member OLD_IDENTITY = Member.newBuilder().setNodeId(2).build();
-  private static final Member NEW_IDENTITY = OLD_IDENTITY.toBuilder().setIncarnation(1).build();
+  private static final Member NEW_IDENTITY = OLD_IDENTITY.toBuilder().setInstanceId(1).build();
   private static final List<Member> LIVE_VOTERS = List.of(LEADER, NEW_IDENTITY);
 
   @Test

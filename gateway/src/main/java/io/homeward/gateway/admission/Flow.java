@@ -15,10 +15,10 @@ import java.util.random.RandomGenerator;
 /**
  * The requests of one kind, from one access key, for one home region, on one event loop.
  *
- * <p>A request waits while the flow is at its {@link ConcurrencyLimit}, or has used its quota for
- * this pass of the loop. The quota keeps passes short, so running requests and other flows go
- * before a backlog. Only a long queue makes the flow shed, and it then refuses whatever cannot
- * start soon. See journal/overload.md.
+ * <p>A request waits while the flow is at its {@link AdaptiveConcurrencyLimit}, or has used its
+ * quota for this pass of the loop. The quota keeps passes short, so running requests and other
+ * flows go before a backlog. Only a long queue makes the flow shed, and it then refuses whatever
+ * cannot start soon. See journal/overload.md.
  */
 final class Flow {
   // The delay that the limit aims for. A longer one makes batches larger and outlasts jitter, so it
@@ -97,7 +97,7 @@ final class Flow {
 
   private final Scheduler scheduler;
   private final RequestKind kind;
-  private final ConcurrencyLimit limit;
+  private final AdaptiveConcurrencyLimit limit;
 
   private final RefusalCounter refusalCounter;
 
@@ -125,7 +125,7 @@ final class Flow {
     this.scheduler = scheduler;
     this.kind = kind;
     this.refusalCounter = refusalCounter;
-    limit = new ConcurrencyLimit(random);
+    limit = new AdaptiveConcurrencyLimit(random);
     sheddingEndNanos = scheduler.getNanoTime();
   }
 
@@ -237,7 +237,7 @@ final class Flow {
             > SURGE_FACTOR * load.writes().getGrowth() * getUsualRate(nowNanos) + MIN_SURGE_RATE;
   }
 
-  private ConcurrencyLimit.Target getTarget(long nowNanos) {
+  private AdaptiveConcurrencyLimit.Target getTarget(long nowNanos) {
     double share = QUEUE_SHARE * load.shareFactor() / getCost();
     // Clients that wait are few, and must not starve however costly their requests are.
     double minLimit = 2 * Math.max(share, load.shareFactor());
@@ -245,7 +245,7 @@ final class Flow {
       share = QUEUE_SHARE * getShareFactor() / getCost();
       minLimit = 2 * share;
     }
-    return new ConcurrencyLimit.Target(getTargetSeconds(), share, minLimit, !isYielding);
+    return new AdaptiveConcurrencyLimit.Target(getTargetSeconds(), share, minLimit, !isYielding);
   }
 
   private double getTargetSeconds() {

@@ -2,7 +2,7 @@ package io.homeward.gateway.common;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.Withdrawals;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStoreException;
@@ -141,7 +141,7 @@ public final class IndexAccess {
       throw Failures.createHomeLost(bucket.getHomeRegion());
     }
     long principalId =
-        key == null ? Withdrawals.getPrincipalId(bucket) : Withdrawals.getPrincipalId(key);
+        key == null ? Revocations.getPrincipalId(bucket) : Revocations.getPrincipalId(key);
     // Without a principal, a shard refuses every map below its minimum version.
     boolean sendsPrincipal =
         snapshot.featureVersion() >= FeatureVersion.V3 && (mapCheck == null || isMapRefreshed);

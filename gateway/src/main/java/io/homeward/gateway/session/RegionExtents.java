@@ -52,8 +52,8 @@ public final class RegionExtents {
   private final Session session;
   private final RegionStatus region;
   private final GatewayContext context;
-  private final StandbyExtents replicatedStandbys;
-  private final StandbyExtents codedStandbys;
+  private final PreallocatedExtents replicatedStandbys;
+  private final PreallocatedExtents codedStandbys;
   private final Map<ChunkKind, List<OpenExtent>> extentsByKind = new EnumMap<>(ChunkKind.class);
 
   /** The last extent that filled up. It stays open until home has registered another. */
@@ -70,8 +70,8 @@ public final class RegionExtents {
     this.region = region;
     this.context = context;
     replicatedStandbys =
-        new StandbyExtents(context, session, region, Placements.REPLICATED, onRegistered);
-    codedStandbys = new StandbyExtents(context, session, region, CODED_LAYOUT, onRegistered);
+        new PreallocatedExtents(context, session, region, Placements.REPLICATED, onRegistered);
+    codedStandbys = new PreallocatedExtents(context, session, region, CODED_LAYOUT, onRegistered);
   }
 
   public boolean hasStandby() {
@@ -134,7 +134,7 @@ public final class RegionExtents {
     overflowExtent = extent;
   }
 
-  private StandbyExtents getStandbys(ChunkKind kind) {
+  private PreallocatedExtents getStandbys(ChunkKind kind) {
     return kind == ChunkKind.CODED ? codedStandbys : replicatedStandbys;
   }
 

@@ -32,8 +32,9 @@ public final class Console {
   public static void registerRoutes(AdminRouter router, OperationsContext context) {
     router.addPage("/", () -> loadAsset("index.html"));
     ASSET_NAMES.forEach(name -> router.addPage("/console/" + name, () -> loadAsset(name)));
-    router.addMethod(UploadSurvey.METHOD, _ -> UploadSurvey.collectReport(context));
-    router.permitMonitoring(UploadSurvey.METHOD);
+    router.addMethod(
+        UploadActivityCollector.METHOD, _ -> UploadActivityCollector.collectReport(context));
+    router.permitMonitoring(UploadActivityCollector.METHOD);
     router.addMethodWithCaller(Demo.METHOD, new Demo(context)::prepareUrls);
   }
 

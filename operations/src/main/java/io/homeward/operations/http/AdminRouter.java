@@ -3,7 +3,7 @@ package io.homeward.operations.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.homeward.cluster.ClusterException;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
@@ -48,7 +48,7 @@ public final class AdminRouter {
 
   public AdminRouter(
       ClusterView view,
-      MapVersionSurvey survey,
+      MapVersionCollector survey,
       LongSupplier epochMillis,
       AdminForwarder forwarder) {
     this.forwarder = forwarder;

@@ -15,7 +15,7 @@ import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.Progress;
 import io.homeward.operations.http.AdminRouter;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -150,10 +150,10 @@ public final class GroupOperations {
   /** Resumes every group that can be resumed before it refuses for one that cannot. */
   private Progress forceResume(List<Integer> groupIds) {
     groupIds.forEach(this::getPlacement);
-    NodeSurvey survey = NodeSurvey.collect(context);
-    survey.requireSingleHistory(groupIds);
-    Futures.collectAll(groupIds.stream().map(id -> acceptLoss(survey, id)).toList()).join();
-    List<GroupStatus> groups = groupIds.stream().map(survey::describeGroup).toList();
+    NodeReports reports = NodeReports.collect(context);
+    reports.requireSingleHistory(groupIds);
+    Futures.collectAll(groupIds.stream().map(id -> acceptLoss(reports, id)).toList()).join();
+    List<GroupStatus> groups = groupIds.stream().map(reports::describeGroup).toList();
     List<GroupStatus> leaderless = groups.stream().filter(each -> each.leader() == null).toList();
     if (leaderless.isEmpty()) {
       return Progress.createDone(
@@ -161,17 +161,17 @@ public final class GroupOperations {
               .map(group -> "Shard %d is led by %s.".formatted(group.id(), group.leader()))
               .collect(joining(" ")));
     }
-    List<Integer> resumableIds = listResumableGroupIds(survey, leaderless);
-    Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(survey, id)).toList())
+    List<Integer> resumableIds = listResumableGroupIds(reports, leaderless);
+    Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(reports, id)).toList())
         .join();
     return Progress.createRunning("Waiting for a leader of the shards %s.".formatted(resumableIds));
   }
 
   /** Fails if there is none. That is retryable, since a busy node can miss a survey. */
-  static List<Integer> listResumableGroupIds(NodeSurvey survey, List<GroupStatus> leaderless) {
+  static List<Integer> listResumableGroupIds(NodeReports reports, List<GroupStatus> leaderless) {
     List<Integer> resumableIds =
         leaderless.stream()
-            .filter(group -> survey.getReplicas(group.id()).size() > group.voters().size() / 2)
+            .filter(group -> reports.getReplicas(group.id()).size() > group.voters().size() / 2)
             .map(GroupStatus::id)
             .toList();
     if (resumableIds.isEmpty()) {
@@ -183,19 +183,20 @@ public final class GroupOperations {
     return resumableIds;
   }
 
-  private CompletableFuture<List<ForceResumeResponse>> acceptLoss(NodeSurvey survey, int groupId) {
+  private CompletableFuture<List<ForceResumeResponse>> acceptLoss(
+      NodeReports reports, int groupId) {
     var request = ForceResumeRequest.newBuilder().setGroupId(groupId).build();
     return Futures.collectAll(
-        survey.listLossWitnessIds(groupId).stream()
+        reports.listLossWitnessIds(groupId).stream()
             .map(
                 id ->
                     context.rpc().call(id, OperationsMethods.ACCEPT_LOSS, request, RESUME_OPTIONS))
             .toList());
   }
 
-  private CompletableFuture<Void> sendForceResume(NodeSurvey survey, int groupId) {
+  private CompletableFuture<Void> sendForceResume(NodeReports reports, int groupId) {
     var request = ForceResumeRequest.newBuilder().setGroupId(groupId).build();
-    return survey
+    return reports
         .findAwaitingReplica(groupId)
         .map(
             replica ->

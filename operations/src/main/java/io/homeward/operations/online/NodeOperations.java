@@ -60,11 +60,11 @@ public final class NodeOperations {
     if (node.getState() != NodeState.NODE_STATE_REMOVED) {
       long version =
           step.checkpoint() == 0 ? context.getSnapshot().getVersion() : step.checkpoint();
-      Evacuation evacuation = Evacuation.measure(context, List.of(node), version);
-      if (!evacuation.isComplete()) {
+      NodeDrain drain = NodeDrain.measure(context, List.of(node), version);
+      if (!drain.isComplete()) {
         return Progress.createRunning(
             "Decommissioning %s: %s.%s"
-                .formatted(node.getName(), evacuation.describe(), evacuation.describeObstacle()),
+                .formatted(node.getName(), drain.describe(), drain.describeObstacle()),
             version);
       }
       topology.finishDecommission(node.getId()).join();
@@ -89,7 +89,7 @@ public final class NodeOperations {
       topology.removeNode(node.getId()).join();
       return Progress.createRunning("Node %s is removed.".formatted(node.getName()));
     }
-    Totals totals = Evacuation.fetchTotals(context);
+    Totals totals = NodeDrain.fetchTotals(context);
     int indexReplicaCount = context.getSnapshot().getHostedGroupIds(node.getId()).size();
     if (totals.underReplicatedExtentCount() > 0 || indexReplicaCount > 0) {
       return Progress.createRunning(

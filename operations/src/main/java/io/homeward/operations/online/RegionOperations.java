@@ -13,7 +13,7 @@ import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.Progress;
 import io.homeward.operations.http.AdminRouter;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.RegionState;
@@ -45,8 +45,8 @@ public final class RegionOperations {
 
   private Progress addRegion(NewRegion request) {
     String name = request.name();
-    NodeSurvey survey = NodeSurvey.collect(context);
-    ClusterSnapshot snapshot = survey.snapshot();
+    NodeReports reports = NodeReports.collect(context);
+    ClusterSnapshot snapshot = reports.snapshot();
     checkArgument(
         snapshot.findRegion(name).map(Region::getState).filter(Topology::isFinal).isEmpty(),
         "region=%s has been removed, and names are never reused; use a new name",
@@ -61,7 +61,7 @@ public final class RegionOperations {
     List<Node> gateways = snapshot.getActiveNodes(name, Role.ROLE_GATEWAY);
     List<String> downGatewayNames =
         gateways.stream()
-            .filter(node -> survey.findState(node.getId()).isEmpty())
+            .filter(node -> reports.findState(node.getId()).isEmpty())
             .filter(node -> context.cluster().getHealth().isDown(node.getId()))
             .map(Node::getName)
             .toList();
@@ -70,7 +70,7 @@ public final class RegionOperations {
             ? ""
             : " These gateways are down: %s.".formatted(String.join(", ", downGatewayNames));
     long readyCount =
-        survey.getStates(name).stream().filter(NodeStateResponse::getIsReadyForUploads).count();
+        reports.getStates(name).stream().filter(NodeStateResponse::getIsReadyForUploads).count();
     int storageCount = snapshot.getActiveNodes(name, Role.ROLE_STORAGE).size();
     if (readyCount < Math.max(1, gateways.size() - downGatewayNames.size())
         || storageCount < Topology.MIN_STORAGE_NODE_COUNT) {
@@ -91,7 +91,7 @@ public final class RegionOperations {
     boolean areShardsHealthy =
         snapshot.getShards(name).stream()
             .allMatch(
-                shard -> survey.describeGroup(shard.getId()).state().equals(GroupStatus.HEALTHY));
+                shard -> reports.describeGroup(shard.getId()).state().equals(GroupStatus.HEALTHY));
     return areShardsHealthy
         ? Progress.createDone("Region %s accepts uploads.%s".formatted(name, downNotice))
         : Progress.createRunning(
@@ -109,11 +109,11 @@ public final class RegionOperations {
     ClusterSnapshot snapshot = context.getSnapshot();
     if (!snapshot.getNodes(name).isEmpty()) {
       long version = step.checkpoint() == 0 ? snapshot.getVersion() : step.checkpoint();
-      Evacuation evacuation = Evacuation.measure(context, snapshot.getNodes(name), version);
-      if (!snapshot.isAccessEnforced() || !evacuation.isComplete()) {
+      NodeDrain drain = NodeDrain.measure(context, snapshot.getNodes(name), version);
+      if (!snapshot.isAccessEnforced() || !drain.isComplete()) {
         return Progress.createRunning(
             "Draining %s: %d extent replicas are left to move.%s"
-                .formatted(name, evacuation.extentReplicaCount(), evacuation.describeObstacle()),
+                .formatted(name, drain.extentReplicaCount(), drain.describeObstacle()),
             version);
       }
       topology.setRegionState(name, RegionState.REGION_STATE_REMOVED).join();
@@ -129,18 +129,18 @@ public final class RegionOperations {
   private Progress fenceLostRegion(LostRemoval removal) {
     String name = removal.name();
     if (!context.getSnapshot().getShards(name).isEmpty()) {
-      checkHomeRemoval(NodeSurvey.collect(context), removal);
+      checkHomeRemoval(NodeReports.collect(context), removal);
       context.cluster().removeLostHome(name).join();
     } else if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
-          NodeSurvey.collect(context).getStates(name).isEmpty(),
+          NodeReports.collect(context).getStates(name).isEmpty(),
           "region=%s is reachable; use `region remove`, which drains it first",
           name);
       getDataAtRisk(name).checkConsent(removal);
       topology.setRegionState(name, RegionState.REGION_STATE_LOST).join();
     }
     if (!context.getSnapshot().isAccessEnforced()) {
-      return Progress.createRunning(describeFencing(NodeSurvey.collect(context), name));
+      return Progress.createRunning(describeFencing(NodeReports.collect(context), name));
     }
     ReplicationStatus status = context.callReplication(ReplicationAdmin::getStatus).join();
     ReplicationStatus.Backlog backlog = status.backlogsByRegion().get(name);
@@ -157,11 +157,11 @@ public final class RegionOperations {
   }
 
   /** Names the homes that cannot confirm the removal of {@code name}, which may be cut off only. */
-  private static String describeFencing(NodeSurvey survey, String name) {
+  private static String describeFencing(NodeReports reports, String name) {
     String message = "Fencing the gateways of %s in every shard.".formatted(name);
     List<String> silentHomes =
-        survey.snapshot().getHomeRegionNames().stream()
-            .filter(region -> survey.getStates(region).isEmpty())
+        reports.snapshot().getHomeRegionNames().stream()
+            .filter(region -> reports.getStates(region).isEmpty())
             .toList();
     return silentHomes.isEmpty()
         ? message
@@ -170,21 +170,21 @@ public final class RegionOperations {
   }
 
   /** A home serves its buckets without the first one, so no region may still reach it. */
-  static void checkHomeRemoval(NodeSurvey survey, LostRemoval removal) {
+  static void checkHomeRemoval(NodeReports reports, LostRemoval removal) {
     String name = removal.name();
     checkArgument(
-        survey.getStates(name).isEmpty()
-            && survey.states().values().stream()
+        reports.getStates(name).isEmpty()
+            && reports.states().values().stream()
                 .noneMatch(state -> state.containsRoundTripMicrosByRegion(name)),
         "region=%s is a home region that a node has reached in the last seconds, so it cannot be removed",
         name);
     List<String> silentRegions =
-        survey.snapshot().getRegionNames().stream()
-            .filter(region -> !region.equals(name) && survey.getStates(region).isEmpty())
+        reports.snapshot().getRegionNames().stream()
+            .filter(region -> !region.equals(name) && reports.getStates(region).isEmpty())
             .toList();
     // Silent homes are exempt, or two destroyed ones would block each other's removal.
     checkArgument(
-        survey.snapshot().getHomeRegionNames().containsAll(silentRegions),
+        reports.snapshot().getHomeRegionNames().containsAll(silentRegions),
         "regions=%s do not answer, and may still use the home region=%s. Wait until they answer; if they are gone for good, first remove those that are no homes",
         silentRegions,
         name);
@@ -192,7 +192,7 @@ public final class RegionOperations {
         removal.acceptDataLoss() && removal.force(),
         "region=%s is a home region: all objects of buckets=%s will be lost even if it returns. Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys.%s Confirm with --accept-data-loss --force",
         name,
-        survey.snapshot().listBucketNames(name),
+        reports.snapshot().listBucketNames(name),
         silentRegions.isEmpty()
             ? ""
             : " regions=%s do not answer either, and may still use it.".formatted(silentRegions));

@@ -12,7 +12,7 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.Progress;
 import io.homeward.operations.api.Progress.RestartTarget;
 import io.homeward.operations.http.AdminRouter;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.List;
@@ -58,16 +58,18 @@ public final class RollingRestart {
   }
 
   private Progress runStep(RestartStep step) {
-    NodeSurvey survey = NodeSurvey.collect(context);
+    NodeReports reports = NodeReports.collect(context);
     List<Node> pending =
-        survey.snapshot().getNodes().stream().filter(node -> node.getRestartBootId() != 0).toList();
-    if (survey.snapshot().getVersion() < step.checkpoint()) {
+        reports.snapshot().getNodes().stream()
+            .filter(node -> node.getRestartBootId() != 0)
+            .toList();
+    if (reports.snapshot().getVersion() < step.checkpoint()) {
       return Progress.createRunning("Waiting for the cluster map.", step.checkpoint());
     }
     if (pending.isEmpty() || step.checkpoint() == ALL_RESTARTED) {
       return step.checkpoint() == 0
-          ? beginRestart(survey, step.name())
-          : finishRestart(survey, step);
+          ? beginRestart(reports, step.name())
+          : finishRestart(reports, step);
     }
     Set<String> pendingRegions = pending.stream().map(Node::getRegion).collect(Collectors.toSet());
     checkArgument(
@@ -77,26 +79,26 @@ public final class RollingRestart {
         step.name());
     // Below feature version 3 the map does not record the scope of the unfinished run.
     boolean isClusterWide =
-        survey.snapshot().featureVersion() < FeatureVersion.V3
+        reports.snapshot().featureVersion() < FeatureVersion.V3
             || pendingRegions.size() > 1
             || pending.getFirst().getIsRestartClusterWide();
     if (step.checkpoint() == 0 && step.name().isEmpty() && !isClusterWide) {
-      return beginRestart(survey, step.name());
+      return beginRestart(reports, step.name());
     }
     Node node =
         pending.stream().filter(Node::getIsRestartImminent).findAny().orElse(pending.getFirst());
     String prefix = "%s (%d left): ".formatted(node.getName(), pending.size());
-    long version = step.checkpoint() == 0 ? survey.snapshot().getVersion() : step.checkpoint();
+    long version = step.checkpoint() == 0 ? reports.snapshot().getVersion() : step.checkpoint();
     if (pending.size() == 1 && node.getRestartBootId() == AWAITING_HEALTH_BOOT_ID) {
       // An outdated copy of the map may still have the mark of a run that has completed.
       return context.cluster().getView().refresh().join().getNode(node.getId()).equals(node)
           ? finishWhenHealthy(
-              survey,
+              reports,
               version,
               "The unfinished rolling restart is complete. Its nodes had all restarted before; run the command again for a new one.")
           : Progress.createRunning("Waiting for the cluster map.", step.checkpoint());
     }
-    Optional<NodeStateResponse> state = survey.findState(node.getId());
+    Optional<NodeStateResponse> state = reports.findState(node.getId());
     if (state.isPresent() && state.get().getBootId() != node.getRestartBootId()) {
       if (!node.getIsRestartImminent()
           || (step.reportsCommand() && step.commandBootId() != node.getRestartBootId())) {
@@ -110,14 +112,14 @@ public final class RollingRestart {
       return Progress.createRunning(
           prefix + "Restarted.", pending.size() == 1 ? ALL_RESTARTED : version);
     }
-    Optional<String> obstacle = findObstacle(survey);
+    Optional<String> obstacle = findObstacle(reports);
     if (state.isEmpty() || obstacle.isPresent()) {
       return Progress.createRunning(prefix + obstacle.orElseThrow(), version);
     }
     if (!node.getIsRestartImminent()) {
       version = changeNode(node, entry -> entry.setIsRestartImminent(true));
     }
-    if (!node.getIsRestartImminent() || isInUse(survey, state.get(), version)) {
+    if (!node.getIsRestartImminent() || isInUse(reports, state.get(), version)) {
       return Progress.createRunning(prefix + "Handing over its work.", version);
     }
     return new Progress(
@@ -127,22 +129,22 @@ public final class RollingRestart {
         new RestartTarget(node.getName(), node.getHost(), node.getRestartBootId()));
   }
 
-  private Progress finishRestart(NodeSurvey survey, RestartStep step) {
-    boolean recordsScope = survey.snapshot().featureVersion() >= FeatureVersion.V3;
+  private Progress finishRestart(NodeReports reports, RestartStep step) {
+    boolean recordsScope = reports.snapshot().featureVersion() >= FeatureVersion.V3;
     // A node of an earlier release may have served the last step, and never sets ALL_RESTARTED.
     checkArgument(
         step.checkpoint() == ALL_RESTARTED || !recordsScope,
         "The rolling restart has ended before this command saw its last node restart; it may have been cancelled");
     return finishWhenHealthy(
-        survey,
+        reports,
         ALL_RESTARTED,
         recordsScope || !step.name().isEmpty()
             ? "The rolling restart is complete."
             : "No node awaits a restart. If this run resumed one with --region, it covered only that region.");
   }
 
-  private Progress finishWhenHealthy(NodeSurvey survey, long checkpoint, String doneMessage) {
-    Optional<String> obstacle = findObstacle(survey);
+  private Progress finishWhenHealthy(NodeReports reports, long checkpoint, String doneMessage) {
+    Optional<String> obstacle = findObstacle(reports);
     if (obstacle.isPresent()) {
       return Progress.createRunning(obstacle.get(), checkpoint);
     }
@@ -151,24 +153,24 @@ public final class RollingRestart {
     return Progress.createDone(doneMessage);
   }
 
-  private Progress beginRestart(NodeSurvey survey, String region) {
+  private Progress beginRestart(NodeReports reports, String region) {
     checkArgument(
-        region.isEmpty() || survey.snapshot().getRegionNames().contains(region),
+        region.isEmpty() || reports.snapshot().getRegionNames().contains(region),
         "region=%s does not exist",
         region);
-    Optional<String> obstacle = findObstacle(survey);
+    Optional<String> obstacle = findObstacle(reports);
     if (obstacle.isPresent()) {
       return Progress.createRunning(obstacle.get());
     }
     boolean isClusterWide =
-        region.isEmpty() && survey.snapshot().featureVersion() >= FeatureVersion.V3;
+        region.isEmpty() && reports.snapshot().featureVersion() >= FeatureVersion.V3;
     long version =
         changeNodes(
             node ->
                 region.isEmpty() || node.getRegion().equals(region)
                     ? node.setIsRestartClusterWide(isClusterWide)
                         .setRestartBootId(
-                            survey
+                            reports
                                 .findState(node.getId())
                                 .map(NodeStateResponse::getBootId)
                                 .orElse(0L))
@@ -177,43 +179,43 @@ public final class RollingRestart {
   }
 
   /** A restart uses up one of the two tolerated failures, so nothing else may be failing. */
-  private Optional<String> findObstacle(NodeSurvey survey) {
+  private Optional<String> findObstacle(NodeReports reports) {
     // The survey precedes the totals, so they include what a finished inventory has reported.
-    return findNodeObstacle(survey, context.cluster().getHealth())
+    return findNodeObstacle(reports, context.cluster().getHealth())
         .or(
             () ->
-                Evacuation.fetchTotals(context).underReplicatedExtentCount() > 0
+                NodeDrain.fetchTotals(context).underReplicatedExtentCount() > 0
                     ? Optional.of("Waiting for the repair of under-replicated extents.")
                     : Optional.empty());
   }
 
-  static Optional<String> findNodeObstacle(NodeSurvey survey, ClusterHealth health) {
+  static Optional<String> findNodeObstacle(NodeReports reports, ClusterHealth health) {
     List<String> absentNames =
-        survey.snapshot().getNodes().stream()
-            .filter(node -> survey.findState(node.getId()).isEmpty())
+        reports.snapshot().getNodes().stream()
+            .filter(node -> reports.findState(node.getId()).isEmpty())
             .map(Node::getName)
             .toList();
     if (!absentNames.isEmpty()) {
       return Optional.of("Waiting for %s to run.".formatted(String.join(", ", absentNames)));
     }
-    for (Node node : survey.snapshot().getNodes()) {
+    for (Node node : reports.snapshot().getNodes()) {
       if (health.getHealth(node.getId()).disk().isStorageFailed()) {
         return Optional.of(
             "Waiting for %s to have a usable storage disk; `homeward status` names the fault."
                 .formatted(node.getName()));
       }
     }
-    if (!survey.describeGroups().stream()
+    if (!reports.describeGroups().stream()
         .allMatch(group -> group.state().equals(GroupStatus.HEALTHY))) {
       return Optional.of("Waiting for every shard to have all its voters.");
     }
-    return survey.states().values().stream().anyMatch(NodeStateResponse::getIsInventoryPending)
+    return reports.states().values().stream().anyMatch(NodeStateResponse::getIsInventoryPending)
         ? Optional.of("Waiting for the inventory of a node that has just started.")
         : Optional.empty();
   }
 
-  private static boolean isInUse(NodeSurvey survey, NodeStateResponse state, long mapVersion) {
-    return survey.states().values().stream().anyMatch(other -> other.getMapVersion() < mapVersion)
+  private static boolean isInUse(NodeReports reports, NodeStateResponse state, long mapVersion) {
+    return reports.states().values().stream().anyMatch(other -> other.getMapVersion() < mapVersion)
         || state.getGroupsList().stream()
             .anyMatch(
                 group ->

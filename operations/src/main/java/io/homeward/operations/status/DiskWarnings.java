@@ -16,13 +16,13 @@ final class DiskWarnings {
 
   private DiskWarnings() {}
 
-  static List<String> listWarnings(NodeSurvey survey, ClusterHealth health) {
-    List<String> warnings = new ArrayList<>(survey.listStorageFaults());
-    survey
+  static List<String> listWarnings(NodeReports reports, ClusterHealth health) {
+    List<String> warnings = new ArrayList<>(reports.listStorageFaults());
+    reports
         .states()
         .forEach(
             (nodeId, state) -> {
-              String name = survey.snapshot().getNode(nodeId).getName();
+              String name = reports.snapshot().getNode(nodeId).getName();
               if (health.getHealth(nodeId).disk().isIndexFull()) {
                 warnings.add("The index disk of %s is full.".formatted(name));
               }
@@ -37,8 +37,8 @@ final class DiskWarnings {
                 }
               }
             });
-    for (String region : survey.snapshot().getRegionNames()) {
-      if (IndexSpace.isFull(survey.snapshot(), health, region)) {
+    for (String region : reports.snapshot().getRegionNames()) {
+      if (IndexSpace.isFull(reports.snapshot(), health, region)) {
         warnings.add(
 """
 Uploads to buckets in %s are refused until its index disks have room. Delete objects, \
@@ -46,7 +46,7 @@ free space on those disks, or add index nodes.\
 """
                 .formatted(region));
       }
-      if (areExtentDisksFull(survey, health, region)) {
+      if (areExtentDisksFull(reports, health, region)) {
         warnings.add(
             "The extent disks in %s are nearly full, so it refuses new bytes. Add storage nodes, or delete objects."
                 .formatted(region));
@@ -67,11 +67,11 @@ free space on those disks, or add index nodes.\
 
   /** An extent needs three nodes with room, however much room fewer nodes have. */
   private static boolean areExtentDisksFull(
-      NodeSurvey survey, ClusterHealth health, String region) {
+      NodeReports reports, ClusterHealth health, String region) {
     List<NodeStateResponse> states =
-        survey.snapshot().getActiveNodes(region, Role.ROLE_STORAGE).stream()
+        reports.snapshot().getActiveNodes(region, Role.ROLE_STORAGE).stream()
             .filter(node -> !health.getHealth(node.getId()).disk().isStorageFailed())
-            .flatMap(node -> survey.findState(node.getId()).stream())
+            .flatMap(node -> reports.findState(node.getId()).stream())
             .toList();
     long fullCount = states.stream().filter(state -> isNearlyFull(List.of(state))).count();
     return isNearlyFull(states)

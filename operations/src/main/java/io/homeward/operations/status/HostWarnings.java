@@ -6,11 +6,11 @@ import java.util.List;
 final class HostWarnings {
   private HostWarnings() {}
 
-  static List<String> listWarnings(NodeSurvey survey) {
+  static List<String> listWarnings(NodeReports reports) {
     List<String> names =
-        survey.states().entrySet().stream()
+        reports.states().entrySet().stream()
             .filter(state -> state.getValue().getIsBbrRefused())
-            .map(state -> survey.snapshot().getNode(state.getKey()).getName())
+            .map(state -> reports.snapshot().getNode(state.getKey()).getName())
             .toList();
     return names.isEmpty()
         ? List.of()

@@ -31,22 +31,22 @@ import org.jspecify.annotations.Nullable;
 /** Builds one {@link ClusterStatus} from the answers of the nodes and the shards. */
 public final class StatusCollector {
   private final OperationsContext context;
-  private final NodeSurvey survey;
+  private final NodeReports reports;
   private final ClusterSnapshot snapshot;
   private final ReplicationStatus replication;
 
   private StatusCollector(
-      OperationsContext context, NodeSurvey survey, ReplicationStatus replication) {
+      OperationsContext context, NodeReports reports, ReplicationStatus replication) {
     this.context = context;
-    this.survey = survey;
+    this.reports = reports;
     this.replication = replication;
-    snapshot = survey.snapshot();
+    snapshot = reports.snapshot();
   }
 
   /** Blocks for a few seconds at most, and leaves null whatever did not answer. */
   public static ClusterStatus collectStatus(OperationsContext context) {
     var replication = context.callReplication(ReplicationAdmin::getStatus);
-    return new StatusCollector(context, NodeSurvey.collect(context), replication.join())
+    return new StatusCollector(context, NodeReports.collect(context), replication.join())
         .createStatus();
   }
 
@@ -57,10 +57,10 @@ public final class StatusCollector {
       regions.put(region, describeRegion(region));
       snapshot.getRegionNames().stream()
           .filter(target -> !target.equals(region))
-          .forEach(target -> links.add(survey.describeLink(region, target)));
+          .forEach(target -> links.add(reports.describeLink(region, target)));
     }
     List<NodeStatus> nodes = snapshot.getNodes().stream().map(this::describeNode).toList();
-    List<GroupStatus> groups = survey.describeGroups();
+    List<GroupStatus> groups = reports.describeGroups();
     Optional<Long> unavailableCount =
         replication
             .totals()
@@ -80,7 +80,7 @@ public final class StatusCollector {
         links,
         Stream.of(
                 Warnings.listWarnings(
-                    survey,
+                    reports,
                     regions,
                     nodes,
                     groups,
@@ -88,7 +88,7 @@ public final class StatusCollector {
                     replication.totals(),
                     snapshot.isAccessEnforced()),
                 Warnings.listLostBucketWarnings(snapshot),
-                DiskWarnings.listWarnings(survey, context.cluster().getHealth()),
+                DiskWarnings.listWarnings(reports, context.cluster().getHealth()),
                 Warnings.listSpreadWarnings(
                     replication.totals().map(Totals::concentratedExtentCount).orElse(0L),
                     FailureDomains.listConcentratedGroupIds(snapshot)),
@@ -98,8 +98,8 @@ public final class StatusCollector {
                     .map(Warnings::describeSample)
                     .stream()
                     .toList(),
-                HostWarnings.listWarnings(survey),
-                Versions.listWarnings(survey),
+                HostWarnings.listWarnings(reports),
+                Versions.listWarnings(reports),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()
                     .map(Warnings::describeDifferingSettings)
                     .toList())
@@ -116,7 +116,7 @@ public final class StatusCollector {
     return new RegionStatus(
         stripPrefix(snapshot.findRegion(name).orElseThrow().getState()),
         !snapshot.getShards(name).isEmpty(),
-        !survey.getStates(name).isEmpty(),
+        !reports.getStates(name).isEmpty(),
         backlog.map(Backlog::pendingBytes).orElse(null),
         sumCopiedBytes(name),
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getStoredBytes),
@@ -132,7 +132,7 @@ public final class StatusCollector {
         ? null
         : snapshot.getRegionNames().stream()
             .filter(region -> !region.equals(sourceRegion))
-            .flatMap(region -> survey.getStates(region).stream())
+            .flatMap(region -> reports.getStates(region).stream())
             .mapToLong(state -> state.getCopiedBytesByRegionOrDefault(sourceRegion, 0))
             .sum();
   }
@@ -140,14 +140,14 @@ public final class StatusCollector {
   /** Returns null unless every node with {@code role} has answered. */
   private @Nullable Long sumOverRegion(
       String region, Role role, ToLongFunction<NodeStateResponse> getValue) {
-    List<NodeStateResponse> states = survey.getStates(region);
-    return states.isEmpty() || !survey.haveAllAnswered(region, role)
+    List<NodeStateResponse> states = reports.getStates(region);
+    return states.isEmpty() || !reports.haveAllAnswered(region, role)
         ? null
         : states.stream().mapToLong(getValue).sum();
   }
 
   private NodeStatus describeNode(Node node) {
-    Optional<NodeStateResponse> state = survey.findState(node.getId());
+    Optional<NodeStateResponse> state = reports.findState(node.getId());
     Liveness reported = context.cluster().getHealth().getHealth(node.getId()).liveness();
     Liveness withoutAnswer = reported == Liveness.DOWN ? Liveness.DOWN : Liveness.UNKNOWN;
     return new NodeStatus(

@@ -28,14 +28,14 @@ final class Versions {
     return Math.max(FeatureVersion.V1, state.getSupportedFeatureVersion());
   }
 
-  static List<String> listWarnings(NodeSurvey survey) {
-    ClusterSnapshot snapshot = survey.snapshot();
+  static List<String> listWarnings(NodeReports reports) {
+    ClusterSnapshot snapshot = reports.snapshot();
     if (snapshot.featureVersion() < FeatureVersion.LATEST) {
       List<String> names =
           snapshot.getNodes().stream()
               .filter(
                   node ->
-                      survey
+                      reports
                               .findState(node.getId())
                               .map(Versions::getSupportedFeatureVersion)
                               .orElse(0)

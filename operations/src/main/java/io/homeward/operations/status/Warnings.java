@@ -21,7 +21,7 @@ final class Warnings {
   private Warnings() {}
 
   static List<String> listWarnings(
-      NodeSurvey survey,
+      NodeReports reports,
       Map<String, RegionStatus> regions,
       List<NodeStatus> nodes,
       List<GroupStatus> groups,
@@ -51,24 +51,24 @@ final class Warnings {
     if (!downNames.isEmpty()) {
       warnings.add("Down: %s.".formatted(String.join(", ", downNames)));
     }
-    survey.snapshot().getNodes().stream()
+    reports.snapshot().getNodes().stream()
         .filter(Node::getIsRestartImminent)
         .findFirst()
         .map(node -> "keeps %s unready".formatted(node.getName()))
-        .or(() -> describePendingRestarts(survey.snapshot()))
+        .or(() -> describePendingRestarts(reports.snapshot()))
         .map(Warnings::describeUnfinishedRestart)
         .ifPresent(warnings::add);
     for (GroupStatus group : groups) {
       if (Objects.equals(group.hasLostCommits(), true)) {
         warnings.add(describeLostCommits(group));
       }
-      List<String> divergedNodeNames = survey.listDivergedNodeNames(group.id());
+      List<String> divergedNodeNames = reports.listDivergedNodeNames(group.id());
       if (group.leader() == null && !divergedNodeNames.isEmpty()) {
         warnings.add(describeDivergedGroup(group, divergedNodeNames));
       } else if (group.state().equals(State.AWAITING_VOTERS.name())) {
         List<String> awaitedNodeNames =
             group.unavailableVoters().isEmpty()
-                ? survey.listAwaitedNodeNames(group.id())
+                ? reports.listAwaitedNodeNames(group.id())
                 : group.unavailableVoters();
         warnings.add(
             awaitedNodeNames.isEmpty()

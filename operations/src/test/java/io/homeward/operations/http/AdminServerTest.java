@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
@@ -39,7 +39,7 @@ class AdminServerTest {
     MemoryExhaustion.setHandler(reported::complete);
     // A health check needs neither the cluster map nor the network.
     var router =
-        new AdminRouter(null, new MapVersionSurvey(null, null, null, null, null), () -> 0, null);
+        new AdminRouter(null, new MapVersionCollector(null, null, null, null, null), () -> 0, null);
     router.addHealthCheck(
         "/health",
         _ -> {
@@ -76,7 +76,7 @@ class AdminServerTest {
             ClusterView.class,
             (_, method, _) -> method.getName().equals("refresh") ? refresh : snapshot);
     var router =
-        new AdminRouter(view, new MapVersionSurvey(null, null, null, null, null), () -> 0, null);
+        new AdminRouter(view, new MapVersionCollector(null, null, null, null, null), () -> 0, null);
     HttpReply metrics = HttpReply.createText(HttpReply.OK, "metrics");
     router.addPage("/metrics", () -> metrics);
     router.addPage("/metrics/cluster", () -> refresh.thenApply(_ -> metrics).join());

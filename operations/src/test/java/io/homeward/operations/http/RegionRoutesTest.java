@@ -7,7 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.map.MapCopy;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestEnvironments;
@@ -107,7 +107,7 @@ class RegionRoutesTest {
     var router =
         new AdminRouter(
             new InMemoryClusterView(map),
-            new MapVersionSurvey(null, null, null, null, null),
+            new MapVersionCollector(null, null, null, null, null),
             () -> 0,
             new AdminForwarder(node, rpc));
     new RegionOperations(new OperationsContext(node, null, rpc, null, null)).registerRoutes(router);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminException;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,7 @@ class GroupOperationsTest {
       }
       states.put(nodeId, state.build());
     }
-    var survey = new NodeSurvey(snapshot, states);
-    return GroupOperations.listResumableGroupIds(survey, survey.describeGroups());
+    var reports = new NodeReports(snapshot, states);
+    return GroupOperations.listResumableGroupIds(reports, reports.describeGroups());
   }
 }

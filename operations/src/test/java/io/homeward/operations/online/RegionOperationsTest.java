@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.Map;
@@ -47,6 +47,6 @@ class RegionOperationsTest {
 
   private static void checkRemoval(Map<Integer, NodeStateResponse> states, boolean isForced) {
     RegionOperations.checkHomeRemoval(
-        new NodeSurvey(SNAPSHOT, states), new LostRemoval("fra", true, isForced));
+        new NodeReports(SNAPSHOT, states), new LostRemoval("fra", true, isForced));
   }
 }

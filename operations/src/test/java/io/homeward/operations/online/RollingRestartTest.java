@@ -8,7 +8,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.cluster.view.NodeHealth;
 import io.homeward.cluster.view.NodeHealth.Liveness;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.testkit.KnownBug;
@@ -69,7 +69,7 @@ class RollingRestartTest {
       states.put(nodeId, state.build());
     }
 
-    return RollingRestart.findNodeObstacle(new NodeSurvey(snapshot, states), health);
+    return RollingRestart.findNodeObstacle(new NodeReports(snapshot, states), health);
   }
 
   @ParameterizedTest

@@ -18,8 +18,8 @@ class DivergedGroupWarningTest {
   @Test
   void namesTheNodeThatKeepsDivergedCopies() {
     var snapshot = new ClusterSnapshot(TestMaps.createMap(5, 1, "sin"));
-    var survey =
-        new NodeSurvey(
+    var reports =
+        new NodeReports(
             snapshot,
             Map.of(
                 1,
@@ -27,7 +27,7 @@ class DivergedGroupWarningTest {
                 5,
                 NodeStateResponse.newBuilder().setDivergedCopyCount(2).build()));
 
-    assertThat(DiskWarnings.listWarnings(survey, new InMemoryClusterHealth()))
+    assertThat(DiskWarnings.listWarnings(reports, new InMemoryClusterHealth()))
         .singleElement()
         .asString()
         .startsWith("sin-5 has kept 2 index replicas in consensus/diverged");
@@ -37,17 +37,17 @@ class DivergedGroupWarningTest {
   void namesOneSideAndRefusesAForcedResumeWhileBothRun() {
     GroupState.Builder group =
         GroupState.newBuilder().setGroupId(1).setState("AWAITING_CONSENT").addDivergedNodeIds(5);
-    var survey =
-        new NodeSurvey(
+    var reports =
+        new NodeReports(
             new ClusterSnapshot(TestMaps.createMap(5, 1, "sin")),
             Map.of(1, NodeStateResponse.newBuilder().addGroups(group).build()));
 
     List<String> warnings =
         Warnings.listWarnings(
-            survey,
+            reports,
             Map.of(),
             List.of(),
-            List.of(survey.describeGroup(1)),
+            List.of(reports.describeGroup(1)),
             List.of(),
             Optional.empty(),
             true);
@@ -57,8 +57,8 @@ class DivergedGroupWarningTest {
         .asString()
         .contains("both sides of a rollback", "One side is on [sin-5]");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> survey.requireSingleHistory(List.of(0, 1)))
+        .isThrownBy(() -> reports.requireSingleHistory(List.of(0, 1)))
         .withMessageContaining("nodes=[sin-5]");
-    assertThatNoException().isThrownBy(() -> survey.requireSingleHistory(List.of(0)));
+    assertThatNoException().isThrownBy(() -> reports.requireSingleHistory(List.of(0)));
   }
 }

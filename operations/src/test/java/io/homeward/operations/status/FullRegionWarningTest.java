@@ -29,9 +29,9 @@ class FullRegionWarningTest {
               .setFreeBytes(nodeId <= emptyNodeCount ? 1000 : 0)
               .build());
     }
-    var survey = new NodeSurvey(new ClusterSnapshot(TestMaps.createMap(6, 1, "sin")), states);
+    var reports = new NodeReports(new ClusterSnapshot(TestMaps.createMap(6, 1, "sin")), states);
 
-    assertThat(DiskWarnings.listWarnings(survey, new InMemoryClusterHealth()))
+    assertThat(DiskWarnings.listWarnings(reports, new InMemoryClusterHealth()))
         .filteredOn(warning -> warning.startsWith("The extent disks in sin are nearly full"))
         .hasSize(expectedWarningCount);
   }
@@ -51,8 +51,8 @@ class FullRegionWarningTest {
               .setFreeBytes(disk.freeBytes())
               .build());
     }
-    var survey = new NodeSurvey(new ClusterSnapshot(TestMaps.createMap(6, 1, "sin")), states);
+    var reports = new NodeReports(new ClusterSnapshot(TestMaps.createMap(6, 1, "sin")), states);
 
-    assertThat(DiskWarnings.listWarnings(survey, health)).isEmpty();
+    assertThat(DiskWarnings.listWarnings(reports, health)).isEmpty();
   }
 }

@@ -39,16 +39,16 @@ class GroupWithoutLogWarningTest {
                     .setState("AWAITING_VOTERS")
                     .addAllUnavailableNodeIds(awaitedNodeIds))
             .build();
-    var survey =
-        new NodeSurvey(
+    var reports =
+        new NodeReports(
             new ClusterSnapshot(TestMaps.createMap(5, 1, "sin")),
             Map.of(1, state, 2, state, 3, state, 4, state, 5, state));
 
     return Warnings.listWarnings(
-        survey,
+        reports,
         Map.of(),
         List.of(),
-        List.of(survey.describeGroup(1)),
+        List.of(reports.describeGroup(1)),
         List.of(),
         Optional.empty(),
         true);

@@ -15,15 +15,15 @@ class LostMapCommitsWarningTest {
   @Test
   void namesTheMapAndTheCommandThatEndsTheWarning() {
     var state = NodeStateResponse.newBuilder().addLostCommitShardIds(MAP_GROUP_ID).build();
-    var survey =
-        new NodeSurvey(new ClusterSnapshot(TestMaps.createMap(5, 1, "sin")), Map.of(1, state));
+    var reports =
+        new NodeReports(new ClusterSnapshot(TestMaps.createMap(5, 1, "sin")), Map.of(1, state));
 
     List<String> warnings =
         Warnings.listWarnings(
-            survey,
+            reports,
             Map.of(),
             List.of(),
-            survey.describeGroups(),
+            reports.describeGroups(),
             List.of(),
             Optional.empty(),
             true);

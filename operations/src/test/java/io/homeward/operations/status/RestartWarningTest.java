@@ -34,8 +34,8 @@ class RestartWarningTest {
   }
 
   private static List<String> listWarnings(ClusterMap map) {
-    var survey = new NodeSurvey(new ClusterSnapshot(map), Map.of());
+    var reports = new NodeReports(new ClusterSnapshot(map), Map.of());
     return Warnings.listWarnings(
-        survey, Map.of(), List.of(), List.of(), List.of(), Optional.empty(), true);
+        reports, Map.of(), List.of(), List.of(), List.of(), Optional.empty(), true);
   }
 }

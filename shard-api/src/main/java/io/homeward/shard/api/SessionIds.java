@@ -5,7 +5,7 @@ import io.homeward.protocol.cluster.Shard;
 import java.util.List;
 
 /**
- * A session id is a gateway slot and an incarnation, and is unique within its home region. A slot
+ * A session id is a gateway slot and a session epoch, and is unique within its home region. A slot
  * is a node id and the index of one of that node's writers.
  */
 public final class SessionIds {
@@ -18,8 +18,8 @@ public final class SessionIds {
     return nodeId << WRITER_INDEX_BITS | writerIndex;
   }
 
-  public static long create(int slot, int incarnation) {
-    return (long) slot << Integer.SIZE | incarnation;
+  public static long create(int slot, int sessionEpoch) {
+    return (long) slot << Integer.SIZE | sessionEpoch;
   }
 
   public static int getSlot(long sessionId) {
@@ -27,7 +27,7 @@ public final class SessionIds {
   }
 
   /** Returns a positive number that grows with every session of the slot. */
-  public static int getIncarnation(long sessionId) {
+  public static int getSessionEpoch(long sessionId) {
     return (int) sessionId;
   }
 

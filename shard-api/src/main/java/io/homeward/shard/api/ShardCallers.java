@@ -27,7 +27,7 @@ final class ShardCallers {
   private static Callers getCallers(Command command) {
     return switch (command.getKindCase()) {
       case WRITE, CLOSE_BUCKET, REOPEN_BUCKET -> Callers.GATEWAYS;
-      case START_RESUME, MINIMUM_INCARNATION, FINISH_RESUME, PURGE_OBJECTS -> Callers.INDEX_NODES;
+      case START_RESUME, MINIMUM_SESSION_EPOCH, FINISH_RESUME, PURGE_OBJECTS -> Callers.INDEX_NODES;
       case MINIMUM_MAP_VERSION -> Callers.GATEWAYS;
       case CATALOG, FENCE_SESSION_ID, TRIM_RELEASES, EXPIRE_UPLOAD_NUMBER, KIND_NOT_SET ->
           Callers.INDEX_NODES;

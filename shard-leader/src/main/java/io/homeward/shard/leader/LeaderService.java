@@ -104,7 +104,7 @@ final class LeaderService implements AutoCloseable {
         .propose(command)
         .thenApply(
             result -> {
-              if (command.hasMinimumIncarnation()) {
+              if (command.hasMinimumSessionEpoch()) {
                 sessions.handleResume();
                 catalog.recoverExpiredSessions();
               }

@@ -17,7 +17,7 @@ import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.VerifyCommitResponse;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
-import io.homeward.shard.client.witness.WitnessSurvey;
+import io.homeward.shard.client.witness.WitnessCollector;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.WriteProposer;
 import io.homeward.shard.state.ShardStateMachine;
@@ -62,7 +62,9 @@ final class ShardReplica {
             scheduler,
             stateMachine);
     group.setCommitWitness(
-        () -> new WitnessSurvey(loop.router(), shard, stateMachine::excludesCommit).askWitnesses());
+        () ->
+            new WitnessCollector(loop.router(), shard, stateMachine::excludesCommit)
+                .askWitnesses());
     newKeys = new NewKeyMarker(group, loop.router().getClusterView());
     relay =
         new LeaderRelay(

@@ -15,7 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
-import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListQuery;
@@ -323,7 +323,7 @@ class CommitProtocolTest {
         client
             .router
             .getShardControl()
-            .raiseMinimumMapVersion(shardId, 2, RecentWithdrawals.getDefaultInstance()));
+            .raiseMinimumMapVersion(shardId, 2, RecentRevocations.getDefaultInstance()));
 
     cluster.assertStatus(client.startLookup("key"), INDEX_STATUS_STALE_MAP);
     cluster.assertStatus(
@@ -333,7 +333,7 @@ class CommitProtocolTest {
   @Test
   void refusesAnOlderMapOnlyForTheWithdrawnPrincipal() {
     ShardControl control = client.router.getShardControl();
-    var recent = RecentWithdrawals.newBuilder();
+    var recent = RecentRevocations.newBuilder();
     recent.addEntriesBuilder().setMapVersion(2).setPrincipalId(7);
     scheduler.await(control.raiseMinimumMapVersion(shardId, 2, recent.build()));
 
@@ -342,7 +342,7 @@ class CommitProtocolTest {
     startRequestsAs(0).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
 
     scheduler.await(
-        control.raiseMinimumMapVersion(shardId, 3, RecentWithdrawals.getDefaultInstance()));
+        control.raiseMinimumMapVersion(shardId, 3, RecentRevocations.getDefaultInstance()));
     startRequestsAs(8).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
   }
 
@@ -350,8 +350,8 @@ class CommitProtocolTest {
   void aLaterWithdrawalKeepsRefusingTheMapsThatAResumeHasFenced() {
     ShardControl control = client.router.getShardControl();
     scheduler.await(
-        control.raiseMinimumMapVersion(shardId, 2, RecentWithdrawals.getDefaultInstance()));
-    var recent = RecentWithdrawals.newBuilder();
+        control.raiseMinimumMapVersion(shardId, 2, RecentRevocations.getDefaultInstance()));
+    var recent = RecentRevocations.newBuilder();
 
     for (long version = 3; version <= 4; version++) {
       recent.addEntriesBuilder().setMapVersion(version).setPrincipalId(7);
@@ -364,12 +364,12 @@ class CommitProtocolTest {
   @Test
   void aResumeFencesEveryPrincipalAfterAWithdrawalOfTheSameVersion() {
     ShardControl control = client.router.getShardControl();
-    var recent = RecentWithdrawals.newBuilder();
+    var recent = RecentRevocations.newBuilder();
     recent.addEntriesBuilder().setMapVersion(2).setPrincipalId(7);
     scheduler.await(control.raiseMinimumMapVersion(shardId, 2, recent.build()));
 
     scheduler.await(
-        control.raiseMinimumMapVersion(shardId, 2, RecentWithdrawals.getDefaultInstance()));
+        control.raiseMinimumMapVersion(shardId, 2, RecentRevocations.getDefaultInstance()));
 
     startRequestsAs(8).forEach(request -> cluster.assertStatus(request, INDEX_STATUS_STALE_MAP));
   }

@@ -9,7 +9,7 @@ import io.homeward.consensus.WitnessReport;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.client.witness.CommitWitness;
 import io.homeward.shard.client.witness.LossDetector;
-import io.homeward.shard.client.witness.WitnessSurvey;
+import io.homeward.shard.client.witness.WitnessCollector;
 import io.homeward.shard.state.ShardStateMachine;
 import io.homeward.shard.state.catalog.ExtentCatalog;
 import io.homeward.testkit.KnownBug;
@@ -295,7 +295,7 @@ class LateWitnessTest {
 
   private WitnessReport askWitnesses(int shardId) {
     var shard = cluster.view.getSnapshot().findShard(shardId).orElseThrow();
-    var survey = new WitnessSurvey(writer, shard, stoppedReplica::excludesCommit);
+    var survey = new WitnessCollector(writer, shard, stoppedReplica::excludesCommit);
     return cluster.scheduler.await(survey.askWitnesses());
   }
 

@@ -1,11 +1,11 @@
 package io.homeward.shard.state;
 
 import com.google.common.primitives.Ints;
-import io.homeward.cluster.view.Withdrawals;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
-import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.BucketRow;
 import io.homeward.protocol.index.IndexStatus;
@@ -30,7 +30,7 @@ final class Fences {
   /** Apart from the header, which every query parses. */
   private static final byte[] WITHDRAWALS_KEY = RowKeys.createKey(RowKeys.HEADER, 1);
 
-  private final Map<Integer, Integer> fencedIncarnationsBySlot = new HashMap<>();
+  private final Map<Integer, Integer> fencedSessionEpochsBySlot = new HashMap<>();
   private final Set<Long> closedBucketIds = new HashSet<>();
   private ShardHeader header = ShardHeader.getDefaultInstance();
 
@@ -41,10 +41,10 @@ final class Fences {
           "The shard has format_version=%d, but this release reads up to %d"
               .formatted(header.getFormatVersion(), FORMAT_VERSION));
     }
-    fencedIncarnationsBySlot.clear();
+    fencedSessionEpochsBySlot.clear();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.FENCE))) {
       for (; cursor.isValid(); cursor.next()) {
-        fencedIncarnationsBySlot.put(
+        fencedSessionEpochsBySlot.put(
             (int) RowKeys.getFirstNumber(cursor.getKey()), Ints.fromByteArray(cursor.getValue()));
       }
     }
@@ -79,10 +79,10 @@ final class Fences {
    * Without entries in {@code recent}, which exist only from feature version 3, {@code version}
    * applies to every principal. No earlier or later withdrawal lifts that.
    */
-  void raiseMinimumMapVersion(KeyValueBatch batch, long version, RecentWithdrawals recent) {
-    RecentWithdrawals stored = readWithdrawals(batch);
+  void raiseMinimumMapVersion(KeyValueBatch batch, long version, RecentRevocations recent) {
+    RecentRevocations stored = readRevocations(batch);
     long storedVersion = header.getMinimumMapVersion();
-    RecentWithdrawals next = version > storedVersion ? recent : stored;
+    RecentRevocations next = version > storedVersion ? recent : stored;
     if (next.getEntriesCount() > 0) {
       long baseVersion =
           Math.max(getBaseVersion(stored, storedVersion), getBaseVersion(recent, version));
@@ -97,7 +97,7 @@ final class Fences {
   }
 
   /** Returns the map version below which every principal is refused. */
-  private static long getBaseVersion(RecentWithdrawals recent, long minimumVersion) {
+  private static long getBaseVersion(RecentRevocations recent, long minimumVersion) {
     return recent.getEntriesCount() > 0 ? recent.getBaseVersion() : minimumVersion;
   }
 
@@ -115,23 +115,23 @@ final class Fences {
     putHeader(batch, header.toBuilder().clearIsResuming().build());
   }
 
-  void fenceSessionsBelow(KeyValueBatch batch, int incarnation) {
-    if (incarnation > header.getMinimumIncarnation()) {
-      putHeader(batch, header.toBuilder().setMinimumIncarnation(incarnation).build());
+  void fenceSessionsBelow(KeyValueBatch batch, int sessionEpoch) {
+    if (sessionEpoch > header.getMinimumSessionEpoch()) {
+      putHeader(batch, header.toBuilder().setMinimumSessionEpoch(sessionEpoch).build());
     }
   }
 
-  /** Returns the highest incarnation that is fenced in any slot. */
-  int getHighestIncarnation() {
-    return fencedIncarnationsBySlot.values().stream()
-        .reduce(header.getMinimumIncarnation(), Math::max);
+  /** Returns the highest session epoch that is fenced in any slot. */
+  int getHighestSessionEpoch() {
+    return fencedSessionEpochsBySlot.values().stream()
+        .reduce(header.getMinimumSessionEpoch(), Math::max);
   }
 
   void fenceSession(KeyValueBatch batch, long sessionId) {
     int slot = SessionIds.getSlot(sessionId);
-    int incarnation =
-        fencedIncarnationsBySlot.merge(slot, SessionIds.getIncarnation(sessionId), Math::max);
-    batch.put(RowKeys.createKey(RowKeys.FENCE, slot), Ints.toByteArray(incarnation));
+    int sessionEpoch =
+        fencedSessionEpochsBySlot.merge(slot, SessionIds.getSessionEpoch(sessionId), Math::max);
+    batch.put(RowKeys.createKey(RowKeys.FENCE, slot), Ints.toByteArray(sessionEpoch));
   }
 
   /** Within one attempt a reopen is final, so that a late close has no effect. */
@@ -153,9 +153,10 @@ final class Fences {
   }
 
   void checkSession(long sessionId) {
-    int fencedIncarnation = fencedIncarnationsBySlot.getOrDefault(SessionIds.getSlot(sessionId), 0);
-    int incarnation = SessionIds.getIncarnation(sessionId);
-    if (incarnation <= fencedIncarnation || incarnation < header.getMinimumIncarnation()) {
+    int fencedSessionEpoch =
+        fencedSessionEpochsBySlot.getOrDefault(SessionIds.getSlot(sessionId), 0);
+    int sessionEpoch = SessionIds.getSessionEpoch(sessionId);
+    if (sessionEpoch <= fencedSessionEpoch || sessionEpoch < header.getMinimumSessionEpoch()) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_SESSION_FENCED, "sessionId=%x has expired".formatted(sessionId));
     }
@@ -188,15 +189,15 @@ final class Fences {
     return stored == null ? ShardHeader.getDefaultInstance() : stored;
   }
 
-  private static RecentWithdrawals readWithdrawals(KeyValueReader store) {
-    RecentWithdrawals stored = Rows.findRow(store, RecentWithdrawals.parser(), WITHDRAWALS_KEY);
-    return stored == null ? RecentWithdrawals.getDefaultInstance() : stored;
+  private static RecentRevocations readRevocations(KeyValueReader store) {
+    RecentRevocations stored = Rows.findRow(store, RecentRevocations.parser(), WITHDRAWALS_KEY);
+    return stored == null ? RecentRevocations.getDefaultInstance() : stored;
   }
 
   private static void checkMapVersion(
       KeyValueReader store, ShardHeader header, long mapVersion, long principalId) {
     if (mapVersion < header.getMinimumMapVersion()
-        && !Withdrawals.isUnaffected(readWithdrawals(store), principalId, mapVersion)) {
+        && !Revocations.isUnaffected(readRevocations(store), principalId, mapVersion)) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_STALE_MAP,
           "mapVersion=%d is below minimumMapVersion=%d"

@@ -38,7 +38,7 @@ final class RowKeys {
   /** Gateway slot and request slot, to a ResultRow. */
   static final byte RESULT = 0x09;
 
-  /** Gateway slot, to its highest fenced incarnation. */
+  /** Gateway slot, to its highest fenced session epoch. */
   static final byte FENCE = 0x0A;
 
   /** Bucket id, to a BucketRow. */

@@ -101,9 +101,9 @@ public final class ShardQueries {
     var fences = new Fences();
     fences.reloadState(store);
     return ResumeState.newBuilder()
-        .setHighestIncarnation(
+        .setHighestSessionEpoch(
             Math.max(
-                fences.getHighestIncarnation(), new CatalogReader(store).getHighestIncarnation()))
+                fences.getHighestSessionEpoch(), new CatalogReader(store).getHighestSessionEpoch()))
         .setIsResuming(readHeader(store).getIsResuming())
         .build();
   }

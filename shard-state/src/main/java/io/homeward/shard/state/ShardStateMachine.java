@@ -105,7 +105,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       case REOPEN_BUCKET -> fences.setBucketClosed(batch, command.getReopenBucket(), false);
       case MINIMUM_MAP_VERSION ->
           fences.raiseMinimumMapVersion(
-              batch, command.getMinimumMapVersion(), command.getRecentWithdrawals());
+              batch, command.getMinimumMapVersion(), command.getRecentRevocations());
       case START_RESUME -> {
         if (fences.startResume(batch, context.term())) {
           numbers.skipNumbers(batch, command.getStartResume());
@@ -116,9 +116,9 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
           }
         }
       }
-      case MINIMUM_INCARNATION -> {
-        fences.fenceSessionsBelow(batch, command.getMinimumIncarnation());
-        catalog.expireSessionsBelow(batch, context, command.getMinimumIncarnation());
+      case MINIMUM_SESSION_EPOCH -> {
+        fences.fenceSessionsBelow(batch, command.getMinimumSessionEpoch());
+        catalog.expireSessionsBelow(batch, context, command.getMinimumSessionEpoch());
       }
       case FINISH_RESUME -> fences.finishResume(batch);
       case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
@@ -140,7 +140,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       KeyValueBatch batch, EntryContext context, Write write, boolean isNewKey) {
     ResultRow last = results.findRowNotBefore(batch, write);
     if (last != null) {
-      if (WriteResults.compareWrite(write, last.getIncarnation(), last.getSequence()) == 0) {
+      if (WriteResults.compareWrite(write, last.getSessionEpoch(), last.getSequence()) == 0) {
         return last.getResult();
       }
       // This copy has no effect, but an earlier one may have had: its result is overwritten.

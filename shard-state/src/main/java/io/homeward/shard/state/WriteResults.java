@@ -20,11 +20,11 @@ final class WriteResults {
 
   /** The latest sequence in each request slot of one session, or 0 if it is not known. */
   private static final class SessionSlots {
-    final int incarnation;
+    final int sessionEpoch;
     long[] sequences = new long[0];
 
-    SessionSlots(int incarnation) {
-      this.incarnation = incarnation;
+    SessionSlots(int sessionEpoch) {
+      this.sessionEpoch = sessionEpoch;
     }
   }
 
@@ -43,7 +43,7 @@ final class WriteResults {
       return null;
     }
     ResultRow row = Rows.findRow(batch, ResultRow.parser(), createRowKey(write));
-    return row == null || compareWrite(write, row.getIncarnation(), row.getSequence()) > 0
+    return row == null || compareWrite(write, row.getSessionEpoch(), row.getSequence()) > 0
         ? null
         : row;
   }
@@ -56,15 +56,17 @@ final class WriteResults {
       session.sequences[slot] = write.getSequence();
     }
     var row =
-        ResultRow.newBuilder().setIncarnation(session.incarnation).setSequence(write.getSequence());
+        ResultRow.newBuilder()
+            .setSessionEpoch(session.sessionEpoch)
+            .setSequence(write.getSequence());
     batch.put(createRowKey(write), row.setResult(result).build().toByteArray());
   }
 
   /** Returns a positive number if {@code write} is later than the other write of its slot. */
-  static int compareWrite(Write write, int otherIncarnation, long otherSequence) {
-    int incarnation = SessionIds.getIncarnation(write.getSessionId());
-    return incarnation != otherIncarnation
-        ? Integer.compare(incarnation, otherIncarnation)
+  static int compareWrite(Write write, int otherSessionEpoch, long otherSequence) {
+    int sessionEpoch = SessionIds.getSessionEpoch(write.getSessionId());
+    return sessionEpoch != otherSessionEpoch
+        ? Integer.compare(sessionEpoch, otherSessionEpoch)
         : Long.compare(write.getSequence(), otherSequence);
   }
 
@@ -74,13 +76,13 @@ final class WriteResults {
 
   /** The sessions of a gateway slot share their rows, so one session evicts another. */
   private SessionSlots getSession(Write write) {
-    int incarnation = SessionIds.getIncarnation(write.getSessionId());
+    int sessionEpoch = SessionIds.getSessionEpoch(write.getSessionId());
     return sessionsByGatewaySlot.compute(
         SessionIds.getSlot(write.getSessionId()),
         (_, known) ->
-            known != null && known.incarnation == incarnation
+            known != null && known.sessionEpoch == sessionEpoch
                 ? known
-                : new SessionSlots(incarnation));
+                : new SessionSlots(sessionEpoch));
   }
 
   private static byte[] createRowKey(Write write) {

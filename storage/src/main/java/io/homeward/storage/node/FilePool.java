@@ -29,12 +29,12 @@ final class FilePool {
 
   private final Disk disk;
   private final Scheduler scheduler;
-  private final SpaceLedger space;
+  private final SpaceReservations space;
   private final Deque<FreeFile> files = new ArrayDeque<>();
   private long pooledBytes;
   private long nextSequence;
 
-  FilePool(Disk disk, Scheduler scheduler, SpaceLedger space) {
+  FilePool(Disk disk, Scheduler scheduler, SpaceReservations space) {
     this.disk = disk;
     this.scheduler = scheduler;
     this.space = space;

@@ -42,7 +42,7 @@ final class ReplicaStore {
   private final Scheduler scheduler;
   private final NavigableMap<ReplicaId, StoredReplica> replicas;
   private final Map<ReplicaId, StoredReplica> openReplicas = new LinkedHashMap<>();
-  private final SpaceLedger space;
+  private final SpaceReservations space;
   private final Journal journal;
   private final FilePool filePool;
   private final MeterRegistry meters;
@@ -68,7 +68,7 @@ final class ReplicaStore {
       usedBytes += replica.reservedBytes;
       sealedBytes += replica.sealedLength;
     }
-    space = new SpaceLedger(settings.capacityBytes(), usedBytes, deviceFreeBytes);
+    space = new SpaceReservations(settings.capacityBytes(), usedBytes, deviceFreeBytes);
     filePool = new FilePool(disk, scheduler, space);
     journal =
         new Journal(
@@ -105,7 +105,7 @@ final class ReplicaStore {
     }
   }
 
-  SpaceLedger getSpace() {
+  SpaceReservations getSpace() {
     return space;
   }
 

@@ -17,7 +17,7 @@ final class StoredReplica {
 
   long sealedLength;
 
-  /** The space that the {@link SpaceLedger} counts for this replica. */
+  /** The space that the {@link SpaceReservations} counts for this replica. */
   long reservedBytes;
 
   long lastAppendNanos;

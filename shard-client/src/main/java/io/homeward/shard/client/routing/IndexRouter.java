@@ -76,9 +76,9 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return submitCommand(shardId, Command.newBuilder().setFenceSessionId(sessionId));
   }
 
-  /** Logs that the sessions of every slot below {@code incarnation} have ended. */
-  public CompletableFuture<Void> fenceSessionsBelow(int shardId, int incarnation) {
-    return submitCommand(shardId, Command.newBuilder().setMinimumIncarnation(incarnation));
+  /** Logs that the sessions of every slot below {@code sessionEpoch} have ended. */
+  public CompletableFuture<Void> fenceSessionsBelow(int shardId, int sessionEpoch) {
+    return submitCommand(shardId, Command.newBuilder().setMinimumSessionEpoch(sessionEpoch));
   }
 
   @Override

@@ -100,7 +100,7 @@ final class RouteTable implements Cancellable {
       } else if (!route.getClock().hasSampleSince(sentNanos)) {
         // A follower's hint must not override what a leader has said in the meantime.
         if (leader == null) {
-          route.doubtLeader(nodeId);
+          route.markLeaderSuspect(nodeId);
         } else {
           route.observeLeader(leader, sentNanos, nowNanos);
         }

@@ -2,7 +2,7 @@ package io.homeward.shard.client.routing;
 
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
-import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -34,10 +34,10 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
 
   @Override
   public CompletableFuture<Void> raiseMinimumMapVersion(
-      int shardId, long version, RecentWithdrawals recent) {
+      int shardId, long version, RecentRevocations recent) {
     Command.Builder command = Command.newBuilder().setMinimumMapVersion(version);
     return submit(
-        shardId, recent.getEntriesCount() == 0 ? command : command.setRecentWithdrawals(recent));
+        shardId, recent.getEntriesCount() == 0 ? command : command.setRecentRevocations(recent));
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

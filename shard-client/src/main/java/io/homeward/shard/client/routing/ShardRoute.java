@@ -133,7 +133,7 @@ final class ShardRoute {
   }
 
   /** Moves on from a presumed leader that did not answer as one. */
-  void doubtLeader(int nodeId) {
+  void markLeaderSuspect(int nodeId) {
     if (leaderNodeId == nodeId || health.isDown(leaderNodeId)) {
       leaderNodeId = getNodeIdAfter(nodeId);
     }

@@ -46,9 +46,9 @@ public final class ResumeRecovery implements Cancellable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** Exceeds the sessions that one slot can have opened without any shard's knowledge. */
-  private static final int MIN_INCARNATION_SKIP = 1024;
+  private static final int MIN_SESSION_EPOCH_SKIP = 1024;
 
-  private static final int MAX_INCARNATION_SKIP = 8192;
+  private static final int MAX_SESSION_EPOCH_SKIP = 8192;
 
   private final Shard shard;
   private final ShardLoop loop;
@@ -140,14 +140,14 @@ public final class ResumeRecovery implements Cancellable {
         .thenCompose(_ -> collectResumeStates())
         .thenCompose(
             states -> {
-              int incarnation =
-                  states.stream().mapToInt(ResumeState::getHighestIncarnation).max().orElseThrow()
-                      + random.nextInt(MIN_INCARNATION_SKIP, MAX_INCARNATION_SKIP);
+              int sessionEpoch =
+                  states.stream().mapToInt(ResumeState::getHighestSessionEpoch).max().orElseThrow()
+                      + random.nextInt(MIN_SESSION_EPOCH_SKIP, MAX_SESSION_EPOCH_SKIP);
               LOG.info(
-                  "Shard {} has resumed, and fences the sessions below incarnation={}",
+                  "Shard {} has resumed, and fences the sessions below sessionEpoch={}",
                   shard.getId(),
-                  incarnation);
-              return callAllShards(id -> loop.router().fenceSessionsBelow(id, incarnation));
+                  sessionEpoch);
+              return callAllShards(id -> loop.router().fenceSessionsBelow(id, sessionEpoch));
             })
         // The lost commits may include a revocation, or the closing of a deleted bucket.
         .thenCompose(_ -> repeatAttempts())
@@ -159,7 +159,7 @@ public final class ResumeRecovery implements Cancellable {
   /**
    * Returns the newest map. Another home falls back to this node's copy, because it must resume
    * without the map's region. Only this step is retried, because each repetition of the earlier
-   * ones uses up incarnations.
+   * ones uses up session epochs.
    */
   private CompletableFuture<ClusterSnapshot> repeatAttempts() {
     if (!isInMapRegion()) {

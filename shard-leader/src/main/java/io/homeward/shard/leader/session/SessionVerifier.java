@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * In a region that has resumed, a leader accepts a session's writes only after the session's shard
  * has confirmed it once. A fence is not enough: if every shard has lost an earlier resume, a
- * gateway can hold a session above the incarnation at which the fence lies.
+ * gateway can hold a session above the session epoch at which the fence lies.
  */
 public final class SessionVerifier {
   /** {@code UNKNOWN} means that the session's shard did not answer. */
@@ -35,7 +35,7 @@ public final class SessionVerifier {
   public SessionVerifier(String homeRegion, ExtentCatalogClient catalog, ShardHeader header) {
     this.homeRegion = homeRegion;
     this.catalog = catalog;
-    hasRegionResumed = header.getMinimumIncarnation() > 0;
+    hasRegionResumed = header.getMinimumSessionEpoch() > 0;
   }
 
   /** Records that a shard of the region has resumed. */

@@ -59,11 +59,11 @@ final class CatalogIds {
                     + Math.floorMod(Long.reverse(seed), MAX_REPLICA_SKIP)));
   }
 
-  void raiseMinimumIncarnation(int incarnation) {
+  void raiseMinimumSessionEpoch(int sessionEpoch) {
     CatalogHeader header = readHeader();
     putHeader(
         header.toBuilder()
-            .setMinimumIncarnation(Math.max(incarnation, header.getMinimumIncarnation())));
+            .setMinimumSessionEpoch(Math.max(sessionEpoch, header.getMinimumSessionEpoch())));
   }
 
   private long getNextNumber(CatalogHeader header) {

@@ -66,11 +66,11 @@ public final class CatalogReader {
     return header.orElse(INITIAL_HEADER);
   }
 
-  /** Returns the highest incarnation that any slot has had. */
-  public int getHighestIncarnation() {
+  /** Returns the highest session epoch that any slot has had. */
+  public int getHighestSessionEpoch() {
     return scan(CatalogKeys.create(Table.SLOT), (key, value) -> parse(key, value, SlotRow.parser()))
         .stream()
-        .mapToInt(SlotRow::getIncarnation)
+        .mapToInt(SlotRow::getSessionEpoch)
         .max()
         .orElse(0);
   }

@@ -24,11 +24,11 @@ public final class ExtentCatalog {
     new CatalogIds(batch, context).skipNumbers(seed);
   }
 
-  /** Expires the sessions of every slot below {@code incarnation}, and opens none below it. */
-  public void expireSessionsBelow(KeyValueBatch batch, EntryContext context, int incarnation) {
+  /** Expires the sessions of every slot below {@code sessionEpoch}, and opens none below it. */
+  public void expireSessionsBelow(KeyValueBatch batch, EntryContext context, int sessionEpoch) {
     new SessionCommands(
             new CatalogTransaction(batch, context, CatalogCommand.getDefaultInstance(), homeRegion))
-        .expireSessionsBelow(incarnation);
+        .expireSessionsBelow(sessionEpoch);
   }
 
   /** Applies one committed command. A refusal is a status of the response. */

@@ -8,8 +8,8 @@ import io.homeward.shard.state.catalog.CatalogKeys.Table;
 
 /** Opens, expires and forgets sessions. */
 final class SessionCommands {
-  /** Before feature version 2, each forced resume starts a new block of incarnations. */
-  private static final int INCARNATIONS_PER_RESUME_BITS = 24;
+  /** Before feature version 2, each forced resume starts a new block of session epochs. */
+  private static final int SESSION_EPOCHS_PER_RESUME_BITS = 24;
 
   private final CatalogTransaction transaction;
   private final CatalogReader reader;
@@ -21,16 +21,16 @@ final class SessionCommands {
 
   void openSession(OpenSession open) {
     SlotRow slot = reader.findSlot(open.getSlot()).orElse(SlotRow.getDefaultInstance());
-    long sessionId = SessionIds.create(open.getSlot(), slot.getIncarnation());
+    long sessionId = SessionIds.create(open.getSlot(), slot.getSessionEpoch());
     if (slot.getOpenToken() != open.getOpenToken() || !reader.isSessionActive(sessionId)) {
       // Invariant: only a slot's last session is active, because a fence covers all earlier ones.
       expireSession(sessionId);
-      int incarnation = Math.max(slot.getIncarnation() + 1, getMinimumIncarnation());
-      sessionId = SessionIds.create(open.getSlot(), incarnation);
+      int sessionEpoch = Math.max(slot.getSessionEpoch() + 1, getMinimumSessionEpoch());
+      sessionId = SessionIds.create(open.getSlot(), sessionEpoch);
       transaction.put(
           CatalogKeys.create(Table.SLOT, open.getSlot()),
           SlotRow.newBuilder()
-              .setIncarnation(incarnation)
+              .setSessionEpoch(sessionEpoch)
               .setOpenToken(open.getOpenToken())
               .build());
       putSession(sessionId, SessionRow.getDefaultInstance());
@@ -38,15 +38,17 @@ final class SessionCommands {
     transaction.getResponse().setSessionId(sessionId);
   }
 
-  private int getMinimumIncarnation() {
-    int logged = reader.getHeader().getMinimumIncarnation();
-    return logged > 0 ? logged : transaction.getForcedResumeCount() << INCARNATIONS_PER_RESUME_BITS;
+  private int getMinimumSessionEpoch() {
+    int logged = reader.getHeader().getMinimumSessionEpoch();
+    return logged > 0
+        ? logged
+        : transaction.getForcedResumeCount() << SESSION_EPOCHS_PER_RESUME_BITS;
   }
 
-  void expireSessionsBelow(int incarnation) {
-    transaction.getIds().raiseMinimumIncarnation(incarnation);
+  void expireSessionsBelow(int sessionEpoch) {
+    transaction.getIds().raiseMinimumSessionEpoch(sessionEpoch);
     reader.listSessionIds().stream()
-        .filter(sessionId -> SessionIds.getIncarnation(sessionId) < incarnation)
+        .filter(sessionId -> SessionIds.getSessionEpoch(sessionId) < sessionEpoch)
         .forEach(this::expireSession);
   }
 

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * expires an upload or a key, ends a grace period or delays an erasure. The clock is unconfirmed
  * until two peers have answered. Runs on the client's scheduler.
  */
-public final class ClockSurvey {
-  private static final Logger LOG = LoggerFactory.getLogger(ClockSurvey.class);
+public final class ClockSynchronizer {
+  private static final Logger LOG = LoggerFactory.getLogger(ClockSynchronizer.class);
   private static final RpcMethod<Empty, Int64Value> READ_CORRECTED_CLOCK =
       new RpcMethod<>(
           239,
@@ -69,7 +69,7 @@ public final class ClockSurvey {
   private final Map<Integer, Reading> readingsByNodeId = new HashMap<>();
   private boolean isSkewed;
 
-  public ClockSurvey(
+  public ClockSynchronizer(
       Node self, Supplier<ClusterSnapshot> snapshots, WallClock clock, RpcClient client) {
     this.self = self;
     this.snapshots = snapshots;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class SpaceLedgerTest {
+class SpaceReservationsTest {
   private static final long MIB = 1 << 20;
 
   @Test
   void usesSpaceThatIsFreedAfterAStartOnAFullDevice() {
-    var space = new SpaceLedger(/* capacityBytes= */ 0, 10 * MIB, /* deviceFreeBytes= */ 0);
+    var space = new SpaceReservations(/* capacityBytes= */ 0, 10 * MIB, /* deviceFreeBytes= */ 0);
     assertThat(space.getFreeBytes()).isNotPositive();
 
     space.setDeviceFreeBytes(1000 * MIB);
@@ -19,7 +19,7 @@ class SpaceLedgerTest {
 
   @Test
   void keepsAConfiguredCapacity() {
-    var space = new SpaceLedger(100 * MIB, 0, 0);
+    var space = new SpaceReservations(100 * MIB, 0, 0);
 
     space.setDeviceFreeBytes(1000 * MIB);
 

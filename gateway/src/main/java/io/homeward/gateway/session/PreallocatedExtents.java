@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Extents of one region and layout that are registered but unwritten, so that no upload waits for a
  * registration. Where the region has spare nodes, each node is missing from at least one of them.
  */
-final class StandbyExtents {
+final class PreallocatedExtents {
   private static final int TARGET_COUNT = 6;
   private static final int MAX_COUNT = 3 * TARGET_COUNT;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
@@ -46,7 +46,7 @@ final class StandbyExtents {
   private boolean isRegistering;
   private long retryAtNanos;
 
-  StandbyExtents(
+  PreallocatedExtents(
       GatewayContext context,
       Session session,
       RegionStatus region,
@@ -76,13 +76,13 @@ final class StandbyExtents {
       Predicate<NodeStatus> isAcceptable, LongPredicate isLatencyAcceptable, long nowNanos) {
     Standby best = null;
     long bestCost = Long.MAX_VALUE;
-    for (Standby standby : standbys) {
-      long latencyNanos = NodeStatus.getExpectedLatencyNanos(standby.nodes(), nowNanos);
+    for (Standby preallocated : standbys) {
+      long latencyNanos = NodeStatus.getExpectedLatencyNanos(preallocated.nodes(), nowNanos);
       if (isLatencyAcceptable.test(latencyNanos)
-          && standby.nodes().stream().allMatch(isAcceptable)) {
-        long cost = latencyNanos * (standby.listNodeIds().contains(context.nodeId()) ? 2 : 3);
+          && preallocated.nodes().stream().allMatch(isAcceptable)) {
+        long cost = latencyNanos * (preallocated.listNodeIds().contains(context.nodeId()) ? 2 : 3);
         if (cost < bestCost) {
-          best = standby;
+          best = preallocated;
           bestCost = cost;
         }
       }
@@ -102,12 +102,12 @@ final class StandbyExtents {
       return;
     }
     region.refreshIfDue(nowNanos);
-    dropMatching(standby -> !standby.nodes().stream().allMatch(NodeStatus::isLive));
+    dropMatching(preallocated -> !preallocated.nodes().stream().allMatch(NodeStatus::isLive));
     List<NodeStatus> candidates = listCandidates(nowNanos);
     if (candidates.size() < nodeCount || !region.isActive()) {
       return;
     }
-    Predicate<Standby> isUsable = standby -> candidates.containsAll(standby.nodes());
+    Predicate<Standby> isUsable = preallocated -> candidates.containsAll(preallocated.nodes());
     if (standbys.size() > MAX_COUNT) {
       dropMatching(isUsable.negate());
     }
@@ -127,10 +127,10 @@ final class StandbyExtents {
   }
 
   private void dropMatching(Predicate<Standby> condition) {
-    for (Standby standby : standbys.stream().filter(condition).toList()) {
-      standbys.remove(standby);
+    for (Standby preallocated : standbys.stream().filter(condition).toList()) {
+      standbys.remove(preallocated);
       session.sealExtent(
-          standby.location().getExtentId(), /* length= */ 0, /* discardedTailBytes= */ 0);
+          preallocated.location().getExtentId(), /* length= */ 0, /* discardedTailBytes= */ 0);
     }
   }
 
@@ -162,7 +162,7 @@ final class StandbyExtents {
       List<NodeStatus> candidates, List<Standby> usable, long nowNanos) {
     Set<Integer> commonIds = new HashSet<>();
     candidates.forEach(node -> commonIds.add(node.getId()));
-    usable.forEach(standby -> commonIds.retainAll(standby.listNodeIds()));
+    usable.forEach(preallocated -> commonIds.retainAll(preallocated.listNodeIds()));
     List<ExtentSpec> specs = new ArrayList<>();
     while (usable.size() + specs.size() < TARGET_COUNT || !commonIds.isEmpty()) {
       int count = usable.size() + specs.size();
@@ -182,7 +182,7 @@ final class StandbyExtents {
       List<NodeStatus> candidates, List<Standby> usable, long nowNanos) {
     long bestNanos =
         usable.stream()
-            .mapToLong(standby -> getMeanLatencyNanos(standby.listNodeIds(), nowNanos))
+            .mapToLong(preallocated -> getMeanLatencyNanos(preallocated.listNodeIds(), nowNanos))
             .min()
             .orElseThrow();
     if (!NodeLatency.isSignificantlySlower(bestNanos, NodeLatency.MIN_NANOS)) {
@@ -243,8 +243,8 @@ final class StandbyExtents {
 
   /** Opens the connections to the extents' nodes, or extends their lifetime. */
   void keepConnected() {
-    for (Standby standby : standbys) {
-      for (NodeStatus node : standby.nodes()) {
+    for (Standby preallocated : standbys) {
+      for (NodeStatus node : preallocated.nodes()) {
         context.rpc().keepConnected(node.getId(), TrafficClass.SMALL_WRITE);
         context.rpc().keepConnected(node.getId(), TrafficClass.WRITE);
       }

@@ -3,7 +3,7 @@ package io.homeward.operations.online;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminException;
-import io.homeward.operations.status.NodeSurvey;
+import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.relocation.ReplicationStatus.Totals;
@@ -15,7 +15,7 @@ import java.util.List;
  * @param staleNodeCount the nodes that still use a map from before the operation, and so may still
  *     write to them
  */
-record Evacuation(
+record NodeDrain(
     long extentReplicaCount,
     int indexReplicaCount,
     long staleNodeCount,
@@ -31,14 +31,14 @@ record Evacuation(
   }
 
   /** Counts the replicas only after the map versions, so that none is registered in between. */
-  static Evacuation measure(OperationsContext context, List<Node> nodes, long mapVersion) {
+  static NodeDrain measure(OperationsContext context, List<Node> nodes, long mapVersion) {
     long staleNodeCount =
-        NodeSurvey.collect(context).states().values().stream()
+        NodeReports.collect(context).states().values().stream()
             .filter(state -> state.getMapVersion() < mapVersion)
             .count();
     Totals totals = fetchTotals(context);
     ClusterSnapshot snapshot = context.getSnapshot();
-    return new Evacuation(
+    return new NodeDrain(
         nodes.stream()
             .mapToLong(node -> totals.replicaCountsByNodeId().getOrDefault(node.getId(), 0L))
             .sum(),

@@ -30,12 +30,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** The answers of all reachable nodes at one time, by node id. */
-public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateResponse> states) {
+public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateResponse> states) {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
   /** Asks every node that is not known to be down, and blocks until all answer or time out. */
-  public static NodeSurvey collect(OperationsContext context) {
+  public static NodeReports collect(OperationsContext context) {
     ClusterSnapshot snapshot = context.getSnapshot();
     Map<Integer, NodeStateResponse> states = new ConcurrentSkipListMap<>();
     var health = context.cluster().getHealth();
@@ -52,7 +52,7 @@ public record NodeSurvey(ClusterSnapshot snapshot, Map<Integer, NodeStateRespons
                         .thenAccept(state -> states.put(nodeId, state)))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls).exceptionally(_ -> null).join();
-    return new NodeSurvey(snapshot, states);
+    return new NodeReports(snapshot, states);
   }
 
   public Optional<NodeStateResponse> findState(int nodeId) {

@@ -13,20 +13,20 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class SurveyDivergenceTest {
+class ReplicaReportsDivergenceTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5);
   private static final ReplicaReport ORIGINAL =
       ReplicaReport.newBuilder()
           .setLastLogTerm(1)
           .setLastLogIndex(10)
-          .addAllVoters(NODE_IDS.stream().map(SurveyDivergenceTest::createMember).toList())
+          .addAllVoters(NODE_IDS.stream().map(ReplicaReportsDivergenceTest::createMember).toList())
           .build();
 
   @Test
   void oldOrEmptyDisksNeedNoConsent() {
     ReplicaReport first = resumeLog(ORIGINAL, 1);
     for (ReplicaReport old : List.of(ReplicaReport.getDefaultInstance(), ORIGINAL, first)) {
-      assertThat(createSurvey(resumeLog(first, 2), old).mayResumeUnaided()).isTrue();
+      assertThat(createReports(resumeLog(first, 2), old).canRecoverAutomatically()).isTrue();
     }
   }
 
@@ -35,13 +35,15 @@ class SurveyDivergenceTest {
     ReplicaReport interrupted =
         ORIGINAL.toBuilder().setLineage(resumeLog(ORIGINAL, 1).getLineage()).build();
 
-    assertThat(createSurvey(resumeLog(ORIGINAL, 2), interrupted).mayResumeUnaided()).isTrue();
-    assertThat(createSurvey(interrupted, appendEntry(ORIGINAL)).mayResumeUnaided()).isTrue();
+    assertThat(createReports(resumeLog(ORIGINAL, 2), interrupted).canRecoverAutomatically())
+        .isTrue();
+    assertThat(createReports(interrupted, appendEntry(ORIGINAL)).canRecoverAutomatically())
+        .isTrue();
   }
 
   @Test
   void resumesFromCopiesOfOneLogDivergeDespiteEqualPositions() {
-    Survey survey = createSurvey(resumeLog(ORIGINAL, 1), resumeLog(ORIGINAL, 2));
+    ReplicaReports survey = createReports(resumeLog(ORIGINAL, 1), resumeLog(ORIGINAL, 2));
 
     assertThat(survey.listDivergedNodeIds()).containsExactly(1, 2, 3, 4);
     assertThat(survey.needsConsent()).isTrue();
@@ -51,16 +53,16 @@ class SurveyDivergenceTest {
   void entriesBeyondTheResumedLogDivergeUnlessTheResumeWasForced() {
     ReplicaReport longer = appendEntry(ORIGINAL);
 
-    assertThat(createSurvey(resumeLog(ORIGINAL, 1), longer).listDivergedNodeIds())
+    assertThat(createReports(resumeLog(ORIGINAL, 1), longer).listDivergedNodeIds())
         .containsExactly(5);
-    assertThat(createSurvey(forceResume(ORIGINAL, 1), longer).mayResumeUnaided()).isTrue();
+    assertThat(createReports(forceResume(ORIGINAL, 1), longer).canRecoverAutomatically()).isTrue();
   }
 
   @Test
   void uncommittedEntriesOfADiskThatMissedAResumeNeedNoConsent() {
     ReplicaReport tail = appendEntry(ORIGINAL).toBuilder().setAppliedIndex(10).build();
 
-    assertThat(createSurvey(resumeLog(ORIGINAL, 1), tail).mayResumeUnaided()).isTrue();
+    assertThat(createReports(resumeLog(ORIGINAL, 1), tail).canRecoverAutomatically()).isTrue();
   }
 
   @Test
@@ -68,20 +70,20 @@ class SurveyDivergenceTest {
     ReplicaReport resumed = resumeLog(ORIGINAL, 1);
     ReplicaReport.Builder tail = appendEntry(ORIGINAL).toBuilder();
 
-    assertThat(createSurvey(resumed, tail.setAppliedIndex(11).build()).needsConsent()).isTrue();
-    assertThat(createSurvey(tail.setAppliedIndex(10).build(), resumed).needsConsent()).isTrue();
+    assertThat(createReports(resumed, tail.setAppliedIndex(11).build()).needsConsent()).isTrue();
+    assertThat(createReports(tail.setAppliedIndex(10).build(), resumed).needsConsent()).isTrue();
   }
 
   @Test
   void unappliedEntriesOfAnotherResumeNeedConsent() {
     ReplicaReport other = resumeLog(ORIGINAL, 2).toBuilder().setAppliedIndex(0).build();
 
-    assertThat(createSurvey(appendEntry(resumeLog(ORIGINAL, 1)), other).needsConsent()).isTrue();
+    assertThat(createReports(appendEntry(resumeLog(ORIGINAL, 1)), other).needsConsent()).isTrue();
   }
 
   @Test
   void aForcedResumeOfALostHistoryIsNoConsentForTheOther() {
-    Survey survey = createSurvey(resumeLog(ORIGINAL, 1), forceResume(ORIGINAL, 2));
+    ReplicaReports survey = createReports(resumeLog(ORIGINAL, 1), forceResume(ORIGINAL, 2));
 
     assertThat(survey.listDivergedNodeIds()).containsExactly(1, 2, 3, 4);
   }
@@ -90,7 +92,9 @@ class SurveyDivergenceTest {
   void uncommittedEntriesOfALearnerNeedNoConsent() {
     ReplicaReport fourVoters = ORIGINAL.toBuilder().removeVoters(4).build();
 
-    assertThat(createSurvey(resumeLog(fourVoters, 1), appendEntry(fourVoters)).mayResumeUnaided())
+    assertThat(
+            createReports(resumeLog(fourVoters, 1), appendEntry(fourVoters))
+                .canRecoverAutomatically())
         .isTrue();
   }
 
@@ -99,8 +103,8 @@ class SurveyDivergenceTest {
     ReplicaReport first = resumeLog(ORIGINAL, 1).toBuilder().clearLineage().build();
     ReplicaReport second = resumeLog(first, 2).toBuilder().clearLineage().build();
     for (ReplicaReport old : List.of(ORIGINAL, first, second)) {
-      assertThat(createSurvey(second, old).mayResumeUnaided()).isTrue();
-      assertThat(createSurvey(resumeLog(second, 3), old).mayResumeUnaided()).isTrue();
+      assertThat(createReports(second, old).canRecoverAutomatically()).isTrue();
+      assertThat(createReports(resumeLog(second, 3), old).canRecoverAutomatically()).isTrue();
     }
   }
 
@@ -112,27 +116,28 @@ class SurveyDivergenceTest {
     }
 
     assertThat(latest.getLineage().getSegmentEndsCount()).isEqualTo(256);
-    assertThat(createSurvey(latest, resumeLog(ORIGINAL, 1)).mayResumeUnaided()).isTrue();
+    assertThat(createReports(latest, resumeLog(ORIGINAL, 1)).canRecoverAutomatically()).isTrue();
   }
 
   @Test
   void aWitnessedCommitOfALostResumeNeedsConsentDespiteAnEqualPosition() {
     ReplicaReport kept = resumeLog(ORIGINAL, 2);
     for (ReplicaReport best : List.of(kept, resumeLog(kept, 3))) {
-      assertThat(createWitnessedSurvey(best, resumeLog(ORIGINAL, 1)).needsConsent()).isTrue();
+      assertThat(createWitnessedReports(best, resumeLog(ORIGINAL, 1)).needsConsent()).isTrue();
     }
   }
 
   @Test
   void aWitnessedCommitBeyondTheEndOfItsSegmentNeedsConsent() {
-    assertThat(createWitnessedSurvey(resumeLog(ORIGINAL, 1), appendEntry(ORIGINAL)).needsConsent())
+    assertThat(createWitnessedReports(resumeLog(ORIGINAL, 1), appendEntry(ORIGINAL)).needsConsent())
         .isTrue();
   }
 
   @Test
   void aWitnessedCommitNeedsNoSecondConsent() {
     for (ReplicaReport lost : List.of(appendEntry(ORIGINAL), resumeLog(ORIGINAL, 1))) {
-      assertThat(createWitnessedSurvey(forceResume(ORIGINAL, 2), lost).mayResumeUnaided()).isTrue();
+      assertThat(createWitnessedReports(forceResume(ORIGINAL, 2), lost).canRecoverAutomatically())
+          .isTrue();
     }
   }
 
@@ -142,17 +147,18 @@ class SurveyDivergenceTest {
     ReplicaReport second = resumeLog(first, 2);
     for (ReplicaReport best : List.of(second, second.toBuilder().clearLineage().build())) {
       for (ReplicaReport seen : List.of(ORIGINAL, first, second)) {
-        assertThat(createWitnessedSurvey(best, seen).mayResumeUnaided()).isTrue();
+        assertThat(createWitnessedReports(best, seen).canRecoverAutomatically()).isTrue();
         assertThat(
-                createWitnessedSurvey(best, seen.toBuilder().clearLineage().build())
-                    .mayResumeUnaided())
+                createWitnessedReports(best, seen.toBuilder().clearLineage().build())
+                    .canRecoverAutomatically())
             .isTrue();
       }
     }
   }
 
   /** Every voter has {@code log}, and a witness has seen the last entry of {@code witnessedLog}. */
-  private static Survey createWitnessedSurvey(ReplicaReport log, ReplicaReport witnessedLog) {
+  private static ReplicaReports createWitnessedReports(
+      ReplicaReport log, ReplicaReport witnessedLog) {
     long term = witnessedLog.getLastLogTerm();
     LogPosition commit =
         LogPosition.newBuilder()
@@ -163,7 +169,7 @@ class SurveyDivergenceTest {
     var witnesses =
         new WitnessReport(
             commit, /* isSufficient= */ true, /* hasDivergedCommit= */ false, Set.of(commit));
-    return new Survey(createSurvey(log, log).reports(), NODE_IDS, witnesses);
+    return new ReplicaReports(createReports(log, log).reports(), NODE_IDS, witnesses);
   }
 
   private static ReplicaReport resumeLog(ReplicaReport log, long resumeId) {
@@ -185,13 +191,13 @@ class SurveyDivergenceTest {
     return log.toBuilder().setLastLogIndex(log.getLastLogIndex() + 1).build();
   }
 
-  private static Survey createSurvey(ReplicaReport majorityLog, ReplicaReport fifthLog) {
+  private static ReplicaReports createReports(ReplicaReport majorityLog, ReplicaReport fifthLog) {
     Map<Integer, ReplicaReport> reports = new HashMap<>();
     for (int nodeId : NODE_IDS) {
       ReplicaReport log = nodeId == 5 ? fifthLog : majorityLog;
       reports.put(nodeId, log.toBuilder().setMember(createMember(nodeId)).build());
     }
-    return new Survey(reports, NODE_IDS, WitnessReport.NOT_NEEDED);
+    return new ReplicaReports(reports, NODE_IDS, WitnessReport.NOT_NEEDED);
   }
 
   private static Member createMember(int nodeId) {

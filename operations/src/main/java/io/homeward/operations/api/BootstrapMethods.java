@@ -6,16 +6,16 @@ import java.util.Base64;
 import java.util.List;
 
 /** The operations of {@code homeward init}. They take no admin key, because none exists yet. */
-public final class FoundingMethods {
+public final class BootstrapMethods {
   /** What one node knows. A founding request must sign its {@code nonce}. */
-  public record FoundingState(boolean isFounded, String nonce, List<Integer> newShardIds) {}
+  public record BootstrapState(boolean isFounded, String nonce, List<Integer> newShardIds) {}
 
   /** Founds the cluster with its first admin key. The cluster's certificate authority signs it. */
-  public record SignedFounding(String accessKey, String secretKey, String signature) {
-    public static SignedFounding create(
+  public record SignedBootstrap(String accessKey, String secretKey, String signature) {
+    public static SignedBootstrap create(
         CertificateAuthority authority, String nonce, String accessKey, String secretKey) {
       byte[] signature = authority.signStatement(formatStatement(nonce, accessKey, secretKey));
-      return new SignedFounding(
+      return new SignedBootstrap(
           accessKey, secretKey, Base64.getEncoder().encodeToString(signature));
     }
 
@@ -36,12 +36,12 @@ public final class FoundingMethods {
     }
   }
 
-  public static final AdminMethod<Empty, FoundingState> GET_STATE =
-      new AdminMethod<>("/api/founding", AdminMethod.Kind.QUERY, Empty.class, FoundingState.class);
+  public static final AdminMethod<Empty, BootstrapState> GET_STATE =
+      new AdminMethod<>("/api/founding", AdminMethod.Kind.QUERY, Empty.class, BootstrapState.class);
 
-  public static final AdminMethod<SignedFounding, Empty> FOUND_CLUSTER =
+  public static final AdminMethod<SignedBootstrap, Empty> FOUND_CLUSTER =
       new AdminMethod<>(
-          "/api/founding/start", AdminMethod.Kind.CHANGE, SignedFounding.class, Empty.class);
+          "/api/founding/start", AdminMethod.Kind.CHANGE, SignedBootstrap.class, Empty.class);
 
-  private FoundingMethods() {}
+  private BootstrapMethods() {}
 }

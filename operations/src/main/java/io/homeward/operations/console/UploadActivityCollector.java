@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the recent uploads of all gateways. */
-public final class UploadSurvey {
+public final class UploadActivityCollector {
   static final AdminMethod<Empty, Report> METHOD =
       new AdminMethod<>("/api/uploads", AdminMethod.Kind.QUERY, Empty.class, Report.class);
 
@@ -57,7 +57,7 @@ public final class UploadSurvey {
 
   public record Rate(String name, double uploadsPerSecond, double bytesPerSecond) {}
 
-  private UploadSurvey() {}
+  private UploadActivityCollector() {}
 
   /** Lets consoles ask this gateway for its uploads. */
   public static void registerGateway(

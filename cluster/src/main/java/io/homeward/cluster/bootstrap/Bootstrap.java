@@ -9,8 +9,8 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.AccessKey;
-import io.homeward.protocol.cluster.FoundingRequest;
-import io.homeward.protocol.cluster.FoundingResponse;
+import io.homeward.protocol.cluster.BootstrapRequest;
+import io.homeward.protocol.cluster.BootstrapResponse;
 import io.homeward.protocol.cluster.HistoryRequest;
 import io.homeward.protocol.cluster.HistoryResponse;
 import io.homeward.protocol.cluster.Node;
@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
  * group from empty logs. Nothing else starts it, so empty disks are never taken for a new cluster.
  * Any thread may call.
  */
-public final class Founding {
+public final class Bootstrap {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
@@ -45,7 +45,7 @@ public final class Founding {
 
   private volatile boolean hasExistingData;
 
-  public Founding(
+  public Bootstrap(
       MapCopy copy, ClusterView view, RpcClient client, RpcServer server, RandomGenerator random) {
     this.copy = copy;
     this.view = view;
@@ -55,7 +55,7 @@ public final class Founding {
     server.register(
         ClusterMethods.PREPARE_FOUNDING,
         client.getScheduler(),
-        (_, request) -> prepareFounding(request));
+        (_, request) -> prepareBootstrap(request));
   }
 
   /**
@@ -138,7 +138,7 @@ public final class Founding {
   private CompletableFuture<?> prepareVoters(long historyId, AccessKey adminKey) {
     startedHistoryId = historyId;
     var request =
-        FoundingRequest.newBuilder().setHistoryId(historyId).setAdminKey(adminKey).build();
+        BootstrapRequest.newBuilder().setHistoryId(historyId).setAdminKey(adminKey).build();
     CompletableFuture<?> prepared = completedFuture(null);
     for (Node voter : getVoters()) {
       prepared =
@@ -168,9 +168,9 @@ public final class Founding {
             .build());
   }
 
-  private CompletableFuture<FoundingResponse> prepareFounding(FoundingRequest request) {
-    return copy.prepareFounding(request.getHistoryId(), request.getAdminKey())
-        ? completedFuture(FoundingResponse.getDefaultInstance())
+  private CompletableFuture<BootstrapResponse> prepareBootstrap(BootstrapRequest request) {
+    return copy.prepareBootstrap(request.getHistoryId(), request.getAdminKey())
+        ? completedFuture(BootstrapResponse.getDefaultInstance())
         : CompletableFuture.failedFuture(
             new ClusterException(
                 ClusterException.Reason.ALREADY_EXISTS,

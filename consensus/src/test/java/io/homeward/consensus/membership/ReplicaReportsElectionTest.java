@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SurveyElectionTest {
+class ReplicaReportsElectionTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5);
 
   /** Node 5 was the leader, and returns with a longer log from a lost history. */
@@ -24,20 +24,20 @@ class SurveyElectionTest {
     }
     reports.put(5, createReport(5, 2, 30).build());
 
-    var survey = new Survey(reports, NODE_IDS, WitnessReport.NOT_NEEDED);
+    var survey = new ReplicaReports(reports, NODE_IDS, WitnessReport.NOT_NEEDED);
 
     assertThat(survey.canElectLeader()).isEqualTo(canElect);
   }
 
-  private static ReplicaReport.Builder createReport(int nodeId, long incarnation, long lastIndex) {
+  private static ReplicaReport.Builder createReport(int nodeId, long instanceId, long lastIndex) {
     return ReplicaReport.newBuilder()
-        .setMember(createMember(nodeId, incarnation))
+        .setMember(createMember(nodeId, instanceId))
         .setLastLogTerm(1)
         .setLastLogIndex(lastIndex)
-        .addAllVoters(NODE_IDS.stream().map(id -> createMember(id, incarnation)).toList());
+        .addAllVoters(NODE_IDS.stream().map(id -> createMember(id, instanceId)).toList());
   }
 
-  private static Member createMember(int nodeId, long incarnation) {
-    return Member.newBuilder().setNodeId(nodeId).setIncarnation(incarnation).build();
+  private static Member createMember(int nodeId, long instanceId) {
+    return Member.newBuilder().setNodeId(nodeId).setInstanceId(instanceId).build();
   }
 }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *     if it has never existed
  * @param witnesses what the nodes outside the group have seen
  */
-record Survey(
+record ReplicaReports(
     Map<Integer, ReplicaReport> reports, List<Integer> initialNodeIds, WitnessReport witnesses) {
   /** A group has at least four voters, so every commit is on this many disks. */
   private static final int MIN_COMMIT_DISK_COUNT = 3;
@@ -35,7 +35,7 @@ record Survey(
   /** Returns the report of the replica that claims the leadership in the highest term. */
   Optional<ReplicaReport> findLeader() {
     return reports.values().stream()
-        .filter(Survey::isLeader)
+        .filter(ReplicaReports::isLeader)
         .max(Comparator.comparingLong(ReplicaReport::getTerm));
   }
 
@@ -147,7 +147,7 @@ record Survey(
   }
 
   /** Returns whether the group may resume without an operator's consent. */
-  boolean mayResumeUnaided() {
+  boolean canRecoverAutomatically() {
     return isLossless() && witnesses.isSufficient();
   }
 
@@ -164,7 +164,7 @@ record Survey(
     if (isEveryLogEmpty()) {
       return getHighestTerm() + 1;
     }
-    return mayResumeUnaided()
+    return canRecoverAutomatically()
         ? Terms.getTermAfterResume(getHighestTerm())
         : Terms.getTermAfterForcedResume(Math.max(getHighestTerm(), getWitnessedTerm()));
   }

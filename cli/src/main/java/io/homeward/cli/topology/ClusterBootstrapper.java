@@ -9,9 +9,9 @@ import io.homeward.common.PrivateFiles;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.Empty;
-import io.homeward.operations.api.FoundingMethods;
-import io.homeward.operations.api.FoundingMethods.FoundingState;
-import io.homeward.operations.api.FoundingMethods.SignedFounding;
+import io.homeward.operations.api.BootstrapMethods;
+import io.homeward.operations.api.BootstrapMethods.BootstrapState;
+import io.homeward.operations.api.BootstrapMethods.SignedBootstrap;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.server.config.NodeRole;
 import java.io.IOException;
@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Founds the cluster that was generated into a directory, and records that it has done so. */
-public final class ClusterFounder {
+public final class ClusterBootstrapper {
   private static final String RECORD_NAME = "founded";
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
 
@@ -35,7 +35,7 @@ public final class ClusterFounder {
   private boolean hasSentRequest;
 
   /** The key of {@code target} becomes the first admin key. */
-  public ClusterFounder(Path directory, AdminTarget target) throws IOException {
+  public ClusterBootstrapper(Path directory, AdminTarget target) throws IOException {
     this.directory = directory;
     this.target = target;
     // Only an index node may found the cluster, and another node may be the first to start.
@@ -57,7 +57,7 @@ public final class ClusterFounder {
     return Files.exists(directory.resolve(RECORD_NAME));
   }
 
-  public static void recordFounding(Path directory) throws IOException {
+  public static void recordBootstrap(Path directory) throws IOException {
     PrivateFiles.write(
         directory.resolve(RECORD_NAME),
         "This cluster has been founded, so `homeward init` refuses to found it again.\n");
@@ -98,9 +98,9 @@ public final class ClusterFounder {
   /** Returns why another step is needed. */
   private Optional<String> runStep(CertificateAuthority authority) throws IOException {
     try {
-      FoundingState state = client.call(FoundingMethods.GET_STATE, new Empty());
+      BootstrapState state = client.call(BootstrapMethods.GET_STATE, new Empty());
       if (state.isFounded()) {
-        recordFounding(directory);
+        recordBootstrap(directory);
         checkState(hasSentRequest, "The cluster has already been founded");
         return state.newShardIds().isEmpty()
             ? Optional.empty()
@@ -108,8 +108,8 @@ public final class ClusterFounder {
       }
       hasSentRequest = true;
       client.call(
-          FoundingMethods.FOUND_CLUSTER,
-          SignedFounding.create(authority, state.nonce(), target.accessKey(), target.secretKey()));
+          BootstrapMethods.FOUND_CLUSTER,
+          SignedBootstrap.create(authority, state.nonce(), target.accessKey(), target.secretKey()));
       return runStep(authority);
     } catch (AdminException e) {
       if (e.getStatusCode() != AdminException.UNAVAILABLE) {

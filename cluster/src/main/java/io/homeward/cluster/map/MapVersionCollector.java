@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * admin key succeeds only once every index node has it, so any one index node can confirm such a
  * key. Any thread may call.
  */
-public final class MapVersionSurvey {
+public final class MapVersionCollector {
   /** {@code informedNodes} are those of {@code nodes} that have had a map from the map's leader. */
   record Answers(List<Node> nodes, List<Node> informedNodes) {}
 
@@ -49,7 +49,7 @@ public final class MapVersionSurvey {
   private final MapTrust trust;
   private final RpcClient client;
 
-  public MapVersionSurvey(
+  public MapVersionCollector(
       MapCopy copy, ClusterView view, MapTrust trust, MapTransfers transfers, RpcClient client) {
     this.transfers = transfers;
     this.trust = trust;

@@ -5,16 +5,16 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
-import io.homeward.protocol.cluster.RecentWithdrawals;
+import io.homeward.protocol.cluster.RecentRevocations;
 
 /**
  * Records which principal, an access key or a bucket's policy, each recent withdrawal affected, so
  * that shards need not refuse the requests of the others.
  */
-public final class Withdrawals {
+public final class Revocations {
   private static final int MAX_ENTRY_COUNT = 256;
 
-  private Withdrawals() {}
+  private Revocations() {}
 
   /** A collision only makes a gateway refresh its map. */
   public static long getPrincipalId(AccessKey key) {
@@ -27,39 +27,39 @@ public final class Withdrawals {
   }
 
   /** Makes requests of {@code principalId} need the version of {@code map}. */
-  public static void withdrawPrincipal(ClusterMap.Builder map, long principalId) {
+  public static void revokePrincipal(ClusterMap.Builder map, long principalId) {
     if (map.getFeatureVersion() >= FeatureVersion.V3) {
-      RecentWithdrawals.Builder recent = getRecentWithdrawals(map).toBuilder();
+      RecentRevocations.Builder recent = getRecentRevocations(map).toBuilder();
       if (recent.getEntriesCount() == 0) {
         recent.setBaseVersion(map.getRequiredVersion());
       } else if (recent.getEntriesCount() >= MAX_ENTRY_COUNT) {
         recent.setBaseVersion(recent.getEntries(0).getMapVersion()).removeEntries(0);
       }
       recent.addEntriesBuilder().setMapVersion(map.getVersion()).setPrincipalId(principalId);
-      map.setRecentWithdrawals(recent);
+      map.setRecentRevocations(recent);
     }
     map.setRequiredVersion(map.getVersion());
   }
 
   /** Makes every request need the version of {@code map}. */
   public static void withdrawAllPrincipals(ClusterMap.Builder map) {
-    map.setRequiredVersion(map.getVersion()).clearRecentWithdrawals();
+    map.setRequiredVersion(map.getVersion()).clearRecentRevocations();
   }
 
   /** Returns no entries if every request needs the map's required version. */
-  public static RecentWithdrawals getRecentWithdrawals(ClusterMapOrBuilder map) {
-    RecentWithdrawals recent = map.getRecentWithdrawals();
+  public static RecentRevocations getRecentRevocations(ClusterMapOrBuilder map) {
+    RecentRevocations recent = map.getRecentRevocations();
     return recent.getEntriesCount() > 0
             && recent.getEntriesList().getLast().getMapVersion() == map.getRequiredVersion()
         ? recent
-        : RecentWithdrawals.getDefaultInstance();
+        : RecentRevocations.getDefaultInstance();
   }
 
   /**
    * Returns whether {@code recent} proves that {@code principalId} lost no access after {@code
    * mapVersion}.
    */
-  public static boolean isUnaffected(RecentWithdrawals recent, long principalId, long mapVersion) {
+  public static boolean isUnaffected(RecentRevocations recent, long principalId, long mapVersion) {
     return principalId != 0
         && recent.getEntriesCount() > 0
         && mapVersion >= recent.getBaseVersion()

@@ -6,9 +6,9 @@ import io.homeward.cluster.access.KeySecrets;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminMessages.Empty;
-import io.homeward.operations.api.FoundingMethods;
-import io.homeward.operations.api.FoundingMethods.FoundingState;
-import io.homeward.operations.api.FoundingMethods.SignedFounding;
+import io.homeward.operations.api.BootstrapMethods;
+import io.homeward.operations.api.BootstrapMethods.BootstrapState;
+import io.homeward.operations.api.BootstrapMethods.SignedBootstrap;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Shard;
@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * cluster's certificate authority: an empty node cannot know whether an admin key has been revoked.
  * Its calls block.
  */
-final class FoundingAdmin {
-  private static final Logger LOG = LoggerFactory.getLogger(FoundingAdmin.class);
+final class BootstrapAdmin {
+  private static final Logger LOG = LoggerFactory.getLogger(BootstrapAdmin.class);
 
   private final OperationsContext context;
   private final String authorityCertificate;
@@ -30,19 +30,19 @@ final class FoundingAdmin {
   /** Keeps a recorded request from founding the cluster again in a later process. */
   private final String nonce = UUID.randomUUID().toString();
 
-  FoundingAdmin(OperationsContext context, String authorityCertificate) {
+  BootstrapAdmin(OperationsContext context, String authorityCertificate) {
     this.context = context;
     this.authorityCertificate = authorityCertificate;
   }
 
   void registerRoutes(AdminRouter router) {
-    router.addPublicMethod(FoundingMethods.GET_STATE, _ -> describeState());
-    router.addPublicMethod(FoundingMethods.FOUND_CLUSTER, this::foundCluster);
+    router.addPublicMethod(BootstrapMethods.GET_STATE, _ -> describeState());
+    router.addPublicMethod(BootstrapMethods.FOUND_CLUSTER, this::foundCluster);
   }
 
-  private FoundingState describeState() {
+  private BootstrapState describeState() {
     ClusterSnapshot snapshot = context.getSnapshot();
-    return new FoundingState(
+    return new BootstrapState(
         InitialMap.isFounded(snapshot.getMap()),
         nonce,
         snapshot.getShards(snapshot.getMap().getDefaultHomeRegion()).stream()
@@ -51,7 +51,7 @@ final class FoundingAdmin {
             .toList());
   }
 
-  private Empty foundCluster(SignedFounding request) {
+  private Empty foundCluster(SignedBootstrap request) {
     checkArgument(
         request.isSignedBy(authorityCertificate, nonce),
         "The request is not signed with the ca.key of this cluster");

@@ -7,7 +7,7 @@ import io.homeward.storage.HeadroomShare;
  * cache, headroom that only maintenance may use, and the rest. The device's own free space bounds
  * reservations too, since other programs may fill it.
  */
-final class SpaceLedger {
+final class SpaceReservations {
   private static final long MAX_HEADROOM_BYTES = 4L << 30;
   private static final long MAX_CACHE_BYTES = 64L << 30;
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
@@ -20,7 +20,7 @@ final class SpaceLedger {
   private long deviceFreeBytes;
 
   /** With {@code capacityBytes=0}, the capacity is the most that the device has offered. */
-  SpaceLedger(long capacityBytes, long usedBytes, long deviceFreeBytes) {
+  SpaceReservations(long capacityBytes, long usedBytes, long deviceFreeBytes) {
     followsDevice = capacityBytes == 0;
     this.capacityBytes = followsDevice ? usedBytes + deviceFreeBytes : capacityBytes;
     journalSegmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, this.capacityBytes / 128);

@@ -21,13 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns region reports into the health that any thread can read. One thread writes. */
-public final class HealthBoard implements ClusterHealth {
+public final class HealthTable implements ClusterHealth {
   static final Duration ROUND_PERIOD = Duration.ofMillis(500);
 
   /** A node is down after this many silent rounds. */
   static final int DOWN_ROUND_COUNT = 6;
 
-  private static final Logger LOG = LoggerFactory.getLogger(HealthBoard.class);
+  private static final Logger LOG = LoggerFactory.getLogger(HealthTable.class);
 
   private record Entry(NodeHealth health, List<Integer> ledGroupIds) {}
 
@@ -38,7 +38,7 @@ public final class HealthBoard implements ClusterHealth {
   private final Set<String> silentRegions = ConcurrentHashMap.newKeySet();
   private final Listeners<Integer> listeners = new Listeners<>();
 
-  public HealthBoard(String ownRegion) {
+  public HealthTable(String ownRegion) {
     this.ownRegion = ownRegion;
   }
 

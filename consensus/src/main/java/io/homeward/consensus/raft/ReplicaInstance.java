@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * A replica while it runs under one identity. The {@link RaftListener} methods run on JRaft's
  * thread, and all others on the group's scheduler.
  */
-final class Incarnation<C extends MessageLite, R> implements RaftListener {
-  /** The parts of a replica that outlive its incarnations. */
+final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
+  /** The parts of a replica that outlive its replica instances. */
   record Context<C extends MessageLite, R>(
       HostContext host,
       int groupId,
@@ -41,7 +41,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
       StallDetector stallDetector,
       Consumer<Throwable> onFailure) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaInstance.class);
 
   private final Context<C, R> context;
   private final Scheduler scheduler;
@@ -60,7 +60,7 @@ final class Incarnation<C extends MessageLite, R> implements RaftListener {
   private boolean isStopped;
 
   /** {@code term} is any term of the history that the replica belongs to. */
-  Incarnation(Context<C, R> context, GroupDisk disk, Member member, long term) {
+  ReplicaInstance(Context<C, R> context, GroupDisk disk, Member member, long term) {
     this.context = context;
     this.disk = disk;
     scheduler = context.scheduler();

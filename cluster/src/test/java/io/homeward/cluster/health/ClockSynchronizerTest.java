@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 to 5 are the index nodes of one region. */
-class ClockSurveyTest {
+class ClockSynchronizerTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler, new SplittableRandom(1));
   private final InMemoryClusterView view = new InMemoryClusterView(TestMaps.createMap(5, 1, "sin"));
@@ -144,7 +144,7 @@ class ClockSurveyTest {
       clocks.put(nodeId, clock);
       SimulatedNetwork.Endpoint endpoint = network.addNode(nodeId, scheduler);
       Node node = view.getSnapshot().getNode(nodeId);
-      new ClockSurvey(node, view::getSnapshot, clock, endpoint).start(endpoint);
+      new ClockSynchronizer(node, view::getSnapshot, clock, endpoint).start(endpoint);
     }
     scheduler.runFor(Duration.ofSeconds(3));
   }

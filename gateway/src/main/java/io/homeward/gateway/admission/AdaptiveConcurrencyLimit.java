@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * that meet at a bottleneck thereby converge on equal shares, on all gateways. See
  * journal/overload.md.
  */
-final class ConcurrencyLimit {
+final class AdaptiveConcurrencyLimit {
   /** A limit is set at this delay even if the target is longer, since the feedback is old. */
   private static final double MAX_UNLIMITED_DELAY_SECONDS = 0.16;
 
@@ -62,7 +62,7 @@ final class ConcurrencyLimit {
 
   private double recoveredSeconds;
 
-  ConcurrencyLimit(RandomGenerator random) {
+  AdaptiveConcurrencyLimit(RandomGenerator random) {
     this.random = random;
   }
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketClient;
-import io.homeward.cluster.map.MapVersionSurvey;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.testing.TestMaps;
-import io.homeward.cluster.view.Withdrawals;
+import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.testkit.KnownBug;
@@ -17,7 +17,7 @@ import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 /** A withdrawal of access holds when it returns, or is reported as failed. */
-class WithdrawalTest {
+class RevocationTest {
   private static final int EDGE_NODE_ID = 10;
   private static final AccessKey ADMIN_TEMPLATE = AccessKey.newBuilder().setIsAdmin(true).build();
 
@@ -112,7 +112,7 @@ class WithdrawalTest {
     cluster.isolateRegion("usw");
     assertThat(cluster.awaitFailure(keys.revokeKey(key.getId()))).isNull();
     assertThat(cluster.getSnapshot(EDGE_NODE_ID).findAccessKey(key.getId())).isPresent();
-    MapVersionSurvey survey = cluster.getNode(EDGE_NODE_ID).getVersionSurvey();
+    MapVersionCollector survey = cluster.getNode(EDGE_NODE_ID).getVersionCollector();
     assertThat(cluster.awaitFailure(survey.confirmSnapshot())).isEqualTo(Reason.UNAVAILABLE);
 
     cluster.consensus.setAvailable(0, false);
@@ -164,18 +164,18 @@ class WithdrawalTest {
   void sparesOtherPrincipalsUntilARegionIsFenced() {
     AccessKey key = createKey(ADMIN_TEMPLATE);
     long oldVersion = cluster.getSnapshot(1).getVersion();
-    long otherPrincipalId = Withdrawals.getPrincipalId(TestMaps.ADMIN_KEY);
+    long otherPrincipalId = Revocations.getPrincipalId(TestMaps.ADMIN_KEY);
     LongPredicate isAccepted =
         principalId ->
-            Withdrawals.isUnaffected(
-                cluster.shards.recentWithdrawals.get(1), principalId, oldVersion);
+            Revocations.isUnaffected(
+                cluster.shards.recentRevocations.get(1), principalId, oldVersion);
 
     cluster.scheduler.await(keys.revokeKey(key.getId()));
     assertThat(isAccepted).accepts(otherPrincipalId, TestMaps.BUCKET_ID);
     cluster.scheduler.await(cluster.getBuckets(EDGE_NODE_ID).setPolicy(TestMaps.BUCKET_NAME, ""));
     assertThat(isAccepted)
         .accepts(otherPrincipalId)
-        .rejects(Withdrawals.getPrincipalId(key), TestMaps.BUCKET_ID);
+        .rejects(Revocations.getPrincipalId(key), TestMaps.BUCKET_ID);
 
     cluster.scheduler.await(
         cluster.getNode(1).getTopology().setRegionState("usw", RegionState.REGION_STATE_DRAINING));
@@ -187,12 +187,12 @@ class WithdrawalTest {
   void refusesAMapFromBeforeAnEvictedWithdrawal() {
     var map = cluster.getSnapshot(1).getMap().toBuilder();
     for (long version = 100; version < 1000; version++) {
-      Withdrawals.withdrawPrincipal(map.setVersion(version), version);
+      Revocations.revokePrincipal(map.setVersion(version), version);
     }
 
-    assertThat(map.getRecentWithdrawals().getEntriesList()).hasSize(256);
-    assertThat(Withdrawals.isUnaffected(map.getRecentWithdrawals(), 100, 99)).isFalse();
-    assertThat(Withdrawals.isUnaffected(map.getRecentWithdrawals(), 1, 900)).isTrue();
+    assertThat(map.getRecentRevocations().getEntriesList()).hasSize(256);
+    assertThat(Revocations.isUnaffected(map.getRecentRevocations(), 100, 99)).isFalse();
+    assertThat(Revocations.isUnaffected(map.getRecentRevocations(), 1, 900)).isTrue();
   }
 
   private void assertCreationFencesOlderMaps() {

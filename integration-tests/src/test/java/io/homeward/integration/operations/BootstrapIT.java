@@ -22,7 +22,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Starts all home nodes without their volumes, while the other region holds the only copies. */
-class FoundingIT {
+class BootstrapIT {
   private static final int OBJECT_COUNT = 4;
 
   /**

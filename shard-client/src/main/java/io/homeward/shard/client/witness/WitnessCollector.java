@@ -2,7 +2,7 @@ package io.homeward.shard.client.witness;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.LaterRegions;
+import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.common.Futures;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.WitnessReport;
@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Asks the {@link CommitWitness} of every node for the last commit of one shard. */
-public final class WitnessSurvey {
+public final class WitnessCollector {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
@@ -42,7 +42,7 @@ public final class WitnessSurvey {
   private LogPosition lastCommit = LogPosition.getDefaultInstance();
 
   /** {@code isDiverged} tells whether the shard's history excludes a witnessed commit. */
-  public WitnessSurvey(IndexRouter router, Shard shard, Predicate<LogPosition> isDiverged) {
+  public WitnessCollector(IndexRouter router, Shard shard, Predicate<LogPosition> isDiverged) {
     this.router = router;
     this.shard = shard;
     this.isDiverged = isDiverged;
@@ -50,7 +50,8 @@ public final class WitnessSurvey {
 
   /** Asks each witness once. Never fails. */
   public CompletableFuture<WitnessReport> askWitnesses() {
-    return LaterRegions.awaitSnapshot(router.getClusterView()::getSnapshot, router.getScheduler())
+    return RegionDiscovery.awaitSnapshot(
+            router.getClusterView()::getSnapshot, router.getScheduler())
         .thenCompose(this::askWitnesses);
   }
 

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class FoundingTest {
+class BootstrapTest {
   private static final ClusterMap INITIAL_MAP =
       TestMaps.createMap(5, 2, "sin", "usw").toBuilder().clearHistoryId().build();
   private static final AccessKey FIRST_KEY = AccessKeys.generateKey(/* isAdmin= */ true).build();
@@ -92,14 +92,14 @@ class FoundingTest {
   void keepsItsHistoryAfterLosingItsMap() {
     var store = new InMemoryMapStore();
     new MapCopy(store, INITIAL_MAP)
-        .installMap(InitialMap.createFoundingMap(INITIAL_MAP, 7, FIRST_KEY));
+        .installMap(InitialMap.createBootstrapMap(INITIAL_MAP, 7, FIRST_KEY));
     store.saveMap(INITIAL_MAP);
     var copy = new MapCopy(store, INITIAL_MAP);
 
-    copy.installMap(InitialMap.createFoundingMap(INITIAL_MAP, 8, FIRST_KEY));
+    copy.installMap(InitialMap.createBootstrapMap(INITIAL_MAP, 8, FIRST_KEY));
 
     assertThat(copy.isFounded()).isFalse();
-    assertThat(copy.prepareFounding(8, FIRST_KEY)).isFalse();
+    assertThat(copy.prepareBootstrap(8, FIRST_KEY)).isFalse();
     assertThat(copy.getHistoryId()).isEqualTo(7);
   }
 

@@ -3,11 +3,11 @@ package io.homeward.shard.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.shard.client.routing.IndexRouter;
-import io.homeward.shard.client.witness.WitnessSurvey;
+import io.homeward.shard.client.witness.WitnessCollector;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class WitnessSurveyTest {
+class WitnessCollectorTest {
   /** The storage nodes of the other region run, but have no handler for the survey. */
   @ParameterizedTest
   @CsvSource({"1, true", "2, false"})
@@ -20,7 +20,7 @@ class WitnessSurveyTest {
             cluster.network.addNode(6, cluster.scheduler), cluster.view, cluster.health);
 
     var survey =
-        new WitnessSurvey(router, cluster.view.getSnapshot().getShards().getFirst(), _ -> false);
+        new WitnessCollector(router, cluster.view.getSnapshot().getShards().getFirst(), _ -> false);
 
     assertThat(cluster.scheduler.await(survey.askWitnesses()).isSufficient())
         .isEqualTo(isSufficient);

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.LaterRegions;
+import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LaterRegionsTest {
+class RegionDiscoveryTest {
   private static final List<Integer> HOME_NODE_IDS = List.of(1, 2, 3, 4, 5);
 
   @Test
@@ -34,7 +34,7 @@ class LaterRegionsTest {
     var cluster = new SimulatedCluster(TestMaps.createMap(5, 2, "sin"), 1);
     HOME_NODE_IDS.forEach(cluster::restartNode);
 
-    var snapshot = LaterRegions.awaitSnapshot(() -> cluster.getSnapshot(1), cluster.scheduler);
+    var snapshot = RegionDiscovery.awaitSnapshot(() -> cluster.getSnapshot(1), cluster.scheduler);
     cluster.scheduler.runFor(Duration.ofSeconds(10));
 
     assertThat(snapshot).isCompleted();
@@ -72,7 +72,7 @@ class LaterRegionsTest {
         HOME_NODE_IDS.stream()
             .map(
                 nodeId ->
-                    LaterRegions.awaitSnapshot(
+                    RegionDiscovery.awaitSnapshot(
                         () -> cluster.getSnapshot(nodeId), cluster.scheduler))
             .toList();
     for (var snapshot : snapshots) {

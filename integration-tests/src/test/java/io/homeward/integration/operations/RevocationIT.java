@@ -27,7 +27,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Withdraws access while regions are cut off. {@code fra} is a second home region. */
-class WithdrawalIT {
+class RevocationIT {
   private static final String FRA_BUCKET = "fra-clips";
   private static final String POLICY =
       """

@@ -7,11 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A restored map with one region may be older than the regions that witnessed later commits. */
-public final class LaterRegions {
+public final class RegionDiscovery {
   /** Covers another region's next heartbeat, its offer of the map, and the gossip at home. */
   private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(4);
 
-  private LaterRegions() {}
+  private RegionDiscovery() {}
 
   /** Returns the map that names the witnesses of a resume, on {@code scheduler}. */
   public static CompletableFuture<ClusterSnapshot> awaitSnapshot(
