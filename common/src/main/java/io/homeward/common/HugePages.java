@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Allocates memory that Linux backs with a transparent huge page. Direct I/O from it pins one page
- * and needs one segment, instead of one for each 4 KiB. See journal/large-uploads.md.
+ * and needs one segment, instead of one for each 4 KiB. See journal/decisions/large-uploads.md.
  */
 public final class HugePages {
   public static final int PAGE_BYTES = 2 << 20;

@@ -9,7 +9,7 @@ import java.util.stream.DoubleStream;
 /**
  * Divides a link among machines as measured between virtual machines: fairly, but by what the other
  * machines sent in the last half second. So an excess passes without a queue at first, and a
- * stopped sender's share reaches the others late. See journal/link-model.md.
+ * stopped sender's share reaches the others late. See journal/decisions/link-model.md.
  */
 final class AveragedShares {
   private static final long PERIOD_NANOS = 100_000_000;

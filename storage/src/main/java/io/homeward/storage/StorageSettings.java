@@ -14,13 +14,14 @@ import java.util.Optional;
  *     that the device has
  * @param syncInterval the least time between the starts of two journal syncs. At 600 uploads/s per
  *     node, 2 ms saves about 3% of its CPU. It is off because that adds 1 ms to the median upload;
- *     turn it on where the device's operations are limited. See journal/nearby-latency.md.
+ *     turn it on where the device's operations are limited. See
+ *     journal/decisions/nearby-latency.md.
  * @param scrubBytesPerSecond the most that the scrubber reads
  * @param scrubPause the least time between two passes of the scrubber
  * @param cacheRetention how long another region's bytes may stay in the read cache
  * @param directories where new replicas go, one for each data disk; if empty, the data directory
  * @param journalDirectory where the journal goes. On a device of its own, its syncs do not wait for
- *     copies, compaction or deletions. See journal/data-disks.md.
+ *     copies, compaction or deletions. See journal/decisions/data-disks.md.
  */
 public record StorageSettings(
     long capacityBytes,

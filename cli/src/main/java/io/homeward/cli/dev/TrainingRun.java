@@ -22,7 +22,7 @@ import picocli.CommandLine;
 
 /**
  * Runs a small cluster inside one JVM, so that the JVM can record the classes that nodes and
- * commands load. See journal/start-up-time.md.
+ * commands load. See journal/decisions/start-up-time.md.
  */
 public final class TrainingRun {
   private static final int WRITE_COUNT = 40;

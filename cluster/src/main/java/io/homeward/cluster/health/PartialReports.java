@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps a heartbeat's size independent of the region's. A partial report lists every node that is
- * not healthy, and a rotating window of the others. See journal/failure-detection.md.
+ * not healthy, and a rotating window of the others. See journal/decisions/failure-detection.md.
  */
 final class PartialReports {
   private static final int WINDOW_NODE_COUNT = 16;

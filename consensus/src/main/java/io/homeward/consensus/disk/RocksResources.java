@@ -63,7 +63,7 @@ final class RocksResources implements AutoCloseable {
     rowOptions =
         setCommonOptions(createOptionsWithInsertHints())
             // Small memtables take inserts faster, and large flushes need less compaction. Every
-            // replica compacts, but only the leader reads. See journal/commit-path.md.
+            // replica compacts, but only the leader reads. See journal/decisions/commit-path.md.
             .setWriteBufferSize(settings.writeBufferBytes() / 2)
             .setMaxWriteBufferNumber(8)
             .setMinWriteBufferNumberToMerge(4)

@@ -32,7 +32,7 @@ final class ProposalQueue<C extends MessageLite, R> {
 
   /**
    * An entry costs as much CPU as a dozen commands, so only a group that receives this many per
-   * batch interval proposes twice in each. See journal/raft-batching.md.
+   * batch interval proposes twice in each. See journal/decisions/raft-batching.md.
    */
   private static final int BUSY_COMMAND_COUNT = 16;
 

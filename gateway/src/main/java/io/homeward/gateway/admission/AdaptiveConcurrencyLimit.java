@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * <p>By Little's law, the number of a flow's queued requests is its rate times the delay. The limit
  * follows the rule of FAST TCP: grow by a share, shrink by what is queued beyond the target. Flows
  * that meet at a bottleneck thereby converge on equal shares, on all gateways. See
- * journal/overload.md.
+ * journal/decisions/overload.md.
  */
 final class AdaptiveConcurrencyLimit {
   /** A limit is set at this delay even if the target is longer, since the feedback is old. */

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * <p>A request waits while the flow is at its {@link AdaptiveConcurrencyLimit}, or has used its
  * quota for this pass of the loop. The quota keeps passes short, so running requests and other
  * flows go before a backlog. Only a long queue makes the flow shed, and it then refuses whatever
- * cannot start soon. See journal/overload.md.
+ * cannot start soon. See journal/decisions/overload.md.
  */
 final class Flow {
   // The delay that the limit aims for. A longer one makes batches larger and outlasts jitter, so it

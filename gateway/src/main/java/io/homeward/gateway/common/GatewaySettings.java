@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param minHedgeDelay the least wait before a late chunk is also sent to other nodes; it grows
  *     with the chunk, to twice as long at 1 MiB
  * @param appendInterval the least time between two batches of small appends from one event loop.
- *     See journal/nearby-latency.md.
+ *     See journal/decisions/nearby-latency.md.
  * @param maxBufferedBytes the memory for upload bodies, per node; at most a share of the JVM's
  *     direct memory limit
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed

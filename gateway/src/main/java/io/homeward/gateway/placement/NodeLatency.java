@@ -6,7 +6,8 @@ import java.util.Deque;
 
 /**
  * Predicts how long a small append to one node takes. Nodes are only compared with each other,
- * since on busy machines all of them exceed any fixed limit. See journal/nearby-latency.md.
+ * since on busy machines all of them exceed any fixed limit. See
+ * journal/decisions/nearby-latency.md.
  */
 public final class NodeLatency {
   /** Nodes below this latency count as equal, so that free space alone places their extents. */

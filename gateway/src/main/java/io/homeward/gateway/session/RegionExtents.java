@@ -39,7 +39,9 @@ public final class RegionExtents {
   /** Each extent costs a registration and a relocation, so speed alone closes no younger one. */
   private static final long MIN_REPLACED_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** With less, jitter alone opens an extent every second. See journal/nearby-latency.md. */
+  /**
+   * With less, jitter alone opens an extent every second. See journal/decisions/nearby-latency.md.
+   */
   private static final int MIN_NEW_EXTENT_SPEEDUP = 2;
 
   /** Open extents cannot drain, so each may take only this fraction of a disk. */

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Clients with retries and a connection pool send a spike to one event loop, in virtual time. The
- * CPU costs are those measured in journal/overload-queues.md, so the loop carries 5,900 uploads/s.
+ * CPU costs are those measured in journal/decisions/overload-queues.md, so the loop carries 5,900
+ * uploads/s.
  */
 class RetryStormTest {
   private static final long REFUSAL_CPU_NANOS = 45_000;

@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
  * <p>The capacity rises to what the link has delivered, and falls to it while a queue stands. A
  * delay alone lowers it only slowly. A quick cut takes a link that delivers less than it was given.
  *
- * <p>Pure logic: the caller supplies all times. See journal/link-headroom.md.
+ * <p>Pure logic: the caller supplies all times. See journal/decisions/link-headroom.md.
  */
 final class RateController {
   private static final double MIN_BYTES_PER_SECOND = 125_000;

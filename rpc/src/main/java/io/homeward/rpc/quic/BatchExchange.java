@@ -12,7 +12,7 @@ import java.util.List;
  * One end of an exchange of messages over lossy datagrams. Messages form numbered batches, and each
  * batch is sent in two datagrams. A batch that is not acknowledged in time is handed to TCP, so no
  * message is sent more than three times. Used on one thread, whose clock the caller passes in. See
- * journal/commits-under-packet-loss.md.
+ * journal/decisions/commits-under-packet-loss.md.
  *
  * <pre>
  * datagram: highest_received_sequence:8 received_bitmap:8 batch...

@@ -24,7 +24,7 @@ final class ConnectionPool {
 
   // BBR paces by the most that a connection has carried in one round trip, so on a lightly used one
   // every response takes half a round trip to leave. A pool that gets such responses opens one more
-  // connection, primes it with padding and then prefers it. See journal/read-latency.md.
+  // connection, primes it with padding and then prefers it. See journal/decisions/read-latency.md.
   private static final int MIN_RESPONSES_BEFORE_PRIMING = 3;
   private static final int PRIMED_CONNECTION_BIAS_CALLS = 4;
 

@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  * @param fixedLinkBitsPerSecond if present, paces each link at this rate and sends no probes. It
  *     avoids the few milliseconds of queue with which the pacer finds the capacity. It is off by
  *     default because a wrong rate idles or floods the link; set it for a link whose capacity is
- *     known and constant. See journal/link-pacer.md.
+ *     known and constant. See journal/decisions/link-pacer.md.
  */
 public record RpcNodeOptions(
     int nodeId,

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /**
  * Chooses the event loop of uploads. A loop batches its appends and commits, and a wake-up costs
  * about as much as an upload, so a few busy loops are cheaper than many idle ones. Any thread may
- * call it. See journal/nearby-batching.md.
+ * call it. See journal/decisions/nearby-batching.md.
  */
 public final class LoopBalancer {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();

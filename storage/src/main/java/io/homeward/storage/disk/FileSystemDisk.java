@@ -69,7 +69,8 @@ public final class FileSystemDisk implements Disk {
 
   /**
    * Without {@code prefersDirectIo}, every write goes through the page cache. That costs more CPU
-   * (journal/extent-writes.md); it suits only a file system whose {@code O_DIRECT} is slow.
+   * (journal/decisions/extent-writes.md); it suits only a file system whose {@code O_DIRECT} is
+   * slow.
    */
   public FileSystemDisk(Path directory, Scheduler scheduler, boolean prefersDirectIo) {
     this.directory = directory.toAbsolutePath();

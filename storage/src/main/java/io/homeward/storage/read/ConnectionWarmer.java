@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Opens a reader's connections before reads need them. A read may go to any storage node, and a
- * handshake adds two round trips to it. See journal/read-latency.md.
+ * handshake adds two round trips to it. See journal/decisions/read-latency.md.
  */
 public final class ConnectionWarmer implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);

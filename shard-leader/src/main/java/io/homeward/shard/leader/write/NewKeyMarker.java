@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Logs a replica's writes, and marks each put whose key has no object, so that the leader's read
  * replaces one on every replica. A leader has applied all earlier terms, so only its own pending
- * writes can create the key before the put is applied. See journal/commit-path.md.
+ * writes can create the key before the put is applied. See journal/decisions/commit-path.md.
  */
 public final class NewKeyMarker {
   private final ReplicatedGroup<Command, CommandResult> group;

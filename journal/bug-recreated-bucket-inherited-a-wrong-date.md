@@ -1,19 +1,0 @@
-# A recreated bucket inherited the date of a wrong clock
-
-Found by an independent tester, a model that wrote none of the code. [An unreleased fix](bug-recreated-bucket-reused-a-date.md#with-a-leader-whose-clock-is-behind) caused it.
-
-**Symptom.** One node of 0.2.0, whose clock was 30 days fast, dated some objects. After the clock was corrected, the
-cluster upgraded and the bucket recreated, 20 of 20 new keys got that date. `aws s3 sync` then skipped a changed file of the same size.
-It also happened without 0.2.0, after all clocks had been 10 minutes fast.
-
-**Cause.** The successor inherited its predecessor's latest date without any bound.
-
-**Fix.** CreateBucket ignores a date that is more than 5 s ahead of its clock. A bound of 15 minutes left the second case.
-
-**Test.** `BucketTest.doesNotPassOnTheDateOfAWrongClock`. Without the fix, the minimum date is 30 days ahead.
-
-## What stays open
-
-With such a date ignored, a new object can pass conditions on the date of its namesake in the deleted bucket.
-The unbounded version was the attempt to prevent that: a date cannot both exceed the wrong one and be right.
-`BucketTest.passesOnADateThatIsMinutesAhead` is an expected failure.
