@@ -59,7 +59,7 @@ public final class NodeAnnouncer {
             .findNode(self.getId())
             .filter(
                 entry ->
-                    !Topology.applyConfiguration(entry, describeSelf(snapshot))
+                    !NodeChanges.applyConfiguration(entry, describeSelf(snapshot))
                         .build()
                         .equals(entry))
             .isPresent();

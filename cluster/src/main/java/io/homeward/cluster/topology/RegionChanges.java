@@ -1,0 +1,105 @@
+package io.homeward.cluster.topology;
+
+import static io.homeward.cluster.map.MapEntries.require;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.bootstrap.InitialMap;
+import io.homeward.cluster.health.HealthTable;
+import io.homeward.cluster.map.MapEntries;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Revocations;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Region;
+import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.cluster.Role;
+import java.util.List;
+
+/** The changes of {@link Topology} to regions. Each throws a {@code ClusterException} to refuse. */
+final class RegionChanges {
+  private RegionChanges() {}
+
+  static void addHomeRegion(
+      ClusterMap.Builder map, HealthTable health, String region, int shardCount) {
+    var snapshot = new ClusterSnapshot(map.build());
+    require(
+        isActive(map.getRegions(getRegionIndex(map, region))),
+        Reason.INVALID_ARGUMENT,
+        "region=%s is not active".formatted(region));
+    require(
+        shardCount >= 1 && shardCount <= InitialMap.MAX_SHARDS_PER_REGION,
+        Reason.INVALID_ARGUMENT,
+        "shardCount=%d must be from 1 to %d"
+            .formatted(shardCount, InitialMap.MAX_SHARDS_PER_REGION));
+    if (snapshot.getShards(region).isEmpty()) {
+      NodeChanges.requireNodes(snapshot, region, Role.ROLE_INDEX, GroupPlacements.VOTER_COUNT);
+      NodeChanges.requireNodes(
+          snapshot, region, Role.ROLE_STORAGE, Topology.MIN_STORAGE_NODE_COUNT);
+      List<Node> liveNodes =
+          snapshot.getActiveNodes(region, Role.ROLE_INDEX).stream()
+              .filter(node -> health.getHealth(node.getId()).isAlive())
+              .toList();
+      require(
+          liveNodes.size() >= GroupPlacements.VOTER_COUNT,
+          Reason.UNAVAILABLE,
+          "region=%s needs %d live index nodes, but has %d"
+              .formatted(region, GroupPlacements.VOTER_COUNT, liveNodes.size()));
+      InitialMap.addShards(map, region, shardCount, liveNodes);
+    }
+  }
+
+  static void setRegionState(ClusterMap.Builder map, String region, RegionState state) {
+    var snapshot = new ClusterSnapshot(map.build());
+    int index = getRegionIndex(map, region);
+    RegionState current = map.getRegions(index).getState();
+    if (current == state) {
+      return;
+    }
+    if (!snapshot.getShards(region).isEmpty()) {
+      requireRemovableHome(snapshot, region, state);
+    }
+    require(
+        !Topology.isFinal(current),
+        Reason.INVALID_ARGUMENT,
+        "region=%s has already been removed".formatted(region));
+    require(
+        state != RegionState.REGION_STATE_REMOVED || current == RegionState.REGION_STATE_DRAINING,
+        Reason.INVALID_ARGUMENT,
+        "region=%s must drain before it is removed".formatted(region));
+    map.setRegions(index, map.getRegions(index).toBuilder().setState(state));
+    if (state != RegionState.REGION_STATE_ACTIVE) {
+      Revocations.withdrawAllPrincipals(map);
+    }
+    if (Topology.isFinal(state)) {
+      snapshot
+          .getNodes(region)
+          .forEach(
+              node -> NodeChanges.setNodeState(map, node.getId(), NodeState.NODE_STATE_REMOVED));
+    }
+  }
+
+  private static void requireRemovableHome(
+      ClusterSnapshot snapshot, String region, RegionState state) {
+    require(
+        state == RegionState.REGION_STATE_LOST
+            && !region.equals(snapshot.getMap().getDefaultHomeRegion()),
+        Reason.INVALID_ARGUMENT,
+        "region=%s is a home region, which cannot be removed".formatted(region));
+    require(
+        snapshot.featureVersion() >= FeatureVersion.V3,
+        Reason.INVALID_ARGUMENT,
+        "The removal of home region=%s needs feature version 3; start and upgrade all nodes of the other regions"
+            .formatted(region));
+  }
+
+  private static int getRegionIndex(ClusterMap.Builder map, String name) {
+    return MapEntries.getIndex(
+        map.getRegionsList(), region -> region.getName().equals(name), "region=" + name);
+  }
+
+  static boolean isActive(Region region) {
+    return region.getState() == RegionState.REGION_STATE_ACTIVE;
+  }
+}
