@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.homeward</groupId>
   <artifactId>homeward</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>An S3-compatible object store that acknowledges uploads from nearby storage</description>
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.homeward</groupId>
     <artifactId>homeward</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>homeward-client-tests</artifactId>
   <description>The AWS SDK for Java with its default settings, as client-tests/run starts it</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.homeward</groupId>
     <artifactId>homeward</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>homeward-cluster-view</artifactId>
   <description>A node's read-only view of the cluster map and of node health</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.homeward</groupId>
     <artifactId>homeward</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>homeward-consensus</artifactId>
   <description>Replicated state machines over SOFAJRaft and RocksDB</description>

@@ -35,19 +35,20 @@ class FeatureUpgradeTest {
     assertVersionStaysAtOne();
 
     cluster.startNode(LAST_NODE);
-    cluster.waitUntil(() -> cluster.getSnapshot(11).featureVersion() == FeatureVersion.V3, 10);
+    cluster.waitUntil(() -> cluster.getSnapshot(11).featureVersion() == FeatureVersion.LATEST, 10);
 
-    assertThat(cluster.getSnapshot(11).getMap().getFormatVersion()).isEqualTo(3);
-    assertThat(cluster.formatVersions.values()).hasSize(11).containsOnly(3);
+    assertThat(cluster.getSnapshot(11).getMap().getFormatVersion())
+        .isEqualTo(FeatureVersion.LATEST);
+    assertThat(cluster.formatVersions.values()).hasSize(11).containsOnly(FeatureVersion.LATEST);
   }
 
   @Test
   void doesNotWaitForARemovedNode() {
     cluster.scheduler.await(cluster.getNode(1).getTopology().removeNode(LAST_NODE.getId()));
 
-    cluster.waitUntil(() -> cluster.getSnapshot(10).featureVersion() == FeatureVersion.V3, 10);
+    cluster.waitUntil(() -> cluster.getSnapshot(10).featureVersion() == FeatureVersion.LATEST, 10);
 
-    assertThat(cluster.formatVersions.values()).hasSize(10).containsOnly(3);
+    assertThat(cluster.formatVersions.values()).hasSize(10).containsOnly(FeatureVersion.LATEST);
   }
 
   @Test
@@ -59,12 +60,15 @@ class FeatureUpgradeTest {
         (_, request) ->
             completedFuture(
                 FeatureResponse.newBuilder()
-                    .setSupportedVersion(request.getPreparedVersion() == 0 ? 3 : 2)
+                    .setSupportedVersion(
+                        request.getPreparedVersion() == 0
+                            ? FeatureVersion.LATEST
+                            : FeatureVersion.V3)
                     .build()));
 
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.formatVersions).containsEntry(1, 3);
+    assertThat(cluster.formatVersions).containsEntry(1, FeatureVersion.LATEST);
     assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V1);
   }
 

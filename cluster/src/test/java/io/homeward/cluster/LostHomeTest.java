@@ -28,7 +28,7 @@ class LostHomeTest {
 
   @Test
   void confirmsRevocationsOnlyAfterTheRemoval() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.V3);
+    SimulatedCluster cluster = startCluster(FeatureVersion.LATEST);
     assertThat(cluster.awaitFailure(cluster.getAccessKeys(1).revokeKey(SECOND_ADMIN_KEY.getId())))
         .isEqualTo(Reason.UNAVAILABLE);
 
@@ -71,7 +71,7 @@ class LostHomeTest {
 
   @Test
   void refusesToRemoveTheFirstHomeOrToDrainAHome() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.V3);
+    SimulatedCluster cluster = startCluster(FeatureVersion.LATEST);
 
     assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("sin")))
         .isEqualTo(Reason.INVALID_ARGUMENT);
@@ -97,7 +97,7 @@ class LostHomeTest {
 
     ClusterSnapshot snapshot = cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
 
-    assertThat(snapshot.featureVersion()).isEqualTo(FeatureVersion.V3);
+    assertThat(snapshot.featureVersion()).isEqualTo(FeatureVersion.LATEST);
     assertThat(snapshot.getHomeRegionNames()).containsExactly("sin");
   }
 
@@ -150,7 +150,7 @@ class LostHomeTest {
   }
 
   private static SimulatedCluster startClusterAndRemoveHome() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.V3);
+    SimulatedCluster cluster = startCluster(FeatureVersion.LATEST);
     cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
     return cluster;
   }

@@ -17,8 +17,11 @@ public final class FeatureVersion {
   /** Release 0.3.0. */
   public static final int V3 = 3;
 
+  /** Release 0.4.0. */
+  public static final int V4 = 4;
+
   /** The highest version that this build supports, and the version of a new cluster. */
-  public static final int LATEST = V3;
+  public static final int LATEST = V4;
 
   private FeatureVersion() {}
 

@@ -1,18 +1,21 @@
 package io.homeward.integration.upgrade;
 
+import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
-/**
- * A built checkout of an earlier release. It is built from the git history into {@code
- * target/releases} once, unless {@code -Drelease.directory} names one.
- */
-record Release(String version, String commit, int featureVersion) {
+/** A built checkout of a release. */
+public record Release(Path checkout) {
+  static final String PREVIOUS_VERSION = "0.3.0";
+  private static final String PREVIOUS_COMMIT = "8915219a";
+
   /** The marker file keeps an interrupted extraction from counting. */
-  private String createBuildScript() {
-    return """
+  private static final String BUILD_SCRIPT =
+      """
       directory=target/releases/%1$s
       if [[ ! -f $directory/.extracted ]]; then
         rm -rf "$directory"
@@ -22,16 +25,30 @@ record Release(String version, String commit, int featureVersion) {
       fi
       HOMEWARD_SKIP_BUILD= "$directory/bin/homeward" --version
       """
-        .formatted(commit);
-  }
+          .formatted(PREVIOUS_COMMIT);
 
-  /** Returns the release's {@code bin/homeward}. */
-  Path buildExecutable() throws IOException, InterruptedException {
+  /**
+   * Builds the previous release from the git history into {@code target/releases} once, unless
+   * {@code -Drelease.directory} names a built checkout of it.
+   */
+  static Release buildPrevious() throws IOException, InterruptedException {
     String directory = System.getProperty("release.directory");
     if (directory == null) {
-      Shell.run(TestFiles.PROJECT_DIRECTORY, createBuildScript()).assertSuccess();
-      directory = "target/releases/" + commit;
+      Shell.run(TestFiles.PROJECT_DIRECTORY, BUILD_SCRIPT).assertSuccess();
+      directory = "target/releases/" + PREVIOUS_COMMIT;
     }
-    return TestFiles.PROJECT_DIRECTORY.resolve(directory).resolve("bin/homeward");
+    return new Release(TestFiles.PROJECT_DIRECTORY.resolve(directory));
+  }
+
+  /** Runs this release's {@code homeward} with {@code --dir clusterDirectory}. */
+  public CommandResult runCommand(Path clusterDirectory, String... arguments) {
+    List<String> words = new ArrayList<>(List.of(checkout.resolve("bin/homeward").toString()));
+    words.addAll(List.of(arguments));
+    words.addAll(List.of("--dir", clusterDirectory.toString()));
+    try {
+      return Shell.run(clusterDirectory, "'" + String.join("' '", words) + "'");
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 }
