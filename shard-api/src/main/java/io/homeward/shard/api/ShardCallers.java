@@ -28,7 +28,8 @@ final class ShardCallers {
     return switch (command.getKindCase()) {
       case WRITE, CLOSE_BUCKET, REOPEN_BUCKET -> Callers.GATEWAYS;
       case START_RESUME, MINIMUM_SESSION_EPOCH, FINISH_RESUME, PURGE_OBJECTS -> Callers.INDEX_NODES;
-      case MINIMUM_MAP_VERSION -> Callers.GATEWAYS;
+      case MINIMUM_MAP_VERSION, SET_BUCKET_SETTINGS -> Callers.GATEWAYS;
+      case COUNT_USAGE_ROWS -> Callers.INDEX_NODES;
       case CATALOG, FENCE_SESSION_ID, TRIM_RELEASES, EXPIRE_UPLOAD_NUMBER, KIND_NOT_SET ->
           Callers.INDEX_NODES;
     };
@@ -37,7 +38,7 @@ final class ShardCallers {
   private static Callers getCallers(Query query) {
     return switch (query.getKindCase()) {
       case CATALOG -> getCallers(query.getCatalog());
-      case LOOKUP, OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR -> Callers.MEMBERS;
+      case LOOKUP, OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
       case SCAN, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
     };

@@ -1,5 +1,6 @@
 package io.homeward.shard.leader;
 
+import io.homeward.common.Cancellable;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
@@ -15,6 +16,7 @@ import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
+import io.homeward.shard.leader.bucket.SettingsFollower;
 import io.homeward.shard.leader.catalog.CatalogLeader;
 import io.homeward.shard.leader.catalog.ShardHandle;
 import io.homeward.shard.leader.read.DanglingKeyFinder;
@@ -51,6 +53,7 @@ final class LeaderService implements AutoCloseable {
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
   private final UploadExpiry uploadExpiry;
+  private final Cancellable settingsFollower;
   private boolean isClosed;
 
   LeaderService(
@@ -70,6 +73,7 @@ final class LeaderService implements AutoCloseable {
     catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
     releases = new ReleaseDelivery(loop, group);
     uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());
+    settingsFollower = SettingsFollower.start(homeRegion, loop.router(), group);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
   }
 
@@ -138,6 +142,7 @@ final class LeaderService implements AutoCloseable {
     catalog.close();
     releases.cancel();
     uploadExpiry.cancel();
+    settingsFollower.cancel();
   }
 
   private CompletableFuture<QueryResult> serveQuery(Query query) {

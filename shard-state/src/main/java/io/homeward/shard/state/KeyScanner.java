@@ -34,10 +34,9 @@ final class KeyScanner {
 
   ScanResult scan(KeyValueReader store) {
     var result = ScanResult.newBuilder();
-    try (var cursor = store.openPrefixCursor(encodePrefix(query.getPrefix()))) {
-      if (!query.getStartAfter().isEmpty()) {
-        cursor.seek(getStartKey());
-      }
+    byte[] prefix = encodePrefix(query.getPrefix());
+    byte[] startKey = query.getStartAfter().isEmpty() ? prefix : getStartKey();
+    try (var cursor = Rows.openPrefixCursor(store, prefix, startKey)) {
       while (cursor.isValid() && result.getEntriesCount() < query.getMaxEntryCount()) {
         result.addEntries(readEntry(cursor));
       }
@@ -48,7 +47,7 @@ final class KeyScanner {
   /** A common prefix at or before start_after was on an earlier page, with all its keys. */
   private byte[] getStartKey() {
     String startAfter = query.getStartAfter();
-    Optional<String> commonPrefix = findCommonPrefix(startAfter);
+    Optional<String> commonPrefix = findCommonPrefix(query, startAfter);
     if (commonPrefix.isPresent()) {
       return Keys.getPrefixEnd(encodePrefix(commonPrefix.get()));
     }
@@ -72,7 +71,7 @@ final class KeyScanner {
                 .getUpload()
                 .getKey()
             : RowKeys.getObjectKey(cursor.getKey());
-    Optional<String> commonPrefix = findCommonPrefix(key);
+    Optional<String> commonPrefix = findCommonPrefix(query, key);
     if (commonPrefix.isPresent()) {
       cursor.seek(Keys.getPrefixEnd(encodePrefix(commonPrefix.get())));
       return entry.setCommonPrefix(commonPrefix.get());
@@ -119,7 +118,7 @@ final class KeyScanner {
     }
   }
 
-  private Optional<String> findCommonPrefix(String key) {
+  static Optional<String> findCommonPrefix(ListQuery query, String key) {
     String delimiter = query.getDelimiter();
     if (delimiter.isEmpty() || !key.startsWith(query.getPrefix())) {
       return Optional.empty();

@@ -43,13 +43,37 @@ final class ModificationDates {
       ObjectInfo.Builder info) {
     long previousMillis = 0;
     if (previous != null) {
-      previousMillis = previous.getInfo().getLastModifiedMillis();
+      previousMillis = getLatestMillis(previous.getInfo());
     } else if (!isLaterSecond(time.nowMillis(), latestDeletedMillis)) {
       previousMillis = getDeletedMillis(readRow(store, rowKey), rowKey);
     }
     previousMillis = Math.max(previousMillis, time.minimumDateMillis());
     info.setLastModifiedMillis(Math.max(time.nowMillis(), previousMillis))
         .setIsDateAmbiguous(time.tracksDates() && !isLaterSecond(time.nowMillis(), previousMillis));
+  }
+
+  /** Returns {@code row} as it is stored once {@code successor} has made it noncurrent. */
+  static ObjectRow markSuperseded(ObjectRow row, ObjectRow successor) {
+    ObjectRow.Builder marked = row.toBuilder();
+    ObjectInfo.Builder info = marked.getInfoBuilder().clearRestoredMillis();
+    if (!isLaterSecond(successor.getInfo().getLastModifiedMillis(), info.getLastModifiedMillis())) {
+      info.setIsDateAmbiguous(true);
+    }
+    return marked.build();
+  }
+
+  /** Returns {@code row} as it is stored once {@code successor} is destroyed. It keeps its date. */
+  static ObjectRow markRestored(ObjectRow row, ObjectRow successor, WriteTime time) {
+    ObjectRow.Builder marked = row.toBuilder();
+    marked
+        .getInfoBuilder()
+        .setRestoredMillis(Math.max(time.nowMillis(), getLatestMillis(successor.getInfo())));
+    return marked.build();
+  }
+
+  /** Returns a time that is not before any date of the key whose newest version is {@code info}. */
+  private static long getLatestMillis(ObjectInfo info) {
+    return Math.max(info.getLastModifiedMillis(), info.getRestoredMillis());
   }
 
   void recordDeletion(KeyValueBatch batch, WriteTime time, byte[] rowKey, ObjectInfo deleted) {

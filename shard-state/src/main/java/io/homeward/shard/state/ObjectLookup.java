@@ -2,9 +2,7 @@ package io.homeward.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
-import io.homeward.consensus.store.Keys;
 import io.homeward.protocol.index.FindKeysRequest;
-import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
@@ -35,17 +33,42 @@ final class ObjectLookup {
   }
 
   static LookupResult lookUpObject(KeyValueReader store, long bucketId, LookupRequest request) {
-    byte[] rowKey = RowKeys.createObjectKey(bucketId, request.getKey());
-    ObjectRow row = Rows.findRow(store, ObjectRow.parser(), rowKey);
-    long requiredVersion = request.getRequiredVersion();
-    if (requiredVersion != 0 && (row == null || row.getInfo().getVersion() != requiredVersion)) {
-      throw new IndexException(
-          IndexStatus.INDEX_STATUS_VERSION_CHANGED, "The object changed while it was being read");
+    KeyRows key = KeyRows.read(store, bucketId, request.getKey());
+    ObjectRow row = getRequestedRow(key, request);
+    if (!key.isNewest(row)) {
+      row = row.toBuilder().setInfo(row.getInfo().toBuilder().setIsNoncurrent(true)).build();
     }
+    if (!row.getInfo().getIsDeleteMarker()) {
+      return new ObjectLookup(store, row).createResult(request);
+    }
+    if (!request.getReturnsDeleteMarker()) {
+      throw createNoSuchKey();
+    }
+    return LookupResult.newBuilder().setInfo(row.getInfo()).build();
+  }
+
+  private static ObjectRow getRequestedRow(KeyRows key, LookupRequest request) {
+    if (request.getRequiredVersion() != 0) {
+      ObjectRow row = key.findByNumber(request.getRequiredVersion());
+      if (row == null) {
+        throw new IndexException(
+            IndexStatus.INDEX_STATUS_VERSION_CHANGED, "The object changed while it was being read");
+      }
+      return row;
+    }
+    ObjectRow row =
+        request.hasVersionId() ? key.findById(request.getVersionId()) : key.findNewest();
     if (row == null) {
-      throw new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "The key does not exist");
+      throw request.hasVersionId()
+          ? new IndexException(
+              IndexStatus.INDEX_STATUS_NO_SUCH_VERSION, "The key has no version with this id")
+          : createNoSuchKey();
     }
-    return new ObjectLookup(store, row).createResult(request);
+    return row;
+  }
+
+  private static IndexException createNoSuchKey() {
+    return new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "The key does not exist");
   }
 
   static FoundKeys findKeys(KeyValueReader store, FindKeysRequest request) {
@@ -58,21 +81,18 @@ final class ObjectLookup {
       return UploadTable.findUploads(store, tails, request.getCursor(), ROWS_PER_KEY_SCAN);
     }
     var found = FoundKeys.newBuilder();
-    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT))) {
-      cursor.seek(request.getCursor().toByteArray());
-      for (int rowCount = 0; cursor.isValid() && rowCount < ROWS_PER_KEY_SCAN; rowCount++) {
-        ObjectRow row = Rows.parseRow(ObjectRow.parser(), cursor.getValue());
-        if (ObjectTable.readAllFragments(store, row).stream().anyMatch(tails::overlaps)) {
-          found.addKeys(
-              FoundKey.newBuilder()
-                  .setBucketId(RowKeys.getFirstNumber(cursor.getKey()))
-                  .setKey(RowKeys.getObjectKey(cursor.getKey())));
-        }
-        found.setNextCursor(ByteString.copyFrom(Keys.getSuccessor(cursor.getKey())));
-        cursor.next();
-      }
-      return (cursor.isValid() ? found : found.clearNextCursor()).build();
-    }
+    ByteString nextCursor =
+        StoredVersion.scanPage(
+            store,
+            request.getCursor(),
+            ROWS_PER_KEY_SCAN,
+            version -> {
+              if (version.fragments().stream().anyMatch(tails::overlaps)) {
+                found.addKeys(version.key());
+              }
+              return 1;
+            });
+    return found.setNextCursor(nextCursor).build();
   }
 
   private LookupResult createResult(LookupRequest request) {

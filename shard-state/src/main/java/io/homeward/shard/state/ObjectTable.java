@@ -3,12 +3,15 @@ package io.homeward.shard.state;
 import com.google.common.collect.Lists;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.DeleteObjects;
+import io.homeward.protocol.index.DeleteResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.PurgeObjects;
+import io.homeward.protocol.index.PurgedVersion;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.object.ObjectInfo;
@@ -16,24 +19,33 @@ import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.api.IndexException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Changes which version of a key is current. A method that refuses has changed nothing. */
+/**
+ * Decides how each put, completion, delete and purge changes the versions of its key, by the
+ * bucket's logged settings. A method that refuses has changed nothing.
+ */
 final class ObjectTable {
   private static final int MAX_INLINE_FRAGMENT_COUNT = 8;
   private static final int FRAGMENTS_PER_SEGMENT = 256;
 
-  private final NumberAllocator numbers;
   private final RangeOwnership ownership;
   private final ModificationDates dates;
+  private final BucketSettingsTable settings;
+  private final ObjectChanges changes;
 
-  ObjectTable(NumberAllocator numbers, RangeOwnership ownership, ModificationDates dates) {
+  ObjectTable(
+      NumberAllocator numbers,
+      RangeOwnership ownership,
+      ModificationDates dates,
+      BucketSettingsTable settings,
+      UsageCounters usage) {
     this.dates = dates;
-    this.numbers = numbers;
     this.ownership = ownership;
+    this.settings = settings;
+    changes = new ObjectChanges(numbers, ownership, dates, usage);
   }
 
   CommandResult putObject(
@@ -47,82 +59,170 @@ final class ObjectTable {
         segments.add(SegmentRow.newBuilder().addAllFragments(run).build());
       }
     }
-    byte[] rowKey = RowKeys.createObjectKey(bucketId, put.getKey());
-    ObjectRow previous = isNewKey ? null : Rows.findRow(batch, ObjectRow.parser(), rowKey);
-    ObjectInfo info =
-        replaceVersion(batch, time, rowKey, put.getCondition(), row, segments, previous);
+    KeyRows key = readKey(batch, bucketId, put.getKey(), isNewKey);
+    ObjectInfo info = addObject(batch, time, key, put.getCondition(), row, segments);
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder()
         .setVersion(info.getVersion())
+        .setHasVersionId(info.getHasVersionId())
         .setIsDateAmbiguous(info.getIsDateAmbiguous())
         .setModifiedMillis(info.getLastModifiedMillis())
         .build();
   }
 
-  /** Stores {@code row} with a new version. The caller is responsible for its owner rows. */
-  ObjectInfo replaceVersion(
+  KeyRows readKey(KeyValueReader store, long bucketId, String key) {
+    return readKey(store, bucketId, key, /* isNewKey= */ false);
+  }
+
+  /**
+   * A versioned bucket ignores {@code isNewKey}: a pending delete of a marker, which the leader's
+   * mark does not allow for, may have restored an object.
+   */
+  private KeyRows readKey(KeyValueReader store, long bucketId, String key, boolean isNewKey) {
+    return isVersioned(store, bucketId)
+        ? KeyRows.read(store, bucketId, key)
+        : KeyRows.readUnversioned(store, bucketId, key, isNewKey);
+  }
+
+  /** Stores {@code row} as the current version. The caller is responsible for its owner rows. */
+  ObjectInfo addObject(
       KeyValueBatch batch,
       WriteTime time,
-      byte[] rowKey,
+      KeyRows key,
       WriteCondition condition,
       ObjectRow.Builder row,
       List<SegmentRow> segments) {
-    ObjectRow previous = Rows.findRow(batch, ObjectRow.parser(), rowKey);
-    return replaceVersion(batch, time, rowKey, condition, row, segments, previous);
-  }
-
-  private ObjectInfo replaceVersion(
-      KeyValueBatch batch,
-      WriteTime time,
-      byte[] rowKey,
-      WriteCondition condition,
-      ObjectRow.Builder row,
-      List<SegmentRow> segments,
-      @Nullable ObjectRow previous) {
-    IndexStatus status = evaluateCondition(condition, previous);
+    IndexStatus status = WriteConditions.evaluateOnCurrent(condition, key);
     if (status != IndexStatus.INDEX_STATUS_OK) {
       throw new IndexException(
           status,
-          previous == null
+          status == IndexStatus.INDEX_STATUS_NO_SUCH_KEY
               ? "The key of an If-Match write does not exist"
               : "The key's current version does not meet If-Match or If-None-Match");
     }
-    if (previous != null) {
-      releaseVersion(batch, previous);
-    }
-    long version = numbers.allocateNumber(batch);
+    return addVersion(batch, time, key, row, segments);
+  }
+
+  /** Adds an object or a delete marker as the key's newest version. */
+  private ObjectInfo addVersion(
+      KeyValueBatch batch,
+      WriteTime time,
+      KeyRows key,
+      ObjectRow.Builder row,
+      List<SegmentRow> segments) {
+    boolean hasVersionId =
+        settings.getSettings(batch, key.getBucketId()).getVersioning()
+            == VersioningState.VERSIONING_STATE_ENABLED;
+    ObjectRow previous = key.findNewest();
+    // A new null version destroys the old one, whether that is the newest version or not.
+    var before = new KeyState(previous, hasVersionId ? null : key.findNoncurrentNullVersion());
+    ObjectInfo.Builder info = row.getInfoBuilder().clearVersion().setHasVersionId(hasVersionId);
+    dates.assignDate(batch, time, key.getObjectRowKey(), previous, info);
+    ObjectRow added = row.setSegmentCount(segments.size()).build();
+    ObjectRow noncurrent =
+        previous != null && (hasVersionId || previous.getInfo().getHasVersionId())
+            ? ModificationDates.markSuperseded(previous, added)
+            : null;
+    KeyState after =
+        changes.applyObjectChange(batch, time, key, before, new KeyState(added, noncurrent));
+    ObjectInfo stored = Objects.requireNonNull(after.newest()).getInfo();
+    putSegments(batch, stored.getVersion(), segments);
+    return stored;
+  }
+
+  private static void putSegments(KeyValueBatch batch, long version, List<SegmentRow> segments) {
     long offset = 0;
     for (int index = 0; index < segments.size(); index++) {
       SegmentRow segment = segments.get(index).toBuilder().setOffset(offset).build();
       batch.put(RowKeys.createKey(RowKeys.SEGMENT, version, index), segment.toByteArray());
       offset += segment.getFragmentsList().stream().mapToLong(Fragment::getLength).sum();
     }
-    dates.assignDate(batch, time, rowKey, previous, row.getInfoBuilder().setVersion(version));
-    batch.put(rowKey, row.setSegmentCount(segments.size()).build().toByteArray());
-    return row.getInfo();
   }
 
   CommandResult deleteObjects(
       KeyValueBatch batch, WriteTime time, long bucketId, DeleteObjects deletes) {
     var result = CommandResult.newBuilder();
     for (DeleteObject delete : deletes.getObjectsList()) {
-      byte[] rowKey = RowKeys.createObjectKey(bucketId, delete.getKey());
-      ObjectRow row = Rows.findRow(batch, ObjectRow.parser(), rowKey);
-      IndexStatus status = evaluateCondition(delete.getCondition(), row);
-      if (row != null && status == IndexStatus.INDEX_STATUS_OK) {
-        releaseVersion(batch, row);
-        batch.delete(rowKey);
-        dates.recordDeletion(batch, time, rowKey, row.getInfo());
+      var changed = DeleteResult.newBuilder();
+      result.addDeleteStatuses(
+          deleteObject(batch, time, readKey(batch, bucketId, delete.getKey()), delete, changed));
+      if (isVersioned(batch, bucketId)) {
+        result.addDeleteResults(changed);
       }
-      result.addDeleteStatuses(status);
     }
     return result.build();
   }
 
+  /** Sets {@code changed} to the marker that it adds or the version that it destroys. */
+  private IndexStatus deleteObject(
+      KeyValueBatch batch,
+      WriteTime time,
+      KeyRows key,
+      DeleteObject delete,
+      DeleteResult.Builder changed) {
+    boolean isVersioned = isVersioned(batch, key.getBucketId());
+    if (isVersioned && delete.getRequiresUnversionedBucket()) {
+      return IndexStatus.INDEX_STATUS_BUCKET_VERSIONED;
+    }
+    ObjectRow row = delete.hasVersionId() ? key.findById(delete.getVersionId()) : key.findCurrent();
+    IndexStatus status =
+        delete.hasVersionId()
+            ? WriteConditions.evaluateOnVersion(delete.getCondition(), key, row)
+            : WriteConditions.evaluateOnCurrent(delete.getCondition(), key);
+    if (status != IndexStatus.INDEX_STATUS_OK) {
+      return status;
+    }
+    if (isVersioned && !delete.hasVersionId()) {
+      var marker = ObjectRow.newBuilder().setInfo(ObjectInfo.newBuilder().setIsDeleteMarker(true));
+      describeVersion(addVersion(batch, time, key, marker, List.of()), changed);
+    } else if (row != null) {
+      destroyVersion(batch, time, key, row);
+      describeVersion(row.getInfo(), changed);
+    }
+    return status;
+  }
+
+  /** Every step leaves a valid key, because a resume of the map may bring the bucket back. */
   void purgeObjects(KeyValueBatch batch, long nowMillis, PurgeObjects purge) {
-    var deletes = DeleteObjects.newBuilder();
-    purge.getKeysList().forEach(key -> deletes.addObjectsBuilder().setKey(key));
-    deleteObjects(batch, new WriteTime(nowMillis, true), purge.getBucketId(), deletes.build());
+    var time = new WriteTime(nowMillis, true);
+    for (PurgedVersion version : purge.getVersionsList()) {
+      KeyRows key = readKey(batch, purge.getBucketId(), version.getKey());
+      destroyVersion(batch, time, key, key.findByNumber(version.getVersion()));
+    }
+    for (String name : purge.getKeysList()) {
+      KeyRows key = readKey(batch, purge.getBucketId(), name);
+      destroyVersion(batch, time, key, key.findCurrent());
+    }
+  }
+
+  /** If {@code row} is the key's newest version, its predecessor takes over. */
+  private void destroyVersion(
+      KeyValueBatch batch, WriteTime time, KeyRows key, @Nullable ObjectRow row) {
+    if (row == null) {
+      return;
+    }
+    if (!key.isNewest(row)) {
+      ObjectRow newest = key.findNewest();
+      changes.applyObjectChange(
+          batch, time, key, new KeyState(newest, row), new KeyState(newest, null));
+      return;
+    }
+    ObjectRow predecessor = isVersioned(batch, key.getBucketId()) ? key.findPredecessor(row) : null;
+    ObjectRow restored =
+        predecessor == null ? null : ModificationDates.markRestored(predecessor, row, time);
+    changes.applyObjectChange(
+        batch, time, key, new KeyState(row, predecessor), new KeyState(restored, null));
+  }
+
+  private boolean isVersioned(KeyValueReader store, long bucketId) {
+    return BucketSettingsTable.isVersioned(settings.getSettings(store, bucketId));
+  }
+
+  private static void describeVersion(ObjectInfo info, DeleteResult.Builder result) {
+    result
+        .setVersion(info.getVersion())
+        .setHasVersionId(info.getHasVersionId())
+        .setIsDeleteMarker(info.getIsDeleteMarker());
   }
 
   static SegmentRow getSegment(KeyValueReader store, ObjectRow row, int index) {
@@ -137,34 +237,5 @@ final class ObjectTable {
       fragments.addAll(getSegment(store, row, index).getFragmentsList());
     }
     return fragments;
-  }
-
-  private void releaseVersion(KeyValueBatch batch, ObjectRow row) {
-    ownership.releaseRanges(batch, readAllFragments(batch, row));
-    for (int index = 0; index < row.getSegmentCount(); index++) {
-      batch.delete(RowKeys.createKey(RowKeys.SEGMENT, row.getInfo().getVersion(), index));
-    }
-  }
-
-  private static IndexStatus evaluateCondition(WriteCondition condition, @Nullable ObjectRow row) {
-    List<String> etags = condition.getIfMatchEtagsList();
-    long requiredVersion = condition.getRequiredVersion();
-    if (row == null) {
-      return etags.isEmpty() && requiredVersion == 0
-          ? IndexStatus.INDEX_STATUS_OK
-          : IndexStatus.INDEX_STATUS_NO_SUCH_KEY;
-    }
-    boolean matches =
-        etags.isEmpty() || etags.contains("*") || etags.contains(formatEtag(row.getInfo()));
-    boolean hasRequiredVersion =
-        requiredVersion == 0 || requiredVersion == row.getInfo().getVersion();
-    return matches && hasRequiredVersion && !condition.getIfAbsent()
-        ? IndexStatus.INDEX_STATUS_OK
-        : IndexStatus.INDEX_STATUS_PRECONDITION_FAILED;
-  }
-
-  private static String formatEtag(ObjectInfo info) {
-    String md5 = HexFormat.of().formatHex(info.getMd5().toByteArray());
-    return info.getPartCount() == 0 ? md5 : md5 + "-" + info.getPartCount();
   }
 }

@@ -3,6 +3,7 @@ package io.homeward.shard.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -56,11 +57,31 @@ final class RowKeys {
   /** Bucket id, to the latest modification time of its deleted objects. */
   static final byte BUCKET_DATE = 0x0E;
 
+  /**
+   * Bucket id, shifted object key, 0x00 and inverted version, to the ObjectRow of a noncurrent
+   * version or of a delete marker.
+   */
+  static final byte VERSION = 0x10;
+
+  /** Bucket id and object key, to a VersionHeadRow. */
+  static final byte VERSION_HEAD = 0x11;
+
+  /** Bucket id, to its BucketSettings. */
+  static final byte BUCKET_SETTINGS = 0x12;
+
+  /** Bucket id, to its BucketUsage. */
+  static final byte USAGE = 0x13;
+
+  /** To the row key from which object rows are not yet counted in the usage. */
+  static final byte USAGE_CURSOR = 0x14;
+
   /** To a ResumeHistory. */
   static final byte RESUME_HISTORY = 0x20;
 
   /** The size of a table byte and one number. */
   static final int PREFIX_SIZE = 1 + Long.BYTES;
+
+  private static final byte[] KEY_TERMINATOR = {0};
 
   private RowKeys() {}
 
@@ -96,20 +117,55 @@ final class RowKeys {
     return new String(rowKey, PREFIX_SIZE, rowKey.length - PREFIX_SIZE, UTF_8);
   }
 
-  /**
-   * Returns what the listing keys of all uploads under {@code keyPrefix} start with. Adding 1 to
-   * each byte keeps the order and frees 0x00 as a terminator, since UTF-8 has no 0xFF.
-   */
+  /** Returns what the listing keys of all uploads under {@code keyPrefix} start with. */
   static byte[] createUploadListingPrefix(long bucketId, String keyPrefix) {
-    byte[] shifted = keyPrefix.getBytes(UTF_8);
-    for (int i = 0; i < shifted.length; i++) {
-      shifted[i]++;
-    }
-    return Bytes.concat(createKey(UPLOAD_LISTING, bucketId), shifted);
+    return createShiftedPrefix(UPLOAD_LISTING, bucketId, keyPrefix);
   }
 
   static byte[] createUploadListingKey(long bucketId, String key, String uploadId) {
-    byte[] prefix = createUploadListingPrefix(bucketId, key);
-    return Bytes.concat(Arrays.copyOf(prefix, prefix.length + 1), uploadId.getBytes(UTF_8));
+    return Bytes.concat(
+        createUploadListingPrefix(bucketId, key), KEY_TERMINATOR, uploadId.getBytes(UTF_8));
+  }
+
+  /** Returns what the version rows of all keys under {@code keyPrefix} start with. */
+  static byte[] createVersionPrefix(long bucketId, String keyPrefix) {
+    return createShiftedPrefix(VERSION, bucketId, keyPrefix);
+  }
+
+  /** Returns what the version rows of exactly {@code key} start with. */
+  static byte[] createKeyVersionsPrefix(long bucketId, String key) {
+    return Bytes.concat(createVersionPrefix(bucketId, key), KEY_TERMINATOR);
+  }
+
+  /** The inversion sorts a key's newest version first. */
+  static byte[] createVersionKey(long bucketId, String key, long version) {
+    return Bytes.concat(
+        createVersionPrefix(bucketId, key), KEY_TERMINATOR, Longs.toByteArray(~version));
+  }
+
+  /** Returns the object key, in UTF-8, of a row of the version table. */
+  static byte[] getVersionedKeyBytes(byte[] rowKey) {
+    int end = rowKey.length - KEY_TERMINATOR.length - Long.BYTES;
+    return shiftBytes(Arrays.copyOfRange(rowKey, PREFIX_SIZE, end), -1);
+  }
+
+  static String getVersionedKey(byte[] rowKey) {
+    return new String(getVersionedKeyBytes(rowKey), UTF_8);
+  }
+
+  static byte[] createVersionHeadKey(long bucketId, String key) {
+    return Bytes.concat(createKey(VERSION_HEAD, bucketId), key.getBytes(UTF_8));
+  }
+
+  /** Adding 1 to each byte keeps the order and frees 0x00 as a terminator: UTF-8 has no 0xFF. */
+  private static byte[] createShiftedPrefix(byte table, long bucketId, String keyPrefix) {
+    return Bytes.concat(createKey(table, bucketId), shiftBytes(keyPrefix.getBytes(UTF_8), 1));
+  }
+
+  private static byte[] shiftBytes(byte[] bytes, int increment) {
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (bytes[i] + increment);
+    }
+    return bytes;
   }
 }

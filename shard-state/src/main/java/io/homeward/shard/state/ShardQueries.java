@@ -1,18 +1,21 @@
 package io.homeward.shard.state;
 
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.PurgeObjects;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ResumeState;
+import io.homeward.protocol.index.ScanRequest;
+import io.homeward.protocol.index.ScanResult;
 import io.homeward.protocol.index.ShardHeader;
 import io.homeward.protocol.index.UploadRow;
 import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.state.catalog.CatalogReader;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The queries that need only one shard's rows. They keep no state, so any thread may run them. */
@@ -23,14 +26,13 @@ public final class ShardQueries {
     return store.get(RowKeys.createObjectKey(bucketId, key)) != null;
   }
 
-  /** Returns whether {@code upload} is complete, and its object has been deleted or replaced. */
+  /** Returns whether {@code upload} is complete, and its version has been destroyed. */
   public static boolean isObjectGone(KeyValueReader store, UploadRow upload) {
     if (!upload.hasCompletedObject()) {
       return false;
     }
-    byte[] rowKey = RowKeys.createObjectKey(upload.getBucketId(), upload.getInfo().getKey());
-    ObjectRow row = Rows.findRow(store, ObjectRow.parser(), rowKey);
-    return row == null || row.getInfo().getVersion() != upload.getCompletedObject().getVersion();
+    KeyRows key = KeyRows.read(store, upload.getBucketId(), upload.getInfo().getKey());
+    return key.findByNumber(upload.getCompletedObject().getVersion()) == null;
   }
 
   public static QueryResult runQuery(KeyValueReader store, Query query) {
@@ -45,7 +47,8 @@ public final class ShardQueries {
             result.setLookup(ObjectLookup.lookUpObject(store, bucketId, query.getLookup()));
         case LIST_PARTS ->
             result.setParts(UploadTable.listParts(store, bucketId, query.getListParts()));
-        case SCAN -> result.setScan(new KeyScanner(bucketId, query.getScan()).scan(store));
+        case SCAN -> result.setScan(scanKeys(store, bucketId, query.getScan()));
+        case USAGE -> result.setUsage(UsageCounters.readUsage(store, query.getUsage()));
         case OWNED_RANGES ->
             result.setOwnedRanges(RangeOwnership.listOwnedRanges(store, query.getOwnedRanges()));
         case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
@@ -86,15 +89,33 @@ public final class ShardQueries {
     return Fences.isStoredBucketClosed(store, bucketId) && isEmpty(store, bucketId);
   }
 
-  /** Returns the first keys of a bucket, even of a closed one. */
-  public static List<String> listObjectKeys(KeyValueReader store, long bucketId, int maxCount) {
-    List<String> keys = new ArrayList<>();
-    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
-      for (; cursor.isValid() && keys.size() < maxCount; cursor.next()) {
-        keys.add(RowKeys.getObjectKey(cursor.getKey()));
+  /**
+   * Returns the command that removes the first {@code maxCount} versions of a bucket. Noncurrent
+   * ones go first, so that few of them become current.
+   */
+  public static PurgeObjects createPurge(KeyValueReader store, long bucketId, int maxCount) {
+    var purge = PurgeObjects.newBuilder().setBucketId(bucketId);
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.VERSION, bucketId))) {
+      for (; cursor.isValid() && purge.getVersionsCount() < maxCount; cursor.next()) {
+        purge
+            .addVersionsBuilder()
+            .setKey(RowKeys.getVersionedKey(cursor.getKey()))
+            .setVersion(
+                Rows.parseRow(ObjectRow.parser(), cursor.getValue()).getInfo().getVersion());
       }
     }
-    return keys;
+    int maxKeyCount = maxCount - purge.getVersionsCount();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
+      for (; cursor.isValid() && purge.getKeysCount() < maxKeyCount; cursor.next()) {
+        purge.addKeys(RowKeys.getObjectKey(cursor.getKey()));
+      }
+    }
+    return purge.build();
+  }
+
+  /** Returns the default instance if the shard has logged no settings for the bucket. */
+  public static BucketSettings readBucketSettings(KeyValueReader store, long bucketId) {
+    return BucketSettingsTable.readSettings(store, bucketId);
   }
 
   private static ResumeState readResumeState(KeyValueReader store) {
@@ -108,9 +129,19 @@ public final class ShardQueries {
         .build();
   }
 
+  private static ScanResult scanKeys(KeyValueReader store, long bucketId, ScanRequest scan) {
+    return scan.getListsVersions()
+        ? VersionScanner.scanVersions(store, bucketId, scan.getQuery())
+        : new KeyScanner(bucketId, scan).scan(store);
+  }
+
   private static boolean isEmpty(KeyValueReader store, long bucketId) {
-    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.OBJECT, bucketId))) {
-      return !cursor.isValid();
+    return !hasRows(store, RowKeys.OBJECT, bucketId) && !hasRows(store, RowKeys.VERSION, bucketId);
+  }
+
+  private static boolean hasRows(KeyValueReader store, byte table, long bucketId) {
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(table, bucketId))) {
+      return cursor.isValid();
     }
   }
 }

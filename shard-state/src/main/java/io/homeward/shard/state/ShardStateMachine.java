@@ -25,6 +25,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final Fences fences = new Fences();
   private final Resumes resumes = new Resumes();
   private final WriteResults results = new WriteResults();
+  private final BucketSettingsTable settings = new BucketSettingsTable();
+  private final UsageCounters usage = new UsageCounters();
   private final ExtentCatalog catalog;
   private final ObjectTable objects;
   private final UploadTable uploads;
@@ -34,7 +36,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
     this.catalog = catalog;
     var ownership = new RangeOwnership(numbers, onReleaseQueued);
-    objects = new ObjectTable(numbers, ownership, dates);
+    objects = new ObjectTable(numbers, ownership, dates, settings, usage);
     uploads = new UploadTable(numbers, ownership, objects);
   }
 
@@ -50,6 +52,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     dates.reloadState(store);
     resumes.reloadState(store);
     results.clearCache();
+    settings.clearCache();
+    usage.reloadState(store);
     lastEntry = null;
   }
 
@@ -128,6 +132,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
           objects.purgeObjects(batch, context.epochMillis(), command.getPurgeObjects());
         }
       }
+      case SET_BUCKET_SETTINGS -> settings.putSettings(batch, command.getSetBucketSettings());
+      case COUNT_USAGE_ROWS -> usage.countRows(batch, command.getCountUsageRows());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "The command at index=" + context.index() + " needs a newer release");

@@ -92,10 +92,10 @@ public final class UploadTable {
     List<SegmentRow> segments = PartAssembly.selectParts(completion, parts);
     ObjectInfo info = PartAssembly.createObjectInfo(upload.getInfo(), completion, segments);
     ObjectInfo stored =
-        objects.replaceVersion(
+        objects.addObject(
             batch,
             time,
-            RowKeys.createObjectKey(bucketId, complete.getKey()),
+            objects.readKey(batch, bucketId, complete.getKey()),
             completion.getCondition(),
             ObjectRow.newBuilder().setInfo(info),
             segments);

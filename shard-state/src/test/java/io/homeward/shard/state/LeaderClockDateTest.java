@@ -73,6 +73,11 @@ class LeaderClockDateTest {
     var dates = new ModificationDates();
     numbers.reloadState(batch);
     dates.reloadState(batch);
-    return new ObjectTable(numbers, new RangeOwnership(numbers, _ -> {}), dates);
+    return new ObjectTable(
+        numbers,
+        new RangeOwnership(numbers, _ -> {}),
+        dates,
+        new BucketSettingsTable(),
+        new UsageCounters());
   }
 }

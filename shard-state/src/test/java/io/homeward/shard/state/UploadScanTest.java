@@ -24,7 +24,14 @@ class UploadScanTest {
   private final RangeOwnership ownership = new RangeOwnership(numbers, _ -> {});
   private final UploadTable uploads =
       new UploadTable(
-          numbers, ownership, new ObjectTable(numbers, ownership, new ModificationDates()));
+          numbers,
+          ownership,
+          new ObjectTable(
+              numbers,
+              ownership,
+              new ModificationDates(),
+              new BucketSettingsTable(),
+              new UsageCounters()));
   private long nextOffset;
 
   @ParameterizedTest(name = "maxRowCount={0}")

@@ -7,6 +7,7 @@ import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.state.ObjectFragments;
+import io.homeward.shard.state.StoredVersion;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,7 +29,7 @@ public record DanglingKeyFinder(ShardLoop loop, ReplicatedGroup<?, ?> group) {
                     .thenCompose(dead -> confirmKeys(page, dead)));
   }
 
-  /** A version that was replaced during the check has released its ranges regularly. */
+  /** A version that was destroyed during the check has released its ranges regularly. */
   private CompletableFuture<FoundKeys> confirmKeys(ObjectFragments page, Set<Fragment> dead) {
     return group.readInBackground(
         ReadSize.MANY_ROWS,
@@ -38,8 +39,8 @@ public record DanglingKeyFinder(ShardLoop loop, ReplicatedGroup<?, ?> group) {
                 .addAllKeys(
                     page.versions().stream()
                         .filter(version -> version.fragments().stream().anyMatch(dead::contains))
-                        .filter(version -> version.isCurrent(store))
-                        .map(ObjectFragments.Version::key)
+                        .filter(version -> version.exists(store))
+                        .map(StoredVersion::key)
                         .toList())
                 .build());
   }

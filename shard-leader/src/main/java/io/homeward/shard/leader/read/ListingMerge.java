@@ -37,12 +37,22 @@ final class ListingMerge {
     String getUploadId() {
       return scanned.getUpload().getUploadId();
     }
+
+    /** Returns 0 unless this is a version in a listing of versions. */
+    long getVersion() {
+      return scanned.getObject().getVersion();
+    }
   }
 
   private static final Comparator<Entry> ORDER =
       (first, second) -> {
         int order = Arrays.compareUnsigned(first.name(), second.name());
-        return order != 0 ? order : first.getUploadId().compareTo(second.getUploadId());
+        if (order != 0) {
+          return order;
+        }
+        return first.getVersion() != second.getVersion()
+            ? Long.compare(second.getVersion(), first.getVersion())
+            : first.getUploadId().compareTo(second.getUploadId());
       };
 
   private final IndexRouter router;
@@ -95,7 +105,11 @@ final class ListingMerge {
                 ScanRequest.Builder scan = query.getList().toBuilder();
                 scan.getQueryBuilder()
                     .setStartAfterBytes(ByteString.copyFrom(last.name()))
-                    .setStartAfterUploadId(last.getUploadId());
+                    .setStartAfterUploadId(last.getUploadId())
+                    .clearStartAfterVersion();
+                if (last.getVersion() != 0) {
+                  scan.getQueryBuilder().getStartAfterVersionBuilder().setNumber(last.getVersion());
+                }
                 scans.add(scanShard(shardId, scan, missingCount));
               }
             });
@@ -146,6 +160,9 @@ final class ListingMerge {
       page.setTruncated(true)
           .setNextStartAfterBytes(ByteString.copyFrom(last.name()))
           .setNextStartAfterUploadId(last.getUploadId());
+      if (last.getVersion() != 0) {
+        page.getNextStartAfterVersionBuilder().setNumber(last.getVersion());
+      }
     }
     ByteString packed = PackedObjects.encodeObjects(objects);
     var result = QueryResult.newBuilder();

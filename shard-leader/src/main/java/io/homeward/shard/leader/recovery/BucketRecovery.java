@@ -13,7 +13,6 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
-import io.homeward.protocol.index.PurgeObjects;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.state.ShardQueries;
 import java.util.HashSet;
@@ -137,20 +136,15 @@ final class BucketRecovery {
   private CompletableFuture<Void> purgePage(DeletedBucket bucket) {
     return group
         .readInBackground(
-            ReadSize.MANY_ROWS,
-            store -> ShardQueries.listObjectKeys(store, bucket.getId(), PAGE_SIZE))
+            ReadSize.MANY_ROWS, store -> ShardQueries.createPurge(store, bucket.getId(), PAGE_SIZE))
         .thenCompose(
-            keys ->
+            purge ->
                 refreshMap()
                     .thenCompose(
                         newest -> {
                           if (!listDeletedBuckets(newest).contains(bucket)) {
                             return completedFuture(null);
                           }
-                          var purge =
-                              PurgeObjects.newBuilder()
-                                  .setBucketId(bucket.getId())
-                                  .addAllKeys(keys);
                           return CompletableFuture.allOf(
                               closeBucket(bucket.getId(), bucket.getAttempt()),
                               propose.apply(Command.newBuilder().setPurgeObjects(purge)));

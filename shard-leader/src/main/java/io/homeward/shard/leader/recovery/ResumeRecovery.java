@@ -16,6 +16,7 @@ import io.homeward.protocol.index.ResumeState;
 import io.homeward.protocol.index.ShardHeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.shard.leader.ShardLoop;
+import io.homeward.shard.leader.bucket.SettingsFollower;
 import io.homeward.shard.state.ShardQueries;
 import java.time.Duration;
 import java.util.List;
@@ -149,8 +150,9 @@ public final class ResumeRecovery implements Cancellable {
                   sessionEpoch);
               return callAllShards(id -> loop.router().fenceSessionsBelow(id, sessionEpoch));
             })
-        // The lost commits may include a revocation, or the closing of a deleted bucket.
+        // The lost commits may include a revocation, a bucket's closing or a bucket's settings.
         .thenCompose(_ -> repeatAttempts())
+        .thenCompose(map -> SettingsFollower.logMissingSettings(shard.getHomeRegion(), group, map))
         .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
         .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
         .thenApply(_ -> true);

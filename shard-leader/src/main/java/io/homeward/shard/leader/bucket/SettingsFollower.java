@@ -1,0 +1,57 @@
+package io.homeward.shard.leader.bucket;
+
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.shard.state.ShardQueries;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Logs the bucket settings of the cluster map that a shard lacks. So a change reaches every shard
+ * even if its coordinator fails, and returns to a shard that has lost it in a resume.
+ */
+public final class SettingsFollower {
+  private SettingsFollower() {}
+
+  public static Cancellable start(
+      String homeRegion, IndexRouter router, ReplicatedGroup<Command, CommandResult> group) {
+    return new MapDrivenTask(
+        router,
+        Duration.ZERO,
+        snapshot -> logMissingSettings(homeRegion, group, snapshot).thenApply(_ -> false));
+  }
+
+  /** Returns {@code snapshot} once the shard has its settings, or later ones. */
+  public static CompletableFuture<ClusterSnapshot> logMissingSettings(
+      String homeRegion, ReplicatedGroup<Command, CommandResult> group, ClusterSnapshot snapshot) {
+    return Futures.collectAll(
+            snapshot.getBuckets().stream()
+                .filter(bucket -> bucket.hasSettings() && bucket.getHomeRegion().equals(homeRegion))
+                .filter(bucket -> lacksSettings(group.getLocalState(), bucket))
+                .map(bucket -> group.propose(createCommand(bucket)))
+                .toList())
+        .thenApply(_ -> snapshot);
+  }
+
+  private static boolean lacksSettings(KeyValueReader store, Bucket bucket) {
+    return ShardQueries.readBucketSettings(store, bucket.getId()).getGeneration()
+        < bucket.getSettings().getGeneration();
+  }
+
+  private static Command createCommand(Bucket bucket) {
+    return Command.newBuilder()
+        .setSetBucketSettings(
+            SetBucketSettings.newBuilder()
+                .setBucketId(bucket.getId())
+                .setSettings(bucket.getSettings()))
+        .build();
+  }
+}

@@ -1,0 +1,52 @@
+package io.homeward.shard.state;
+
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.index.SetBucketSettings;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The logged settings of buckets. Every write evaluates them, so they are also held in memory. */
+final class BucketSettingsTable {
+  private final Map<Long, BucketSettings> settingsByBucketId = new HashMap<>();
+
+  void clearCache() {
+    settingsByBucketId.clear();
+  }
+
+  BucketSettings getSettings(KeyValueReader store, long bucketId) {
+    return settingsByBucketId.computeIfAbsent(bucketId, id -> readSettings(store, id));
+  }
+
+  void putSettings(KeyValueBatch batch, SetBucketSettings command) {
+    BucketSettings stored = getSettings(batch, command.getBucketId());
+    BucketSettings next = command.getSettings();
+    if (next.getGeneration() <= stored.getGeneration()) {
+      return;
+    }
+    // Invariant: an unversioned bucket has no version rows, so its writes need not read them.
+    if (isVersioned(stored) && !isVersioned(next)) {
+      next = next.toBuilder().setVersioning(VersioningState.VERSIONING_STATE_SUSPENDED).build();
+    }
+    settingsByBucketId.put(command.getBucketId(), next);
+    batch.put(createRowKey(command.getBucketId()), next.toByteArray());
+  }
+
+  static BucketSettings readSettings(KeyValueReader store, long bucketId) {
+    return Objects.requireNonNullElse(
+        Rows.findRow(store, BucketSettings.parser(), createRowKey(bucketId)),
+        BucketSettings.getDefaultInstance());
+  }
+
+  /** Returns whether versioning is enabled or suspended. */
+  static boolean isVersioned(BucketSettings settings) {
+    return settings.getVersioning() != VersioningState.VERSIONING_STATE_UNVERSIONED;
+  }
+
+  private static byte[] createRowKey(long bucketId) {
+    return RowKeys.createKey(RowKeys.BUCKET_SETTINGS, bucketId);
+  }
+}
