@@ -12,8 +12,16 @@ It also happened without 0.2.0, after all clocks had been 10 minutes fast.
 
 **Test.** `BucketTest.doesNotPassOnTheDateOfAWrongClock`. Without the fix, the minimum date is 30 days ahead.
 
-## What stays open
+## Conditions on the ignored date
 
-With such a date ignored, a new object can pass conditions on the date of its namesake in the deleted bucket.
-The unbounded version was the attempt to prevent that: a date cannot both exceed the wrong one and be right.
-`BucketTest.passesOnADateThatIsMinutesAhead` is an expected failure.
+With such a date ignored, a new object passed conditions on the date of its namesake in the deleted bucket. This was thought
+to have no fix, because a date cannot both exceed the wrong one and be right. But only the condition needs the wrong date.
+
+**Fix.** From feature version 4, the successor also records the unbounded maximum as `predecessor_date_millis`. A condition with a
+date up to it counts every object as modified.
+
+**Tests.** `BucketTest.recordsThePredecessorsDateThatIsMinutesAhead`, and `DateConditionTest.treatsDatesOfDeletedBucketAsModified`,
+which gets 304 without the fix.
+
+**Cost.** An object that is written before the wrong date has passed never answers its own date with 304, and refuses
+`If-Unmodified-Since` with it. ETag conditions are unaffected. A bucket that was recreated before the upgrade has no such date.

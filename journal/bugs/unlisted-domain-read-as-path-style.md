@@ -29,7 +29,7 @@ repeats it after any other refresh, which covers requests that reach no shard.
 A linearizable read of the map for each such request was rejected on paper. It would add a round trip to
 every upload at an unlisted path-style endpoint, and make other homes' buckets depend on the first home.
 
-**Still open.** If a shard does not answer for 8 s, the creation succeeds without it, and the map's leader
+**Left open in 0.3.0.** If a shard does not answer for 8 s, the creation succeeds without it, and the map's leader
 informs it on its return. Until then it serves gateways that also lack the bucket, as in a second home that
 is cut off. That side cannot learn of the bucket. Only refusing its unlisted hosts, or every creation while
 a home is unreachable or destroyed, would close the gap. A 503 after the creation would not, since the
@@ -48,3 +48,24 @@ name starts with a bucket's name needs an entry in `s3.domains`, unless its gate
 a certificate for exactly that name. CreateBucket takes three more round trips, and at least 8 s while any
 shard is unreachable. A request with an unlisted host takes two more if its gateway has just missed a
 withdrawal or a bucket change.
+
+## The check that asks no map
+
+The check above left four ways to write to the bucket that the path names: the host's bucket is new and its gateway cut
+off, it is misspelled, it is deleted, or the caller has no grant in it. S3 answers the last three with an error.
+
+| Option | Result |
+|---|---|
+| Accept an unlisted host only under a lease on the map, which CreateBucket waits out | Closes the first way only. Not built. |
+| Refuse every unlisted host that starts with a valid bucket name | Closes all four, and needs no state. Chosen. |
+
+The node's own `host` counts as listed. So does a literal name of the certificate, because the documented deployment sets
+no `s3.domains`, unless the certificate has the parent domain too. A certificate for only `<bucket>.<domain>` thus still
+declares a path-style endpoint.
+
+The repeated check is gone, and from feature version 4 CreateBucket no longer waits for the shards.
+
+**Test.** Without the fix, 7 cases of `DomainSettingTest` and one of `TlsTest` fail.
+
+**Cost.** A path-style deployment under a DNS name, with plain HTTP or behind a proxy that terminates TLS, must add that name
+to `s3.domains` before the upgrade. Otherwise every request gets 400, with the entry to add.

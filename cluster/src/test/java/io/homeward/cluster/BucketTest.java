@@ -13,7 +13,6 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -157,33 +156,32 @@ class BucketTest {
 
   @Test
   void passesOnADateThatIsSecondsAhead() {
-    assertThat(recreateAfterFutureDate(Duration.ofSeconds(5))).isPositive();
+    assertThat(recreateAfterFutureDate(Duration.ofSeconds(5)).getMinimumDateMillis()).isPositive();
   }
 
   @Test
   void doesNotPassOnTheDateOfAWrongClock() {
-    assertThat(recreateAfterFutureDate(Duration.ofDays(30))).isZero();
-    assertThat(recreateAfterFutureDate(Duration.ofMinutes(10))).isZero();
+    assertThat(recreateAfterFutureDate(Duration.ofDays(30)).getMinimumDateMillis()).isZero();
+    assertThat(recreateAfterFutureDate(Duration.ofMinutes(10)).getMinimumDateMillis()).isZero();
   }
 
-  /** A client with the wrong date can get 304 for a new object. Inheriting it does more harm. */
   @Test
-  @KnownBug(failureMessage = "minimum date of the successor")
-  void passesOnADateThatIsMinutesAhead() {
-    assertThat(recreateAfterFutureDate(Duration.ofMinutes(3)))
-        .as("minimum date of the successor")
-        .isPositive();
+  void recordsThePredecessorsDateThatIsMinutesAhead() {
+    Bucket successor = recreateAfterFutureDate(Duration.ofMinutes(3));
+
+    assertThat(successor.getPredecessorDateMillis() - successor.getCreatedAtMillis())
+        .isBetween(Duration.ofMinutes(2).toMillis(), Duration.ofMinutes(3).toMillis());
   }
 
-  /** Returns the minimum date of a bucket whose predecessor had a date {@code offset} from now. */
-  private static long recreateAfterFutureDate(Duration offset) {
+  /** Returns a bucket whose predecessor had a date {@code offset} from now. */
+  private static Bucket recreateAfterFutureDate(Duration offset) {
     SimulatedCluster cluster = createCluster(1);
     cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
     cluster.shards.setDeletedDate(
         1, BUCKET_ID, cluster.scheduler.getEpochMillis() + offset.toMillis());
     BucketClient buckets = cluster.getBuckets(6);
     cluster.scheduler.await(buckets.deleteBucket(BUCKET_NAME));
-    return cluster.scheduler.await(buckets.createBucket(BUCKET_NAME, "")).getMinimumDateMillis();
+    return cluster.scheduler.await(buckets.createBucket(BUCKET_NAME, ""));
   }
 
   @Test

@@ -7,10 +7,10 @@ import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.RegionState;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -57,19 +57,14 @@ class RevocationTest {
   }
 
   @Test
-  void fencesMapsWithoutNewBucketInShardThatElectsALeader() {
-    cluster.shards.unreachableShardIds.add(2);
-    cluster.scheduler.schedule(Duration.ofSeconds(5), cluster.shards.unreachableShardIds::clear);
-
-    assertCreationFencesOlderMaps();
-  }
-
-  @Test
-  @KnownBug(failureMessage = "the minimum map version after the creation")
-  void fencesMapsWithoutNewBucketInUnreachableShard() {
+  void createsABucketWithoutWaitingForAnUnreachableShard() {
+    cluster.waitUntil(() -> cluster.getSnapshot(1).featureVersion() == FeatureVersion.LATEST, 20);
     cluster.shards.unreachableShardIds.add(2);
 
-    assertCreationFencesOlderMaps();
+    var creation = cluster.getBuckets(1).createBucket("media", "");
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(creation).isCompleted();
   }
 
   @Test
@@ -193,14 +188,6 @@ class RevocationTest {
     assertThat(map.getRecentRevocations().getEntriesList()).hasSize(256);
     assertThat(Revocations.isUnaffected(map.getRecentRevocations(), 100, 99)).isFalse();
     assertThat(Revocations.isUnaffected(map.getRecentRevocations(), 1, 900)).isTrue();
-  }
-
-  private void assertCreationFencesOlderMaps() {
-    long oldVersion = cluster.getSnapshot(1).getVersion();
-    cluster.scheduler.await(cluster.getBuckets(1).createBucket("media", ""));
-    assertThat(cluster.shards.minimumVersions.getOrDefault(2, 0L))
-        .as("the minimum map version after the creation")
-        .isGreaterThan(oldVersion);
   }
 
   private AccessKey createKey(AccessKey template) {

@@ -191,6 +191,11 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Void> confirmAccess(BucketAccess access) {
+    return indexAccess.call(access, index::confirmAccess);
+  }
+
+  @Override
   public CompletableFuture<Bucket> confirmBucketDocuments(String name) {
     return adoptMapChange(buckets.confirmDocuments(name));
   }

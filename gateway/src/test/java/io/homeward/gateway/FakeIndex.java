@@ -213,4 +213,9 @@ final class FakeIndex implements IndexClient {
   public CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public CompletableFuture<Void> confirmAccess(BucketRef bucket) {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -217,7 +217,7 @@ class ReadAndCopyTest {
             null,
             signed.deadline(),
             bucket -> bucket.getPolicyJson().contains("key"),
-            /* mapCheck= */ null);
+            /* needsCurrentMap= */ false);
 
     fixture.view.update(map -> map.getBucketsBuilder(0).setPolicyJson("key, other"));
     assertThat(

@@ -13,19 +13,23 @@ import org.jspecify.annotations.Nullable;
  * with a newer map only if that map holds an equal key (or, without a key, a bucket for which
  * {@code allowsPublicRead} holds). Otherwise it fails the request with {@code ACCESS_WITHDRAWN}.
  *
- * @param mapCheck present if the request depends on more of the map than its own authorization. The
- *     index then refuses a map that lacks any withdrawal, new bucket or CORS change. It runs before
- *     each index call, and its exception fails the request.
+ * @param needsCurrentMap whether the request depends on more of the map than its own authorization.
+ *     The index then refuses a map that lacks any revocation or CORS change.
  */
 public record BucketAccess(
     Bucket bucket,
     @Nullable AccessKey accessKey,
     RequestDeadline deadline,
     Predicate<Bucket> allowsPublicRead,
-    @Nullable Runnable mapCheck) {
+    boolean needsCurrentMap) {
   /** Creates the access that {@code accessKey} grants. */
   public BucketAccess(Bucket bucket, @Nullable AccessKey accessKey, RequestDeadline deadline) {
-    this(bucket, accessKey, deadline, _ -> false, /* mapCheck= */ null);
+    this(bucket, accessKey, deadline, _ -> false, /* needsCurrentMap= */ false);
+  }
+
+  public BucketAccess requireCurrentMap() {
+    return new BucketAccess(
+        bucket, accessKey, deadline, allowsPublicRead, /* needsCurrentMap= */ true);
   }
 
   /** Omits the secret. */

@@ -46,6 +46,12 @@ public interface ObjectStore {
   Optional<Bucket> findCachedBucket(String name);
 
   /**
+   * Asks one index shard of the bucket, because a shard is what refuses a gateway that has missed a
+   * revocation or the bucket's deletion. Fails like a read.
+   */
+  CompletableFuture<Void> confirmAccess(BucketAccess access);
+
+  /**
    * Returns the bucket from this node's copy of the cluster map, once the shards of its home refuse
    * every map in which it has an older CORS document or policy.
    */

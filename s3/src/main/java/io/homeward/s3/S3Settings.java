@@ -2,9 +2,11 @@ package io.homeward.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.InetAddresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * Settings of the S3 endpoint.
@@ -42,6 +44,13 @@ public record S3Settings(
     checkArgument(idleTimeout.toSeconds() > 0, "idleTimeout=%s must be at least 1s", idleTimeout);
     checkArgument(
         stallTimeout.toSeconds() > 0, "stallTimeout=%s must be at least 1s", stallTimeout);
+  }
+
+  /** Adds the node's own {@code host} as a domain, unless it is an IP address. */
+  public S3Settings withNodeHost(String host) {
+    return InetAddresses.isInetAddress(host) || InetAddresses.isUriInetAddress(host)
+        ? this
+        : withDomains(Stream.concat(domains.stream(), Stream.of(host)).toList());
   }
 
   public S3Settings withDomains(List<String> newDomains) {

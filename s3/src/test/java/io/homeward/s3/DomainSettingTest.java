@@ -50,8 +50,7 @@ class DomainSettingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"upload.unlisted.test", "clips", "127.0.0.1:80", "[::1]:80", "usw.s3.test"})
+  @ValueSource(strings = {"clips", "s3.internal", "127.0.0.1:80", "[::1]:80", "usw.s3.test"})
   void acceptsPathStyleOnUnambiguousHost(String host) {
     try (var server = new TestServer()) {
       server.store.createBucket("usw", "");
@@ -63,13 +62,11 @@ class DomainSettingTest {
     }
   }
 
+  /** The bucket may be misspelled, deleted, or missing from this gateway's cluster map. */
   @ParameterizedTest
   @CsvSource({"PUT, /clips/k", "GET, /clips/k", "PUT, /absent/k", "PUT, /absent", "DELETE, /clips"})
-  void refusesHostOfBucketThatAnotherGatewayHasJustCreated(String method, String path) {
+  void refusesHostOfUnknownBucket(String method, String path) {
     try (var server = new TestServer()) {
-      server.store.createBucket("media", "");
-      server.store.uncachedBucketNames.add("media");
-
       RawResponse response =
           server
               .createRequest(method, path)
@@ -79,38 +76,52 @@ class DomainSettingTest {
 
       assertThat(response.assertStatus(400).getText()).contains("is ambiguous");
       assertThat(server.store.objects).isEmpty();
-      assertThat(server.store.buckets).containsOnlyKeys("clips", "media");
+      assertThat(server.store.buckets).containsOnlyKeys("clips");
     }
   }
 
   @Test
-  void ignoresBucketInWhichCallerHasNoGrant() {
+  void acceptsPathStyleOnTheNodesOwnHost() {
+    S3Settings settings =
+        S3Settings.DEFAULTS.withNodeHost("usw-1.Example.test").withNodeHost("::1");
+    try (var server = new TestServer(settings)) {
+      putObject(server, "usw-1.example.test:9000").send().assertStatus(200);
+      assertThat(server.store.objects).containsOnlyKeys("k");
+    }
+  }
+
+  @Test
+  void matchesDomainOnlyAtLabelBoundary() {
+    try (var server = new TestServer()) {
+      assertThat(putObject(server, "clips.other-s3.test").send().assertStatus(400).getText())
+          .contains("is ambiguous");
+    }
+  }
+
+  @Test
+  void refusesHostOfBucketInWhichCallerHasNoGrant() {
     try (var server = new TestServer()) {
       server.store.createBucket("media", "");
       var grant = Grant.newBuilder().setBucket("clips").addActions(Action.ACTION_WRITE);
       server.store.accessKeys.put(
           "APP", AccessKey.newBuilder().setId("APP").setSecret("s").addGrants(grant).build());
 
-      putObject(server, "media.unlisted.test").setCredentials("APP", "s").send().assertStatus(200);
+      putObject(server, "media.unlisted.test").setCredentials("APP", "s").send().assertStatus(400);
     }
   }
 
   @Test
-  void refusesAnonymousReadOnlyIfHostBucketPublishesThePath() {
+  void refusesAnonymousReadOfPublicObjectInAnotherBucket() {
     try (var server = new TestServer()) {
       server.store.putObject("k", new byte[1]);
       publishPrefix(server, "clips", "");
-      server.store.createBucket("media", "");
-      RawRequest request =
-          server
-              .createRequest("GET", "/clips/k")
-              .setHeader("host", "media.unlisted.test")
-              .omitSignature();
 
-      publishPrefix(server, "media", "public/");
-      request.send().assertStatus(200);
-      publishPrefix(server, "media", "clips/");
-      request.send().assertStatus(400);
+      server
+          .createRequest("GET", "/clips/k")
+          .setHeader("host", "media.unlisted.test")
+          .omitSignature()
+          .send()
+          .assertStatus(400);
     }
   }
 

@@ -60,9 +60,6 @@ final class InMemoryObjectStore implements ObjectStore {
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
   final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
 
-  /** Buckets that this node's map lacks until it is refreshed. */
-  final Set<String> uncachedBucketNames = ConcurrentHashMap.newKeySet();
-
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   final Map<String, Reason> deleteFailuresByKey = new ConcurrentHashMap<>();
   final AtomicInteger deleteCount = new AtomicInteger();
@@ -101,9 +98,6 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Bucket> findBucket(String name) {
-    if (findCachedBucket(name).isEmpty()) {
-      uncachedBucketNames.clear();
-    }
     return buckets.containsKey(name)
         ? completedFuture(buckets.get(name))
         : fail(Reason.NO_SUCH_BUCKET);
@@ -111,7 +105,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public Optional<Bucket> findCachedBucket(String name) {
-    return Optional.ofNullable(buckets.get(name)).filter(_ -> !uncachedBucketNames.contains(name));
+    return Optional.ofNullable(buckets.get(name));
   }
 
   @Override
@@ -119,17 +113,13 @@ final class InMemoryObjectStore implements ObjectStore {
     return findBucket(name);
   }
 
-  /** Stands in for a shard that refuses the outdated map of a request with a map check. */
-  private void runMapCheck(BucketAccess access) {
-    if (access.mapCheck() != null) {
-      uncachedBucketNames.clear();
-      access.mapCheck().run();
-    }
+  @Override
+  public CompletableFuture<Void> confirmAccess(BucketAccess access) {
+    return isAccessWithdrawnInShards ? fail(Reason.ACCESS_WITHDRAWN) : completedFuture(null);
   }
 
   @Override
   public CompletableFuture<List<Bucket>> listBuckets() {
-    uncachedBucketNames.clear();
     return completedFuture(List.copyOf(buckets.values()));
   }
 
@@ -186,7 +176,7 @@ final class InMemoryObjectStore implements ObjectStore {
       ObjectMetadata metadata,
       WriteCondition condition) {
     lastCondition = condition;
-    runMapCheck(access);
+
     return admission.thenApply(_ -> new Sink<>(content -> storeObject(key, content, metadata, 0)));
   }
 
@@ -209,7 +199,6 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ObjectReader> openObject(
       BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
-    runMapCheck(access);
     if (isAccessWithdrawnInShards) {
       return fail(Reason.ACCESS_WITHDRAWN);
     }

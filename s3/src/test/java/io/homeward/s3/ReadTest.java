@@ -3,7 +3,6 @@ package io.homeward.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.s3.wire.HttpDates;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +63,22 @@ class ReadTest {
     startGet().send().assertStatus(200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"bytes=10-20, InvalidRequest", "bytes=9-10, InvalidArgument"})
+  void refusesCopyRangePastTheEnd(String range, String expectedCode) {
+    String creation =
+        server.createRequest("POST", "/clips/copy?uploads").setBody("").send().getText();
+    String uploadId = creation.replaceAll("(?s).*<UploadId>(.*)</UploadId>.*", "$1");
+
+    server
+        .createRequest("PUT", "/clips/copy?partNumber=1&uploadId=" + uploadId)
+        .setHeader("x-amz-copy-source", "clips/k")
+        .setHeader("x-amz-copy-source-range", range)
+        .setBody("")
+        .send()
+        .assertError(400, expectedCode);
+  }
+
   @Test
   void ignoresRangeOfAnotherVersion() {
     startGet()
@@ -101,22 +116,6 @@ class ReadTest {
         .setHeader("if-modified-since", modified)
         .send()
         .assertStatus(200);
-  }
-
-  @Test
-  void treatsAmbiguousDateAsModified() {
-    var stored = server.store.objects.get("k");
-    server.store.objects.put(
-        "k",
-        new InMemoryObjectStore.StoredObject(
-            stored.info().toBuilder().setIsDateAmbiguous(true).build(), stored.bytes()));
-    String sameSecond = HttpDates.format(stored.info().getLastModifiedMillis());
-    String nextSecond = HttpDates.format(stored.info().getLastModifiedMillis() + 1000);
-
-    startGet().setHeader("if-modified-since", sameSecond).send().assertStatus(200);
-    startGet().setHeader("if-unmodified-since", sameSecond).send().assertStatus(412);
-    startGet().setHeader("if-modified-since", nextSecond).send().assertStatus(304);
-    startGet().setHeader("if-unmodified-since", nextSecond).send().assertStatus(200);
   }
 
   @Test
@@ -171,12 +170,7 @@ class ReadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "clips.s3.test:9000, /k",
-    "CLIPS.usw.s3.test, /k",
-    "usw.s3.test, /clips/k",
-    "media.other-s3.test, /clips/k"
-  })
+  @CsvSource({"clips.s3.test:9000, /k", "CLIPS.usw.s3.test, /k", "usw.s3.test, /clips/k"})
   void takesBucketFromHostUnderConfiguredDomain(String host, String path) {
     server
         .createRequest("GET", path)

@@ -85,10 +85,14 @@ class TlsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"clips.unlisted.test, 200", "*.unlisted.test, 400"})
-  void acceptsPathStyleOnHostThatCertificateListsLiterally(String certificateName, int status)
+  @CsvSource({
+    "clips.unlisted.test, 200",
+    "*.unlisted.test, 400",
+    "clips.unlisted.test unlisted.test, 400"
+  })
+  void acceptsPathStyleOnHostThatCertificateListsLiterally(String certificateNames, int status)
       throws Exception {
-    int port = bindTls(authority.issueServerCertificate(List.of(certificateName)));
+    int port = bindTls(authority.issueServerCertificate(List.of(certificateNames.split(" "))));
     try (SSLSocket socket = connectTls(port)) {
       socket
           .getOutputStream()

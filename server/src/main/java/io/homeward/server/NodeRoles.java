@@ -16,6 +16,7 @@ import io.homeward.relocation.ReplicationService;
 import io.homeward.relocation.interim.PendingPlacements;
 import io.homeward.relocation.placement.FilePlacementStore;
 import io.homeward.s3.S3Server;
+import io.homeward.s3.S3Settings;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.shard.client.ShardedIndexClient;
@@ -127,7 +128,8 @@ final class NodeRoles {
             CompletableFuture.allOf(
                 gateways.stream().map(Gateway::shutDown).toArray(CompletableFuture<?>[]::new)));
 
-    var s3 = new S3Server(config.s3(), services.eventLoops(), gateways, services.meters());
+    S3Settings settings = config.s3().withNodeHost(config.node().host());
+    var s3 = new S3Server(settings, services.eventLoops(), gateways, services.meters());
     UploadActivityCollector.registerGateway(
         services.rpcServer(), relayLoop.scheduler(), s3::getUploadActivity);
     InetSocketAddress address = config.getListenAddress(config.network().s3Port());

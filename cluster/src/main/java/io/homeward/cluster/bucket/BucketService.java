@@ -87,7 +87,7 @@ public final class BucketService implements BucketClient {
             bucket -> {
               ClusterSnapshot snapshot = view.getSnapshot();
               // Unconfirmed shards are ignored, or a lost home would fail every creation.
-              return snapshot.featureVersion() < FeatureVersion.V3
+              return !needsCreationFence(snapshot.featureVersion())
                   ? completedFuture(bucket)
                   : enforcer
                       .confirmRevocation(snapshot.getShards(), List.of())
@@ -143,9 +143,13 @@ public final class BucketService implements BucketClient {
             .setHomeRegion(home)
             .setCreatedAtMillis(scheduler.getEpochMillis())
             .setMinimumDateMillis(selectMinimumDate(map, predecessors))
+            .setPredecessorDateMillis(
+                map.getFeatureVersion() >= FeatureVersion.V4
+                    ? streamDeletedDates(map, predecessors).max().orElse(0)
+                    : 0)
             .build();
     map.addBuckets(bucket);
-    if (map.getFeatureVersion() >= FeatureVersion.V3) {
+    if (needsCreationFence(map.getFeatureVersion())) {
       Revocations.revokePrincipal(map, Revocations.getPrincipalId(bucket));
     }
     return new Creation(bucket, deletedBucketId);
@@ -266,11 +270,21 @@ public final class BucketService implements BucketClient {
 
   private long selectMinimumDate(ClusterMap.Builder map, List<DeletedBucket> predecessors) {
     long maxDateMillis = scheduler.getEpochMillis() + MAX_INHERITED_DATE_LEAD.toMillis();
-    return LongStream.concat(
-            LongStream.of(map.getEvictedDateMillis()),
-            predecessors.stream().mapToLong(DeletedBucket::getLatestDateMillis))
+    return streamDeletedDates(map, predecessors)
         .filter(dateMillis -> dateMillis <= maxDateMillis)
         .max()
         .orElse(0);
+  }
+
+  private static LongStream streamDeletedDates(
+      ClusterMap.Builder map, List<DeletedBucket> predecessors) {
+    return LongStream.concat(
+        LongStream.of(map.getEvictedDateMillis()),
+        predecessors.stream().mapToLong(DeletedBucket::getLatestDateMillis));
+  }
+
+  /** A gateway of release 0.3.0 refuses an ambiguous host only if its map has the bucket. */
+  private static boolean needsCreationFence(int featureVersion) {
+    return featureVersion == FeatureVersion.V3;
   }
 }

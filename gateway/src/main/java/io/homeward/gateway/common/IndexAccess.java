@@ -115,10 +115,6 @@ public final class IndexAccess {
    */
   private BucketRef authorizeAccess(
       BucketAccess access, ClusterSnapshot snapshot, boolean isMapRefreshed) {
-    Runnable mapCheck = access.mapCheck();
-    if (mapCheck != null) {
-      mapCheck.run();
-    }
     String name = access.bucket().getName();
     Bucket bucket = snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name));
     if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())) {
@@ -144,7 +140,8 @@ public final class IndexAccess {
         key == null ? Revocations.getPrincipalId(bucket) : Revocations.getPrincipalId(key);
     // Without a principal, a shard refuses every map below its minimum version.
     boolean sendsPrincipal =
-        snapshot.featureVersion() >= FeatureVersion.V3 && (mapCheck == null || isMapRefreshed);
+        snapshot.featureVersion() >= FeatureVersion.V3
+            && (!access.needsCurrentMap() || isMapRefreshed);
     return new BucketRef(
         bucket.getId(),
         bucket.getHomeRegion(),

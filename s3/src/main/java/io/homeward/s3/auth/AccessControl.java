@@ -1,17 +1,10 @@
 package io.homeward.s3.auth;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
-import io.homeward.objectapi.ByteSelection;
-import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
-import io.homeward.objectapi.ObjectStoreException;
-import io.homeward.objectapi.ReadIntent;
 import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
@@ -19,14 +12,11 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Authorizes requests by the caller's grants and the bucket's policy, on one event loop. */
 public final class AccessControl {
   private final ObjectStore store;
-  private final @Nullable Runnable mapCheck;
 
   // Parsed documents by the identity of the bucket message, which every change replaces.
   private final Cache<Bucket, BucketPolicy> policies;
@@ -34,28 +24,9 @@ public final class AccessControl {
 
   public AccessControl(ObjectStore store) {
     this.store = store;
-    mapCheck = null;
+
     policies = CacheBuilder.newBuilder().weakKeys().build();
     corsRules = CacheBuilder.newBuilder().weakKeys().build();
-  }
-
-  private AccessControl(AccessControl original, Runnable mapCheck) {
-    store = original.store;
-    this.mapCheck = mapCheck;
-    policies = original.policies;
-    corsRules = original.corsRules;
-  }
-
-  /** Returns an instance for one request, whose accesses have {@link BucketAccess#mapCheck}. */
-  public AccessControl withMapCheck(Runnable newMapCheck) {
-    return new AccessControl(this, newMapCheck);
-  }
-
-  /** Runs the request's map check, if it has one. Call it after a refresh of the cluster map. */
-  public void runMapCheck() {
-    if (mapCheck != null) {
-      mapCheck.run();
-    }
   }
 
   public static S3Exception createDenial(
@@ -85,7 +56,8 @@ public final class AccessControl {
               if (!allowsPublicRead.test(bucket)) {
                 throw createDenial(caller, action, bucketName, keyOrPrefix);
               }
-              return new BucketAccess(bucket, null, deadline, allowsPublicRead, mapCheck);
+              return new BucketAccess(
+                  bucket, null, deadline, allowsPublicRead, /* needsCurrentMap= */ false);
             });
   }
 
@@ -96,30 +68,14 @@ public final class AccessControl {
       throw S3Error.ACCESS_DENIED.createException("%s has no access to %s", caller, bucketName);
     }
     return findBucket(bucketName, deadline)
-        .thenApply(
-            bucket -> new BucketAccess(bucket, caller.accessKey(), deadline, _ -> false, mapCheck));
+        .thenApply(bucket -> new BucketAccess(bucket, caller.accessKey(), deadline));
   }
 
-  /**
-   * Like {@link #findVisibleBucket}, for a request that would otherwise reach no index shard. It
-   * looks up a random key, because a shard is what refuses a gateway that has missed a revocation.
-   */
+  /** Like {@link #findVisibleBucket}, for a request that would otherwise reach no index shard. */
   public CompletableFuture<BucketAccess> confirmVisibleBucket(
       Caller caller, String bucketName, RequestDeadline deadline) {
-    String key = Long.toHexString(ThreadLocalRandom.current().nextLong());
     return findVisibleBucket(caller, bucketName, deadline)
-        .thenCompose(
-            access ->
-                store
-                    .openObject(access, key, new ByteSelection.All(), ReadIntent.INFO_ONLY)
-                    .thenAccept(ObjectReader::close)
-                    .exceptionallyCompose(
-                        failure ->
-                            Futures.unwrap(failure) instanceof ObjectStoreException e
-                                    && e.getReason() == ObjectStoreException.Reason.NO_SUCH_KEY
-                                ? completedFuture(null)
-                                : CompletableFuture.failedFuture(failure))
-                    .thenApply(_ -> access));
+        .thenCompose(access -> store.confirmAccess(access).thenApply(_ -> access));
   }
 
   /**
@@ -128,8 +84,8 @@ public final class AccessControl {
    */
   public CompletableFuture<Bucket> readBucketDocuments(
       Caller caller, String bucketName, RequestDeadline deadline) {
-    return withMapCheck(this::runMapCheck)
-        .confirmVisibleBucket(caller, bucketName, deadline)
+    return findVisibleBucket(caller, bucketName, deadline)
+        .thenCompose(access -> store.confirmAccess(access.requireCurrentMap()))
         .thenCompose(_ -> deadline.limitRead(store.confirmBucketDocuments(bucketName)));
   }
 
@@ -146,13 +102,7 @@ public final class AccessControl {
   }
 
   private CompletableFuture<Bucket> findBucket(String bucketName, RequestDeadline deadline) {
-    return deadline
-        .limitRead(store.findBucket(bucketName))
-        .exceptionallyCompose(
-            failure -> {
-              runMapCheck();
-              return CompletableFuture.failedFuture(failure);
-            });
+    return deadline.limitRead(store.findBucket(bucketName));
   }
 
   private BucketPolicy getPolicy(Bucket bucket) {

@@ -113,10 +113,16 @@ public final class RequestDispatcher implements RequestHandler {
           }
           UnsupportedHeaders.check(operation, request.headers());
           Account.checkExpectedOwner(request.headers());
-          RequestContext context =
-              AmbiguousHosts.checkHost(
-                  new RequestContext(request, body, caller, store, accessControl, deadline),
-                  domains);
+          AmbiguousHosts.checkHost(request, body, domains);
+          var context =
+              new RequestContext(
+                  request,
+                  body,
+                  caller,
+                  store,
+                  accessControl,
+                  deadline,
+                  scheduler.getEpochMillis());
           return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
         });
   }

@@ -1,5 +1,7 @@
 package io.homeward.s3.operation;
 
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.wire.EntityTags;
@@ -61,28 +63,35 @@ public final class Conditions {
         .build();
   }
 
-  /** Throws unless If-Match or If-Unmodified-Since holds. */
-  public static void checkUnchanged(HttpHeaders headers, String prefix, ObjectInfo info) {
+  /**
+   * Throws unless If-Match or If-Unmodified-Since holds for the version {@code info}, which was
+   * read with {@code access}. Returns whether If-None-Match or If-Modified-Since holds.
+   */
+  public static boolean evaluateReadConditions(
+      RequestContext context, BucketAccess access, String prefix, ObjectInfo info) {
+    HttpHeaders headers = context.getHeaders();
     String ifMatch = HeaderValues.findJoined(headers, prefix + "if-match");
-    OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-unmodified-since"));
+    OptionalLong unmodifiedSince =
+        HttpDates.parseSeconds(headers.get(prefix + "if-unmodified-since"));
     if (ifMatch != null
         ? !matches(ifMatch, info)
-        : isModifiedSince(info, since.orElse(Long.MAX_VALUE))) {
+        : unmodifiedSince.isPresent()
+            && isModifiedSince(context, access, info, unmodifiedSince.getAsLong())) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "The condition %s%s does not hold",
           prefix, ifMatch != null ? "if-match" : "if-unmodified-since");
     }
-  }
-
-  /** Returns whether If-None-Match or If-Modified-Since holds. */
-  public static boolean isModified(HttpHeaders headers, String prefix, ObjectInfo info) {
     String ifNoneMatch = HeaderValues.findJoined(headers, prefix + "if-none-match");
     if (ifNoneMatch != null) {
       // This comparison is weak, so it accepts the ETags that a compressing CDN hands out.
       return !matches(ifNoneMatch.replace("W/", ""), info);
     }
-    OptionalLong since = HttpDates.parseSeconds(headers.get(prefix + "if-modified-since"));
-    return isModifiedSince(info, since.orElse(Long.MIN_VALUE));
+    OptionalLong modifiedSince = HttpDates.parseSeconds(headers.get(prefix + "if-modified-since"));
+    // S3 ignores a future date. The object's own date is not one, even if a faster clock gave it.
+    long latestSeconds = Math.max(context.startMillis(), info.getLastModifiedMillis()) / 1000;
+    return modifiedSince.isEmpty()
+        || modifiedSince.getAsLong() > latestSeconds
+        || isModifiedSince(context, access, info, modifiedSince.getAsLong());
   }
 
   /**
@@ -103,10 +112,18 @@ public final class Conditions {
         || entityTags.contains(EntityTags.unquote(EntityTags.format(info)));
   }
 
-  /** A client that sends an ambiguous date may hold an earlier version with the same date. */
-  private static boolean isModifiedSince(ObjectInfo info, long sinceSeconds) {
+  /**
+   * A client that sends an ambiguous date may hold an earlier version with the same date, or one
+   * from a deleted bucket with this name.
+   */
+  private static boolean isModifiedSince(
+      RequestContext context, BucketAccess access, ObjectInfo info, long sinceSeconds) {
+    // The store repeats a read in the bucket's successor, so access.bucket() may be outdated.
+    Bucket bucket =
+        context.store().findCachedBucket(access.bucket().getName()).orElse(access.bucket());
     long modifiedSeconds = info.getLastModifiedMillis() / 1000;
     return modifiedSeconds > sinceSeconds
-        || (modifiedSeconds == sinceSeconds && info.getIsDateAmbiguous());
+        || (modifiedSeconds == sinceSeconds && info.getIsDateAmbiguous())
+        || sinceSeconds <= bucket.getPredecessorDateMillis() / 1000;
   }
 }

@@ -19,19 +19,19 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** An authenticated request, and what an operation needs to serve it. */
+/**
+ * An authenticated request, and what an operation needs to serve it.
+ *
+ * @param startMillis the gateway's wall-clock time at the authentication
+ */
 public record RequestContext(
     S3Request request,
     RequestBody body,
     Caller caller,
     ObjectStore store,
     AccessControl accessControl,
-    RequestDeadline deadline) {
-
-  public RequestContext withMapCheck(Runnable mapCheck) {
-    return new RequestContext(
-        request, body, caller, store, accessControl.withMapCheck(mapCheck), deadline);
-  }
+    RequestDeadline deadline,
+    long startMillis) {
 
   public HttpHeaders getHeaders() {
     return request.headers();
@@ -75,7 +75,7 @@ public record RequestContext(
                           if (current.isEmpty()) {
                             throw S3Error.ACCESS_DENIED.createException("%s is revoked", caller);
                           }
-                          accessControl.runMapCheck();
+
                           return buckets;
                         }));
   }

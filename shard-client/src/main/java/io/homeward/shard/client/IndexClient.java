@@ -94,6 +94,11 @@ public interface IndexClient {
    */
   CompletableFuture<Envelope<LookupResult>> lookUpObject(BucketRef bucket, LookupRequest request);
 
+  /**
+   * Checks the map version and the bucket as a lookup does, in a shard that answers if any does.
+   */
+  CompletableFuture<Void> confirmAccess(BucketRef bucket);
+
   /** With {@code max_part_count} 0, this returns only the upload's info. */
   CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request);
 

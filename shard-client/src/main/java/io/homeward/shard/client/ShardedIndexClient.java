@@ -2,6 +2,7 @@ package io.homeward.shard.client;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.WaitStage;
 import io.homeward.protocol.cluster.Bucket;
@@ -55,7 +56,7 @@ public final class ShardedIndexClient implements IndexClient {
   private final Counter unavailableWriteCounter;
   private final Timer linkWait;
   private final Map<Integer, ShardWriter> writersByShardId = new TreeMap<>();
-  private int listingCount;
+  private int rotationIndex;
 
   public ShardedIndexClient(IndexRouter router, MeterRegistry meters) {
     this.router = router;
@@ -189,6 +190,20 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
+  public CompletableFuture<Void> confirmAccess(BucketRef bucket) {
+    // No object has the empty key.
+    Query.Builder query = createQuery(bucket).setLookup(LookupRequest.getDefaultInstance());
+    return router
+        .runQuery(selectShardId(bucket.homeRegion()), query, createDeadlineNanos(bucket))
+        .<Void>thenApply(_ -> null)
+        .exceptionallyCompose(
+            failure ->
+                getStatus(failure) == IndexStatus.INDEX_STATUS_NO_SUCH_KEY
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  @Override
   public CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request) {
     int shardId = KeyHash.getShardId(getSnapshot(), bucket, request.getKey());
     return router
@@ -232,10 +247,22 @@ public final class ShardedIndexClient implements IndexClient {
     return getSnapshot().featureVersion() >= FeatureVersion.V3;
   }
 
+  /** Returns the next shard in rotation, and skips those that are silent unless all are. */
+  private int selectShardId(String homeRegion) {
+    List<Shard> shards = getSnapshot().getShards(homeRegion);
+    int shardId = 0;
+    for (int attempt = 0; attempt <= shards.size(); attempt++) {
+      shardId = shards.get(Math.floorMod(rotationIndex++, shards.size())).getId();
+      if (router.hasAnsweredWithin(shardId, Deadlines.MAX_START_WAIT)) {
+        break;
+      }
+    }
+    return shardId;
+  }
+
   /** The shards' leaders take turns at merging. */
   private CompletableFuture<ListPage> listPage(BucketRef bucket, ScanRequest.Builder scan) {
-    List<Shard> shards = getSnapshot().getShards(bucket.homeRegion());
-    int shardId = shards.get(Math.floorMod(listingCount++, shards.size())).getId();
+    int shardId = selectShardId(bucket.homeRegion());
     return router
         .runQuery(
             shardId,

@@ -182,28 +182,33 @@ public final class CopyOperations {
             context.deadline())
         .thenCompose(
             access ->
-                context.store().openObject(access, source.key(), selection, ReadIntent.LOCATE))
-        .thenCompose(
-            reader ->
-                CompletableFuture.completedFuture(reader)
-                    .thenRun(() -> checkSource(context.getHeaders(), selection, reader))
-                    .thenCompose(_ -> copy.apply(reader))
-                    .whenComplete((_, _) -> reader.close()));
+                context
+                    .store()
+                    .openObject(access, source.key(), selection, ReadIntent.LOCATE)
+                    .thenCompose(
+                        reader ->
+                            CompletableFuture.completedFuture(reader)
+                                .thenRun(() -> checkSource(context, access, selection, reader))
+                                .thenCompose(_ -> copy.apply(reader))
+                                .whenComplete((_, _) -> reader.close())));
   }
 
   private static void checkSource(
-      HttpHeaders headers, ByteSelection selection, ObjectReader reader) {
-    if (PayloadReader.findDeclaredSize(headers) > 0) {
+      RequestContext context, BucketAccess access, ByteSelection selection, ObjectReader reader) {
+    if (PayloadReader.findDeclaredSize(context.getHeaders()) > 0) {
       throw S3Error.INVALID_REQUEST.createException(
           "A request with x-amz-copy-source must have no body");
     }
     ObjectInfo info = reader.getInfo();
-    Conditions.checkUnchanged(headers, Conditions.COPY_SOURCE_PREFIX, info);
-    if (!Conditions.isModified(headers, Conditions.COPY_SOURCE_PREFIX, info)) {
+    if (!Conditions.evaluateReadConditions(context, access, Conditions.COPY_SOURCE_PREFIX, info)) {
       throw S3Error.PRECONDITION_FAILED.createException("The copy source is not modified");
     }
     if (selection instanceof ByteSelection.Range range && range.lastOffset() >= info.getSize()) {
-      throw S3Error.INVALID_ARGUMENT.createException(
+      S3Error error =
+          range.firstOffset() >= info.getSize()
+              ? S3Error.INVALID_REQUEST
+              : S3Error.INVALID_ARGUMENT;
+      throw error.createException(
           "x-amz-copy-source-range is outside the source's %d bytes", info.getSize());
     }
     UploadOperations.checkUploadSize(reader.getSpan().orElseThrow().length());

@@ -68,8 +68,7 @@ public final class ObjectAttributes {
 
   private S3Response createResponse(BucketAccess access, ObjectParts object) {
     ObjectInfo info = object.info();
-    Conditions.checkUnchanged(context.getHeaders(), "", info);
-    if (!Conditions.isModified(context.getHeaders(), "", info)) {
+    if (!Conditions.evaluateReadConditions(context, access, "", info)) {
       return ReadOperations.createCacheableResponse(HttpResponseStatus.NOT_MODIFIED, access, info);
     }
     var document = new XmlWriter("GetObjectAttributesResponse");

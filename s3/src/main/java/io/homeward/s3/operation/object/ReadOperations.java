@@ -133,8 +133,7 @@ public final class ReadOperations {
   private static S3Response createHead(
       RequestContext context, BucketAccess access, ByteSelection selection, ObjectReader reader) {
     ObjectInfo info = reader.getInfo();
-    Conditions.checkUnchanged(context.getHeaders(), "", info);
-    if (!Conditions.isModified(context.getHeaders(), "", info)) {
+    if (!Conditions.evaluateReadConditions(context, access, "", info)) {
       return createCacheableResponse(HttpResponseStatus.NOT_MODIFIED, access, info);
     }
     Span span = reader.getSpan().orElseThrow(() -> createUnsatisfiable(selection, info));
