@@ -1,7 +1,6 @@
 # A bare mount point took replicas if its disk was never seen mounted
 
-Left over from [an earlier fix](bare-mount-point-took-replicas.md), and found by the model that wrote it. It is fixed for
-mounts that the host declares, and open for others.
+Left over from [an earlier fix](bare-mount-point-took-replicas.md), and found by the model that wrote it.
 
 **Symptom.** A node started with a disk unmounted, reported no fault, and wrote replicas to the file system beneath. A later
 mount hid them, so an object with too many replicas there was unreadable. The directory had to be newly configured, or
@@ -10,25 +9,28 @@ initialized by 0.2.0 while it was unmounted.
 **Cause.** The node recognized a bare mount point by `storage-mounts.yaml`, or by a used directory's missing identity
 file. Neither applies if 0.3.0 has never seen the disk mounted.
 
-**Fix.** `DeclaredMounts` compares `/etc/fstab` and the mount units in `/etc/systemd/system` with `/proc/self/mounts`. The node
-starts without a directory whose declared mount is missing, even one with `.new-disk`, and `status` names the declaration.
-The same holds for `extents/` in the data directory. Device numbers would not do, since they do not show a bind mount.
+**First fix, in 0.3.0.** The node compared `/etc/fstab` and the mount units with `/proc/self/mounts`. On five real nodes with
+a new, unmounted disk each, 1 of 48 objects was unreadable after the mount without it, and none with it. But it missed
+disks that a script or a container's host mounts, [misread two forms of mount](declared-mounts-misread.md), and a stale
+entry [excluded working disks](restart-ignored-lost-storage.md).
 
-**Tests.** `StorageDirectoriesTest.excludesADeclaredMountPointUntilItIsMounted` fails without the fix, with "extents on the
-bare mount point", and so do the two tests after it. On five real nodes with a new, unmounted disk each, 1 of 48
-objects was unreadable after the mount without the fix, and none with it.
+**A wrong conclusion.** This file then said that no design can detect the rest, because a bare mount point looks like an
+ordinary directory. That assumed that the node must decide. The operator knows.
 
-**Cost.** A stale declaration excludes a directory that is meant to lie beneath it, until the operator removes it.
+**Fix.** A node uses a configured directory only after `homeward disk format`, or if it is in use (it has `identity.yaml` and
+`extents/`). The parser of `/etc/fstab` is gone. `consensus.log_directory` had the same fault, and has the same rule.
 
-## What cannot be fixed
+| Option | Verdict |
+|---|---|
+| The command initializes the directory | Rejected: it would need the node's locks, and as root would leave files that the node cannot read. |
+| **The command leaves `.new-disk`, and the node initializes** | Chosen. It works beside a running node, and 0.3.0 understands it after a rollback. |
+| An empty marker | Not enough: one that was written before the mount shows again whenever the disk is missing. The marker holds a token that expires when the node consumes any marker. |
+| Refuse to start without a formatted directory | Rejected for storage: an index voter would stay down for it. Chosen for the log, without which there is no voter. |
+| Require it for the default data directory too | Rejected: it adds a step to every deployment and to every replacement of a node's disk. The systemd unit requires a declared mount, and naming the directory in `storage.directories` covers any other. |
 
-A disk may be mounted by hand, by a script, or by a container's host. Until then, the node sees the same files, mounts and
-configuration as with an ordinary directory that will never get a disk. That is a documented setting which must take
-replicas, so the node cannot act differently. Requiring `.new-disk` in every new directory would break that setting, and
-an operator could still create it before the mount. Nor can the node read beneath a mount, which needs `CAP_SYS_ADMIN`.
+**Tests.** In `StorageDirectoriesTest`, `excludesABareMountPointWhoseDiskWasNeverMounted` was an expected failure.
+`startsWithoutStorageUntilItsDirectoriesAreFormatted`, `ignoresAFormatFromBeforeTheMountWhileTheDiskIsMissing` and
+`DiskCommandsTest` are new.
 
-It does notice the mount of an empty disk, within 2 s or at its next start. `status` names the directory, and its replicas are
-repaired. So an object becomes unreadable only if too many of its replicas are hidden before that repair.
-The files are intact, and [unmounting the disk](../../docs/storage-formats.md#several-disks) brings them back.
-
-`StorageDirectoriesTest.excludesABareMountPointWhoseDiskWasNeverMounted` declares no mount, and is an expected failure.
+**Limits.** A bare mount point that an earlier release has used counts as in use, until the node has seen its disk mounted.
+A default data directory whose disk nothing declares is taken for a replaced disk while it is unmounted.

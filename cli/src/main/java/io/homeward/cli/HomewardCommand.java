@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       GenerateCommand.class,
       InitCommand.class,
       ServerCommand.class,
+      DiskCommands.class,
       StatusCommand.class,
       LocateCommand.class,
       FsckCommand.class,

@@ -78,6 +78,15 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Fails if {@link #open} would refuse the content of {@code path}, without locking it. */
+  static void checkContent(Path path, String clusterId, int nodeId) throws IOException {
+    if (FileExistence.isPresent(path.resolve(IDENTITY_FILE_NAME))) {
+      readIdentity(path, new Identity(FeatureVersion.V1, clusterId, nodeId));
+    } else {
+      checkEmpty(path);
+    }
+  }
+
   Path getPath() {
     return path;
   }
@@ -220,7 +229,7 @@ public final class DataDirectory implements Closeable {
     return actual;
   }
 
-  private static void initialize(Path path, Identity identity) throws IOException {
+  private static void checkEmpty(Path path) throws IOException {
     try (Stream<Path> entries = Files.list(path)) {
       List<String> names =
           entries
@@ -235,6 +244,10 @@ public final class DataDirectory implements Closeable {
             path, "has no %s but is not empty: it holds %s".formatted(IDENTITY_FILE_NAME, names));
       }
     }
+  }
+
+  private static void initialize(Path path, Identity identity) throws IOException {
+    checkEmpty(path);
     // First, because an identity without a history file marks a directory of release 0.1.0.
     new FileMapStore(path.resolve(FileMapStore.FILE_NAME)).saveHistoryId(HistoryGuard.NO_HISTORY);
     writeIdentity(path, identity);

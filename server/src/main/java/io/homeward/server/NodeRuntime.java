@@ -172,6 +172,7 @@ public final class NodeRuntime implements AutoCloseable {
         shutdown.add(
             "data directory",
             DataDirectory.open(config.dataDirectory(), initialMap.getClusterId(), nodeId));
+    new DiskFormatter(config).checkLogDirectory();
     var mapStore = new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME));
     var mapCopy = new MapCopy(mapStore, initialMap);
     directory.raiseFormatVersion(mapCopy.getSnapshot().featureVersion());

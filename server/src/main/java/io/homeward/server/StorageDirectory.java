@@ -1,6 +1,7 @@
 package io.homeward.server;
 
 import io.homeward.cluster.map.FileMapStore;
+import io.homeward.common.FileExistence;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.storage.disk.FileSystemDisk;
@@ -18,7 +19,13 @@ record StorageDirectory(
     Object deviceId,
     long historyId,
     boolean holdsData) {
-  private static final String EXTENTS_NAME = "extents";
+  static final String EXTENTS_NAME = "extents";
+
+  /** Returns whether a node of any release has opened {@code path} as a storage directory. */
+  static boolean isInUse(Path path) throws IOException {
+    return FileExistence.isPresent(path.resolve(DataDirectory.IDENTITY_FILE_NAME))
+        && FileExistence.isPresent(path.resolve(EXTENTS_NAME));
+  }
 
   static StorageDirectory openDirectory(DataDirectory directory, Scheduler scheduler)
       throws IOException {

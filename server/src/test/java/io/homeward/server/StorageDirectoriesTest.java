@@ -3,6 +3,7 @@ package io.homeward.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -20,9 +21,7 @@ import io.homeward.server.config.Section;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
-import io.homeward.testkit.KnownBug;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,13 +60,32 @@ class StorageDirectoriesTest {
     dataPath = root.resolve("data");
   }
 
+  /** Formats the configured directories that are missing and new to the node, and starts it. */
   private List<String> listFiles(Map<String, String> values) throws IOException {
+    for (String name : Splitter.on(',').trimResults().split(String.join(",", values.values()))) {
+      Path path = root.resolve(name);
+      if (Files.notExists(path) && !Files.isRegularFile(path.getParent()) && isNewPath(path)) {
+        formatDirectory(name);
+      }
+    }
+    return startNode(values);
+  }
+
+  private boolean isNewPath(Path path) throws IOException {
+    return !StorageDirectories.createListFile(dataPath).readPaths().contains(path);
+  }
+
+  private void formatDirectory(String name) throws IOException {
+    new FormatMarker(dataPath).writeMarker(root.resolve(name));
+  }
+
+  /** Returns the files of all directories that the node opens. */
+  private List<String> startNode(Map<String, String> values) throws IOException {
     Scheduler scheduler = loops.getScheduler(0);
     StorageSettings settings =
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
-    var mounts = new DeclaredMounts(root.resolve("etc"), root.resolve("mounts"));
     try (var data = DataDirectory.open(dataPath, "cluster", 1);
-        var directories = new StorageDirectories(data, settings, mounts, scheduler)) {
+        var directories = new StorageDirectories(data, settings, scheduler)) {
       directories.openDirectories(isJoining ? HistoryGuard.NO_HISTORY : historyId);
       if (isJoining) {
         directories.bindHistory(historyId);
@@ -87,6 +105,7 @@ class StorageDirectoriesTest {
 
   @Test
   void readsDirectoriesThatHaveLeftTheConfiguration() throws IOException {
+    listFiles(Map.of());
     listFiles(Map.of("directories", "a, b", "journal_directory", "journal"));
     List<String> names = List.of("data", "a", "b", "journal");
     for (String name : names) {
@@ -138,18 +157,21 @@ class StorageDirectoriesTest {
   @Test
   void refusesTheDirectoryOfAnotherNode() throws IOException {
     DataDirectory.open(root.resolve("a"), "cluster", 2).close();
+    Files.createDirectory(root.resolve("a/extents"));
 
     assertThatThrownBy(() -> listFiles(Map.of("directories", "a,b")))
         .hasMessageContaining("belongs to node_id=2");
   }
 
   @Test
-  void startsWithoutAnUnusableDirectoryUnlessItIsTheOnlyOne() throws IOException {
+  void startsWithoutAnUnusableDirectory() throws IOException {
     Files.createFile(root.resolve("file"));
 
     assertThat(listFiles(Map.of("directories", "file/a,b"))).isEmpty();
-    assertThatThrownBy(() -> listFiles(Map.of("directories", "file/a")))
-        .hasMessageContaining("None of storage.directories");
+    assertThat(isWritable).isTrue();
+    listFiles(Map.of("directories", "file/a"));
+    assertThat(faults).singleElement().asString().contains("file/a");
+    assertThat(isWritable).isFalse();
   }
 
   @Test
@@ -265,6 +287,7 @@ class StorageDirectoriesTest {
     } else {
       DataDirectory.open(root.resolve("data"), "cluster", 1).close();
       DataDirectory.open(root.resolve("b"), "cluster", 1).close();
+      Files.createDirectory(root.resolve("b/extents"));
     }
     createUnboundDirectory("a");
     writePaths("storage-directories.yaml", "a", "b");
@@ -362,11 +385,14 @@ class StorageDirectoriesTest {
       Files.move(root.resolve(name), root.resolve("former-" + name));
       Files.createDirectory(root.resolve(name));
     }
-    Files.createFile(root.resolve("a/.new-disk"));
+    formatDirectory("a");
 
     listFiles(settings);
 
-    assertThat(faults).singleElement().asString().contains(root.resolve("b/.new-disk").toString());
+    assertThat(faults)
+        .singleElement()
+        .asString()
+        .contains("disk format --config FILE " + root.resolve("b"));
     assertThat(root.resolve("a/extents")).isDirectory();
     assertThat(root.resolve("a/.new-disk")).doesNotExist();
     assertThat(root.resolve("b")).isEmptyDirectory();
@@ -381,10 +407,13 @@ class StorageDirectoriesTest {
     listFiles(settings);
     assertThat(faults).hasSize(2).allMatch(fault -> fault.contains("Nothing is mounted"));
 
-    Files.createFile(root.resolve("a/.new-disk"));
+    formatDirectory("a");
     for (int startIndex = 0; startIndex < 2; startIndex++) {
       listFiles(settings);
-      assertThat(faults).singleElement().asString().contains("Nothing is mounted", "b/.new-disk");
+      assertThat(faults)
+          .singleElement()
+          .asString()
+          .contains("Nothing is mounted at " + root.resolve("b"));
     }
   }
 
@@ -394,7 +423,7 @@ class StorageDirectoriesTest {
     writePaths("storage-mounts.yaml", "a");
     Files.move(root.resolve("a/old"), root.resolve("unmounted"));
 
-    listFiles(Map.of("directories", "a/new,b"));
+    startNode(Map.of("directories", "a/new,b"));
 
     assertThat(faults).singleElement().asString().contains("Nothing is mounted");
     assertThat(root.resolve("a")).isEmptyDirectory();
@@ -539,125 +568,7 @@ class StorageDirectoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(failureMessage = "extents on the bare mount point")
   void excludesABareMountPointWhoseDiskWasNeverMounted(boolean isInitializedByOlderRelease)
-      throws IOException {
-    // The host declares no mount, so this is also the state of an ordinary directory.
-    assertBareMountPointExcluded(isInitializedByOlderRelease);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "fstab, false",
-    "fstab, true",
-    "systemd/system/a.mount, false",
-    "systemd/system/a.mount, true"
-  })
-  void excludesADeclaredMountPointUntilItIsMounted(
-      String fileName, boolean isInitializedByOlderRelease) throws IOException {
-    String format = fileName.equals("fstab") ? "LABEL=a\t%s/ xfs nofail" : "[Mount]\nWhere=%s\n";
-    declareMounts(fileName, format.formatted(root.resolve("a")));
-
-    assertBareMountPointExcluded(isInitializedByOlderRelease);
-
-    assertThat(faults).singleElement().asString().contains("Nothing is mounted", fileName);
-    writeMountTable("a");
-    listFiles(Map.of("directories", "a,b"));
-    assertThat(faults).isEmpty();
-    assertThat(root.resolve("a/extents")).isDirectory();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"disk 1/new", "link/new", "marked"})
-  void createsNothingBelowADeclaredMountPoint(String name) throws IOException {
-    Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(root.resolve("disk 1")));
-    Files.createFile(Files.createDirectory(root.resolve("marked")).resolve(".new-disk"));
-    declareMounts(
-        "fstab", "# \u00e9\n/dev/a %1$s/disk\\0401 xfs\r\n/dev/b %1$s/marked xfs".formatted(root));
-
-    listFiles(Map.of("directories", "b", "journal_directory", name));
-
-    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
-    assertThat(root.resolve("disk 1")).isEmptyDirectory();
-    assertThat(root.resolve("marked/extents")).doesNotExist();
-  }
-
-  @Test
-  void excludesAMountPointThatIsDeclaredThroughALink() throws IOException {
-    Files.createDirectory(root.resolve("disk"));
-    Files.createSymbolicLink(root.resolve("link"), Path.of("disk"));
-    Files.createSymbolicLink(root.resolve("cycle"), Path.of("cycle"));
-    declareMounts("fstab", "/dev/b %1$s/cycle xfs\n/dev/a %1$s/link xfs".formatted(root));
-
-    listFiles(Map.of("directories", "b,disk/new"));
-
-    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
-    assertThat(root.resolve("disk")).isEmptyDirectory();
-  }
-
-  @Test
-  void recognizesAMountWithAnEmptySource() throws IOException {
-    declareMounts("fstab", "/dev/a %s/a xfs".formatted(root));
-    Files.writeString(
-        root.resolve("mounts"), "/dev/root / ext4 rw 0 0\n %s/a tmpfs rw 0 0\n".formatted(root));
-
-    listFiles(Map.of("directories", "b,a"));
-
-    assertThat(faults).isEmpty();
-  }
-
-  @Test
-  void writesNoReplicaToADataDirectoryAtADeclaredMountPoint() throws IOException {
-    declareMounts("fstab", "/dev/a " + dataPath + " xfs");
-
-    listFiles(Map.of());
-
-    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
-    assertThat(isWritable).isFalse();
-  }
-
-  @Test
-  void opensDirectoriesThatNoMissingMountHolds() throws IOException {
-    Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(root.resolve("disk")));
-    declareMounts(
-        "fstab",
-        """
-        /dev/root / ext4
-        /dev/swap none swap
-        #/dev/a %1$s/a xfs
-         # %1$s/a
-        /dev/b %1$s/b xfs
-        /dev/c %1$s/c/child xfs
-        /dev/d %1$s/d xfs
-        /dev/e %1$s/link xfs
-        incomplete
-        %1$s/a
-        """
-            .formatted(root));
-    writeMountTable("d/mounted", "disk");
-
-    listFiles(Map.of("directories", "a,b2,c,d/mounted/new,link/new"));
-
-    assertThat(faults).isEmpty();
-  }
-
-  /** Writes a file of the host's configuration in ISO 8859-1, and mounts only the root. */
-  private void declareMounts(String fileName, String content) throws IOException {
-    Path file = root.resolve("etc").resolve(fileName);
-    MoreFiles.createParentDirectories(file);
-    Files.writeString(file, content, StandardCharsets.ISO_8859_1);
-    writeMountTable();
-  }
-
-  private void writeMountTable(String... names) throws IOException {
-    Files.write(
-        root.resolve("mounts"),
-        Stream.concat(Stream.of("/"), Stream.of(names))
-            .map(name -> "/dev/disk %s xfs rw 0 0".formatted(root.resolve(name)))
-            .toList());
-  }
-
-  private void assertBareMountPointExcluded(boolean isInitializedByOlderRelease)
       throws IOException {
     listFiles(Map.of("directories", "b"));
     Files.createDirectory(root.resolve("a"));
@@ -669,6 +580,52 @@ class StorageDirectoriesTest {
     listFiles(Map.of("directories", "a,b"));
 
     assertThat(root.resolve("a/extents")).as("extents on the bare mount point").doesNotExist();
+    assertThat(faults).singleElement().asString().contains("disk format");
+
+    formatDirectory("a");
+    startNode(Map.of("directories", "a,b"));
+    assertThat(faults).isEmpty();
+    assertThat(root.resolve("a/extents")).isDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, journal", "data, journal", "a, data"})
+  void startsWithoutStorageUntilItsDirectoriesAreFormatted(String diskName, String journalName)
+      throws IOException {
+    Map<String, String> settings =
+        Map.of("directories", diskName, "journal_directory", journalName);
+
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      startNode(settings);
+      assertThat(faults).hasSize(2).allMatch(fault -> fault.contains("not formatted"));
+      assertThat(isWritable).isFalse();
+      assertThat(root).isDirectoryNotContaining(path -> !path.equals(dataPath));
+      assertThat(dataPath.resolve("extents")).doesNotExist();
+    }
+
+    formatDirectory(diskName);
+    formatDirectory(journalName);
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      startNode(settings);
+      assertThat(faults).isEmpty();
+      assertThat(isWritable).isTrue();
+    }
+  }
+
+  @Test
+  void ignoresAFormatFromBeforeTheMountWhileTheDiskIsMissing() throws IOException {
+    Map<String, String> settings = Map.of("directories", "a");
+    formatDirectory("a");
+    Files.move(root.resolve("a"), root.resolve("beneath-the-mount"));
+    formatDirectory("a");
+    startNode(settings);
+    Files.move(root.resolve("a"), root.resolve("unmounted"));
+    Files.move(root.resolve("beneath-the-mount"), root.resolve("a"));
+
+    startNode(settings);
+
+    assertThat(root.resolve("a/extents")).doesNotExist();
+    assertThat(faults).singleElement().asString().contains("unmounted");
   }
 
   @Test

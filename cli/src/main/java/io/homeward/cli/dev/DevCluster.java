@@ -8,7 +8,9 @@ import io.homeward.cli.ClusterFile;
 import io.homeward.cli.topology.ClusterBootstrapper;
 import io.homeward.cli.topology.ClusterGenerator;
 import io.homeward.linksimulator.LinkSimulator;
+import io.homeward.server.DiskFormatter;
 import io.homeward.server.ServerMain;
+import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -112,12 +114,12 @@ final class DevCluster {
     }
     for (String name : names) {
       if (!getProcess(name).isRunning()) {
+        Path configFile = ClusterGenerator.getConfigFile(directory, name);
+        new DiskFormatter(NodeConfig.read(configFile)).formatNewDirectories();
         getProcess(name)
             .start(
                 JvmArguments.create(
-                    state.parameters().nodeMemoryBytes(),
-                    ServerMain.class,
-                    ClusterGenerator.getConfigFile(directory, name)));
+                    state.parameters().nodeMemoryBytes(), ServerMain.class, configFile));
       }
     }
   }

@@ -21,11 +21,30 @@ import org.slf4j.LoggerFactory;
  * file {@code log-location} names. That directory's name is random, so a node that starts with an
  * empty data directory never adopts an earlier log.
  */
-record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) {
+public record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(LogLocation.class);
   private static final String POINTER_NAME = "log-location";
   private static final String LOG_NAME = "log";
+  private static final String EXTERNAL_PREFIX = "raft-";
   private static final String OWNER_NAME = "owner";
+
+  /**
+   * Returns whether {@code logDirectory} holds a log of any node, or the node with {@code
+   * consensusDirectory} has put its log there. The replicas report a disk error themselves.
+   */
+  public static boolean isInUse(Path consensusDirectory, Path logDirectory) {
+    try {
+      return new LogLocation(consensusDirectory, Optional.empty())
+              .findExternalDirectory()
+              .filter(external -> logDirectory.equals(external.normalize().getParent()))
+              .isPresent()
+          || Directories.listChildren(logDirectory).stream()
+              .anyMatch(child -> child.getFileName().toString().startsWith(EXTERNAL_PREFIX));
+    } catch (IOException e) {
+      LOG.warn("Cannot look for a Raft log in directory={}: {}", logDirectory, e.toString());
+      return true;
+    }
+  }
 
   /** Returns whether a log has been created, on either device. */
   boolean hasLog() throws IOException {
@@ -59,7 +78,7 @@ record LogLocation(Path consensusDirectory, Optional<Path> configuredDirectory) 
     }
     Path parent =
         configured
-            .map(directory -> directory.resolve("raft-" + UUID.randomUUID()))
+            .map(directory -> directory.resolve(EXTERNAL_PREFIX + UUID.randomUUID()))
             .orElse(consensusDirectory);
     DurableFiles.createDirectories(consensusDirectory);
     copyLog(current, parent);
