@@ -9,7 +9,6 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
-import io.homeward.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -68,12 +67,11 @@ class SpaceManagementTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "stored bytes after the erase deadline")
   void erasesDiscardedTailFromBeforeFeatureVersion3() {
     cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
     writer.sealExtent(writer.writeOpenExtent(60_000, 1, 2, 3), 20_000);
 
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
+    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V4));
     cluster.scheduler.runFor(SimulatedCluster.SETTINGS.eraseDeadline());
 
     assertThat(cluster.getStoredBytes(HOME))

@@ -6,7 +6,9 @@ import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The topology according to the cluster map and the nodes' health. */
 public final class ClusterStorageTopology implements StorageTopology {
@@ -49,6 +51,22 @@ public final class ClusterStorageTopology implements StorageTopology {
   @Override
   public boolean supportsReadFlows() {
     return view.getSnapshot().featureVersion() >= FeatureVersion.V3;
+  }
+
+  /**
+   * Deleted bytes can still be read until their grace period ends, and until their compaction at
+   * half the deadline. The cache takes half of the time that is left then.
+   */
+  @Override
+  public Optional<Duration> findMaxCacheRetention() {
+    return view.getSnapshot()
+        .findSharedSettings()
+        .map(
+            shared -> {
+              long deadlineMillis = shared.getEraseDeadlineMillis();
+              long readableMillis = Math.max(shared.getGracePeriodMillis(), deadlineMillis / 2);
+              return Duration.ofMillis((deadlineMillis - readableMillis) / 2);
+            });
   }
 
   @Override

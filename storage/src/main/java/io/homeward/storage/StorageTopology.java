@@ -1,6 +1,8 @@
 package io.homeward.storage;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** What readers need to know about the cluster. Any thread may call it. */
 public interface StorageTopology {
@@ -23,6 +25,11 @@ public interface StorageTopology {
   /** Returns whether every cache node tells streams apart, and reports the backlog of its links. */
   default boolean supportsReadFlows() {
     return true;
+  }
+
+  /** Returns how long cached bytes may stay, so that deleted ones meet the erase deadline. */
+  default Optional<Duration> findMaxCacheRetention() {
+    return Optional.empty();
   }
 
   /** Returns the storage nodes of this node's region, which share its read cache. */

@@ -213,6 +213,7 @@ public final class InventoryReconciler {
         retired.isEmpty() ? completedFuture(null) : storage.deleteReplicas(nodeId, retired);
     return deleted
         .thenCompose(_ -> reportDamage(damaged))
+        .thenCompose(_ -> catalog.reportTails(findings.tailExtentIds()))
         .thenCompose(_ -> interimReplicas.offerReplicas(findings.interimKeys()))
         .thenCompose(_ -> Futures.sleep(scheduler, PAGE_INTERVAL));
   }

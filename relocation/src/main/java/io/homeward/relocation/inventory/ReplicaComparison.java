@@ -41,6 +41,8 @@ public final class ReplicaComparison {
    *     lost their swap
    * @param interimKeys interim replicas on the node that no row refers to
    * @param pendingPlacements of the pending extents that have a replica on the node
+   * @param tailExtentIds whose replica on the node holds bytes past the sealed length, which no
+   *     scheduled rewrite removes
    */
   public record Findings(
       int referenceCount,
@@ -48,7 +50,8 @@ public final class ReplicaComparison {
       List<ReplicaReference> defective,
       List<ReplicaKey> unresolvedKeys,
       List<ReplicaKey> interimKeys,
-      List<PlacementRecord> pendingPlacements) {}
+      List<PlacementRecord> pendingPlacements,
+      List<Long> tailExtentIds) {}
 
   private static final int PAGE_SIZE = 128;
   private static final Comparator<ReplicaKey> KEY_ORDER =
@@ -178,7 +181,22 @@ public final class ReplicaComparison {
                 listDefective(suspects, found),
                 unresolvedKeys,
                 interimKeys,
-                pendingPlacements));
+                pendingPlacements,
+                listTailExtentIds(disk.getReplicasList(), referencesByKey)));
+  }
+
+  private static List<Long> listTailExtentIds(
+      List<ReplicaInfo> replicas, Map<ReplicaKey, ReplicaReference> referencesByKey) {
+    return replicas.stream()
+        .filter(
+            replica -> {
+              ReplicaReference reference = referencesByKey.get(replica.getKey());
+              return reference != null
+                  && reference.getNeedsTailReport()
+                  && replica.getLength() > reference.getRequiredLength();
+            })
+        .map(replica -> replica.getKey().getExtentId())
+        .toList();
   }
 
   private static boolean isRequiredByPlacement(ReplicaReference reference) {

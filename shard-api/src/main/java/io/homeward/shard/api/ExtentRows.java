@@ -87,6 +87,11 @@ public final class ExtentRows {
     return placement.hasPacking() ? placement.getPacking().getPackedLength() : row.getLength();
   }
 
+  /** Returns whether the replicas are as their writer left them, and no compaction is scheduled. */
+  public static boolean mayHaveUnscheduledTail(ExtentRow row) {
+    return hasLiveBytes(row) && !getPlacement(row).hasPacking() && row.getCompactAtMillis() == 0;
+  }
+
   /** Returns the length of each replica of a sealed extent. */
   public static long getReplicaLength(ExtentRowOrBuilder row) {
     return Placements.getRequiredLength(

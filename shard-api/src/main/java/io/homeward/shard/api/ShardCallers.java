@@ -47,7 +47,7 @@ final class ShardCallers {
   private static Callers getCallers(CatalogRequest request) {
     return switch (request.getRequestCase()) {
       case REPORT_OPEN_EXTENTS -> Callers.GATEWAYS;
-      case ADVANCE_STREAM, OFFER_PLACEMENT, ADOPT_REPLICA -> Callers.STORAGE_NODES;
+      case ADVANCE_STREAM, OFFER_PLACEMENT, ADOPT_REPLICA, REPORT_TAILS -> Callers.STORAGE_NODES;
       case OPEN_SESSION, RENEW_SESSION_ID, CLOSE_SESSION_ID -> Callers.GATEWAYS;
       case REGISTER_EXTENTS, UPDATE_EXTENTS, RELEASE_RANGES, CHECK_REDUNDANCY -> Callers.GATEWAYS;
       case ACQUIRE_TASK, RENEW_LEASES, COMPLETE_TASK, ABANDON_TASK -> Callers.STORAGE_NODES;

@@ -209,6 +209,17 @@ public final class ExtentCatalogClient {
         .thenApply(_ -> null);
   }
 
+  /** Reports that replicas of {@code extentIds} hold bytes past the sealed length. */
+  public CompletableFuture<Void> reportTails(List<Long> extentIds) {
+    return callPerShard(
+            extentIds,
+            Long::longValue,
+            group ->
+                CatalogRequest.newBuilder()
+                    .setReportTails(ExtentIdList.newBuilder().addAllExtentIds(group)))
+        .thenApply(_ -> null);
+  }
+
   private CompletableFuture<List<CatalogResponse>> callLocate(Collection<Long> extentIds) {
     return callPerShard(
         extentIds.stream().distinct().toList(),

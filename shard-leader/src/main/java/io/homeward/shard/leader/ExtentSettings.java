@@ -2,6 +2,7 @@ package io.homeward.shard.leader;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.shard.client.ExtentCatalogClient;
 import java.time.Duration;
@@ -43,6 +44,16 @@ public record ExtentSettings(
         "sessionTimeout=%s must exceed the renewal interval of %sms",
         sessionTimeout,
         ExtentCatalogClient.RENEWAL_INTERVAL.toMillis());
+  }
+
+  /** Returns how long after a release its compaction is due. */
+  public Duration getEraseDelay() {
+    return eraseDeadline.dividedBy(2);
+  }
+
+  /** Like {@link #getEraseDelay}, but no compaction is due before the grace period ends. */
+  public Duration getMaxEraseDelay() {
+    return Comparators.max(getEraseDelay(), gracePeriod);
   }
 
   public static ExtentSettings from(SharedSettings shared) {

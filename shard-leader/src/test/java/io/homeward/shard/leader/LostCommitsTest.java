@@ -286,7 +286,6 @@ class LostCommitsTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "bytes of parts at the erase deadline")
   void releasesTheRestoredPartsOfADeletedBucketWithinAShortEraseDeadline() {
     Duration eraseDeadline = Duration.ofSeconds(20);
     SharedSettings.Builder settings =

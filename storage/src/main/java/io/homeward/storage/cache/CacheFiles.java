@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Holds cached bytes in a few append-only files, and deletes the oldest file first. They are never
@@ -59,7 +60,7 @@ public final class CacheFiles {
   private final Disk disk;
   private final Scheduler scheduler;
   private final long capacityBytes;
-  private final Duration retention;
+  private final Supplier<Duration> retention;
   private final BooleanSupplier hasDeviceSpace;
   private final Deque<CacheFile> files = new ArrayDeque<>();
   private final long maxUnwrittenBytes = DirectMemoryLimit.CACHE_WRITES.getBytes();
@@ -73,7 +74,7 @@ public final class CacheFiles {
       Disk disk,
       Scheduler scheduler,
       long capacityBytes,
-      Duration retention,
+      Supplier<Duration> retention,
       BooleanSupplier hasDeviceSpace) {
     this.disk = disk;
     this.scheduler = scheduler;
@@ -141,7 +142,7 @@ public final class CacheFiles {
     CacheFile last = files.peekLast();
     if (last != null
         && last.size < Math.min(MAX_FILE_BYTES, capacityBytes / 8)
-        && !isOlderThan(last, retention.dividedBy(4))) {
+        && !isOlderThan(last, retention.get().dividedBy(4))) {
       return last;
     }
     if (last != null) {
@@ -164,7 +165,7 @@ public final class CacheFiles {
   /** Deletes the files that are past their retention, and gives way on a full device. */
   void deleteExpiredFiles() {
     while (!files.isEmpty()
-        && (isOlderThan(files.getFirst(), retention) || !hasDeviceSpace.getAsBoolean())) {
+        && (isOlderThan(files.getFirst(), retention.get()) || !hasDeviceSpace.getAsBoolean())) {
       deleteOldestFile();
     }
   }

@@ -86,7 +86,11 @@ public final class StorageNode implements AutoCloseable {
                 : new ForwardingDisk(disk, replicaScheduler, copyScheduler),
             copyScheduler,
             store.getSpace().getCacheBytes(),
-            settings.cacheRetention(),
+            () ->
+                topology
+                    .findMaxCacheRetention()
+                    .filter(limit -> limit.compareTo(settings.cacheRetention()) < 0)
+                    .orElse(settings.cacheRetention()),
             () -> hasCacheSpace);
     cache = new RegionalCache(reader, cacheFiles, meters);
     diskUsage = store.getDiskUsage();

@@ -1,5 +1,6 @@
 package io.homeward.shard.leader.catalog;
 
+import io.homeward.shard.leader.task.ErasureScanner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -61,6 +62,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final PlacementRestorer restorer;
   private final ReplicaDeleter deleter;
   private final SpreadScanner spreadScanner;
+  private final ErasureScanner erasureScanner;
   private final Cancellable ticker;
   private final ExtentBackoff backoff = new ExtentBackoff();
 
@@ -88,6 +90,7 @@ public final class CatalogLeader implements AutoCloseable {
     restorer = new PlacementRestorer(environment, log);
     deleter = new ReplicaDeleter(environment, log);
     spreadScanner = new SpreadScanner(environment, log, tasks, homeRegion);
+    erasureScanner = new ErasureScanner(environment, log);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
     environment.getScheduler().execute(scanner::run);
     ticker = environment.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::tick);
@@ -128,6 +131,7 @@ public final class CatalogLeader implements AutoCloseable {
       case ADOPT_REPLICA -> adoptReplica(request.getAdoptReplica());
       case ABANDON_TASK -> abandonTask(request.getAbandonTask());
       case REPORT_DAMAGE -> log.proposeForCaller(command.setMarkDamaged(request.getReportDamage()));
+      case REPORT_TAILS -> log.proposeForCaller(command.setEraseTails(request.getReportTails()));
       case LIST_REFERENCES ->
           log.readInBackground(
               ReadSize.MANY_ROWS,
@@ -162,6 +166,7 @@ public final class CatalogLeader implements AutoCloseable {
     tasks.tick();
     deleter.tick();
     spreadScanner.tick();
+    erasureScanner.tick();
   }
 
   private CompletableFuture<CatalogResponse> locateExtents(List<Long> extentIds) {

@@ -39,7 +39,7 @@ public final class CatalogLog {
     ExtentSettings settings = environment.settings();
     command
         .setGracePeriodMillis(settings.gracePeriod().toMillis())
-        .setEraseDelayMillis(settings.eraseDeadline().toMillis() / 2)
+        .setEraseDelayMillis(settings.getEraseDelay().toMillis())
         .setMinCodedBytes(policy.getMinCodedBytes())
         .setHomeDataCount(policy.getHomeDataCount())
         .setHasFeatureVersion3(environment.hasFeatureVersion(FeatureVersion.V3));

@@ -97,6 +97,11 @@ final class CatalogQueries {
             .setRequiredLength(ExtentRows.getReplicaLength(ExtentRows.createHomePrefixRow(row)))
             .setIsDamaged(row.getDamagedPrefixReplicaIdsList().contains(key.getReplicaId()));
       }
+      reference.setNeedsTailReport(
+          isPlaced
+              && environment.hasFeatureVersion(FeatureVersion.V4)
+              && ExtentRows.getRegion(row).equals(homeRegion)
+              && ExtentRows.mayHaveUnscheduledTail(row));
       if (isPlaced && allowsInterimReplicas(ExtentRows.getRegion(row))) {
         reference
             .getPendingPlacementBuilder()

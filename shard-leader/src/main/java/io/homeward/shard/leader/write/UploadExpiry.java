@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 public final class UploadExpiry implements Cancellable {
   private static final Duration MAX_ROTATION_INTERVAL = Duration.ofSeconds(30);
   private static final Duration PAGE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration SETTINGS_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int PAGE_SIZE = 256;
 
   private final IndexRouter router;
@@ -41,7 +42,8 @@ public final class UploadExpiry implements Cancellable {
     this.group = group;
     this.configuredExpiry = configuredExpiry;
     scheduler = router.getScheduler();
-    scheduler.schedule(getRotationInterval(), this::expirePage);
+    long startNanos = scheduler.getNanoTime();
+    scheduler.execute(() -> scheduleRotation(startNanos));
   }
 
   @Override
@@ -59,7 +61,26 @@ public final class UploadExpiry implements Cancellable {
   }
 
   private Duration getRotationInterval() {
-    return Comparators.min(getExpiry().dividedBy(4), MAX_ROTATION_INTERVAL);
+    Duration interval = Comparators.min(getExpiry().dividedBy(4), MAX_ROTATION_INTERVAL);
+    // The parts of a deleted bucket must be released in time for their compaction.
+    return router
+        .getClusterView()
+        .getSnapshot()
+        .findSharedSettings()
+        .map(shared -> Duration.ofMillis(shared.getEraseDeadlineMillis() / 8))
+        .map(limit -> Comparators.min(interval, limit))
+        .orElse(interval);
+  }
+
+  /** Starts a rotation once the interval in force has passed since {@code startNanos}. */
+  private void scheduleRotation(long startNanos) {
+    Duration remaining = getRotationInterval().minusNanos(scheduler.getNanoTime() - startNanos);
+    if (!remaining.isPositive()) {
+      expirePage();
+    } else if (!isCancelled) {
+      scheduler.schedule(
+          Comparators.min(remaining, SETTINGS_POLL_INTERVAL), () -> scheduleRotation(startNanos));
+    }
   }
 
   private void expirePage() {
@@ -72,9 +93,11 @@ public final class UploadExpiry implements Cancellable {
     findSnapshot(page)
         .thenCompose(snapshot -> expireUploads(page, snapshot))
         .whenComplete(
-            (_, _) ->
-                scheduler.schedule(
-                    isLastPage ? getRotationInterval() : PAGE_INTERVAL, this::expirePage));
+            (_, _) -> {
+              long endNanos = scheduler.getNanoTime();
+              scheduler.schedule(
+                  PAGE_INTERVAL, isLastPage ? () -> scheduleRotation(endNanos) : this::expirePage);
+            });
   }
 
   /** A map copy that lacks a bucket may only be older than the bucket, unless it is refreshed. */

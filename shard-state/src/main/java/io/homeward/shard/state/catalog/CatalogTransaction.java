@@ -58,7 +58,16 @@ final class CatalogTransaction {
   }
 
   long getEraseAtMillis() {
-    return getNowMillis() + command.getEraseDelayMillis();
+    return getEraseAtMillis(getNowMillis());
+  }
+
+  /** Returns when a compaction must start for bytes that became garbage at {@code startMillis}. */
+  long getEraseAtMillis(long startMillis) {
+    return startMillis + command.getEraseDelayMillis();
+  }
+
+  long getGracePeriodMillis() {
+    return command.getGracePeriodMillis();
   }
 
   /**

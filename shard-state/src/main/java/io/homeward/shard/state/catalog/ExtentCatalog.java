@@ -4,6 +4,8 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentIdList;
+import java.util.function.Consumer;
 
 /**
  * The part of a shard's state machine that holds sessions, extent rows and their tasks. It is a
@@ -56,9 +58,22 @@ public final class ExtentCatalog {
       case MARK_EVICTED -> relocations.markEvicted(command.getMarkEvicted().getKeysList());
       case MARK_LOST -> relocations.markLost(command.getMarkLost());
       case MARK_UNREADABLE -> relocations.markUnreadable(command.getMarkUnreadable());
+      case ADVANCE_ERASURES ->
+          updateReleasedSets(
+              transaction, command.getAdvanceErasures(), ReleasedSet::advanceErasure);
+      case ERASE_TAILS ->
+          updateReleasedSets(
+              transaction, command.getEraseTails(), ReleasedSet::scheduleReportedTailErasure);
       case DROP_EXTENT_ID -> transaction.updateExtent(command.getDropExtentId(), _ -> {});
       case COMMAND_NOT_SET -> transaction.reject();
     }
     return transaction.getResponse().build();
+  }
+
+  private static void updateReleasedSets(
+      CatalogTransaction transaction, ExtentIdList extents, Consumer<ReleasedSet> change) {
+    for (long extentId : extents.getExtentIdsList()) {
+      transaction.updateExtent(extentId, row -> change.accept(new ReleasedSet(transaction, row)));
+    }
   }
 }

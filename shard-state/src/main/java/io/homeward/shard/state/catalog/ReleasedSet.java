@@ -31,9 +31,7 @@ final class ReleasedSet {
   void add(long offset, long endOffset, long dropAfterMillis) {
     long clippedEnd = row.getSealed() ? Math.min(endOffset, row.getLength()) : endOffset;
     // Invariant: a release does not change the ranges that the running rewrite keeps.
-    long cutoffMillis =
-        Math.max(row.getLease().getCutoffMillis(), row.getDisplacedLease().getCutoffMillis());
-    long dropAfter = Math.max(dropAfterMillis, cutoffMillis + 1);
+    long dropAfter = Math.max(dropAfterMillis, getCutoffMillis() + 1);
     long position = offset;
     for (ReleasedRange released :
         transaction.getReader().listReleasedRanges(extentId, offset, clippedEnd)) {
@@ -102,6 +100,60 @@ final class ReleasedSet {
       }
     }
     recomputeSummary();
+  }
+
+  /** Moves every time forward to where the settings in force would have put it, but none back. */
+  void advanceErasure() {
+    long maxDropAfterMillis = transaction.getGraceEndMillis();
+    boolean hasStoredRange = false;
+    for (ReleasedRange range : transaction.getReader().listReleasedRanges(extentId)) {
+      if (range.row().getDropAfterMillis() > 0) {
+        ReleasedRangeRow advanced = advanceRange(range.row());
+        if (!advanced.equals(range.row())) {
+          transaction.put(createKey(range.endOffset()), advanced);
+        }
+        scheduleCompaction(advanced.getEraseAtMillis());
+        maxDropAfterMillis = Math.max(maxDropAfterMillis, advanced.getDropAfterMillis());
+        hasStoredRange = true;
+      }
+    }
+    row.setLastDropAfterMillis(Math.min(row.getLastDropAfterMillis(), maxDropAfterMillis));
+    if (hasStoredRange) {
+      scheduleEarlyCompaction();
+    } else if (row.getCompactAtMillis() > 0) {
+      scheduleCompaction(transaction.getEraseAtMillis(row.getSealedAtMillis()));
+    }
+  }
+
+  private ReleasedRangeRow advanceRange(ReleasedRangeRow range) {
+    long nowMillis = transaction.getNowMillis();
+    // No row records the time of a release. If the grace period was longer then, this is too late
+    // by the difference at most.
+    long releasedAtMillis =
+        Math.min(nowMillis, range.getDropAfterMillis() - transaction.getGracePeriodMillis());
+    long dueMillis =
+        Math.max(
+            releasedAtMillis + transaction.getGracePeriodMillis(),
+            transaction.getEraseAtMillis(releasedAtMillis));
+    // Invariant: the ranges that a running rewrite keeps do not change, so no grace period is made
+    // to end at or before the cutoff of a lease.
+    long dropAfterMillis =
+        Math.min(range.getDropAfterMillis(), Math.max(dueMillis, getCutoffMillis() + 1));
+    return range.toBuilder()
+        .setDropAfterMillis(dropAfterMillis)
+        .setEraseAtMillis(Math.max(dropAfterMillis, Math.min(range.getEraseAtMillis(), dueMillis)))
+        .build();
+  }
+
+  private long getCutoffMillis() {
+    return Math.max(row.getLease().getCutoffMillis(), row.getDisplacedLease().getCutoffMillis());
+  }
+
+  /** Schedules the rewrite of a tail that a storage node has found, and no seal has reported. */
+  void scheduleReportedTailErasure() {
+    if (transaction.isHome(row) && ExtentRows.mayHaveUnscheduledTail(row.build())) {
+      scheduleCompaction(transaction.getEraseAtMillis(row.getSealedAtMillis()));
+    }
   }
 
   void deleteAll() {
