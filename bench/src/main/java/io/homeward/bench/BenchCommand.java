@@ -1,5 +1,6 @@
 package io.homeward.bench;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparingDouble;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,6 +12,7 @@ import io.homeward.bench.load.LoadReport;
 import io.homeward.bench.load.SizeDistribution;
 import io.homeward.bench.workload.CheckedWorkload;
 import io.homeward.bench.workload.WorkloadOptions;
+import io.homeward.bench.workload.WorkloadResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -227,8 +229,16 @@ public final class BenchCommand implements Callable<Integer> {
             options.resolveTarget(), WorkloadOptions.DEFAULTS.withRate(stepRate))) {
       Uninterruptibles.sleepUninterruptibly(loadDuration);
       workload.stopLoad();
-      HistoryFile.write(historyFile, workload.getHistory());
-      getOutput().printf("Saved %d operations in %s%n", workload.getHistory().size(), historyFile);
+      var result = new WorkloadResult(workload.getHistory(), List.of());
+      HistoryFile.write(historyFile, result.operations());
+      result.printOutcomes(getOutput());
+      getOutput()
+          .printf(
+              "Saved %d operations in %s, of which %d failed%n",
+              result.operations().size(), historyFile, result.getFailures().size())
+          .flush();
+      checkState(
+          result.hasAcknowledgedWrite(), "No write succeeded, so the history cannot be checked");
     }
     return 0;
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,10 @@ public record BenchTarget(
   /** The endpoints of one region, and its idle round trip to the bucket's home. */
   public record Region(double homeRoundTripMillis, List<URI> endpoints) {}
 
-  /** Reads the {@code cluster.json} of a local cluster, or a file of the same form. */
+  /**
+   * Reads the {@code cluster.json} of a cluster, or a file of the same form. A {@code ca.crt}
+   * beside it is the cluster's authority.
+   */
   public static BenchTarget readClusterFile(Path file) {
     JsonNode cluster;
     try {
@@ -47,7 +51,9 @@ public record BenchTarget(
         cluster.required("secret_key").asText(),
         cluster.required("bucket").asText(),
         regions,
-        Optional.ofNullable(cluster.path("ca_certificate_file").textValue()).map(Path::of));
+        Optional.ofNullable(cluster.path("ca_certificate_file").textValue())
+            .map(Path::of)
+            .or(() -> Optional.of(file.resolveSibling("ca.crt")).filter(Files::exists)));
   }
 
   public Region getRegion(String name) {
@@ -61,6 +67,10 @@ public record BenchTarget(
 
   public BenchTarget withBucket(String newBucket) {
     return new BenchTarget(accessKey, secretKey, newBucket, regions, caCertificateFile);
+  }
+
+  public BenchTarget withCaCertificate(Path file) {
+    return new BenchTarget(accessKey, secretKey, bucket, regions, Optional.of(file));
   }
 
   /** Returns a target that lacks {@code endpoint}, and its region if that was its last one. */

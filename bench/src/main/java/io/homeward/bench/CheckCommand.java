@@ -1,5 +1,7 @@
 package io.homeward.bench;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.homeward.bench.history.HistoryChecker;
 import io.homeward.bench.history.HistoryFile;
 import io.homeward.bench.history.Operation;
@@ -44,9 +46,13 @@ public final class CheckCommand implements Callable<Integer> {
             : ReadBack.readBackAndCheck(
                 targetOptions.resolveTarget(), history, WorkloadOptions.DEFAULTS);
     PrintWriter output = spec.commandLine().getOut();
-    result.countOutcomes().forEach((outcome, count) -> output.printf("%9d %s%n", count, outcome));
+    result.printOutcomes(output);
     output.println(result.describeViolations());
     output.flush();
+    checkState(
+        result.hasAcknowledgedWrite() || !result.violations().isEmpty(),
+        "No write in %s succeeded, so the check proves nothing",
+        historyFile);
     return result.violations().isEmpty() ? 0 : 1;
   }
 }

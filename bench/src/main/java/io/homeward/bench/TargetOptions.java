@@ -1,6 +1,7 @@
 package io.homeward.bench;
 
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,12 +45,22 @@ final class TargetOptions {
       description = "With --endpoint: the idle round trip to the home region.")
   private Duration roundTrip;
 
-  @Option(names = "--ca-certificate", paramLabel = "FILE", description = "CA of HTTPS endpoints.")
+  @Option(
+      names = "--ca-certificate",
+      paramLabel = "FILE",
+      description = "CA of HTTPS endpoints (default: DIR/ca.crt, or with --endpoint the system's).")
   private @Nullable Path caCertificateFile;
 
   BenchTarget resolveTarget() {
+    if (caCertificateFile != null && !Files.isRegularFile(caCertificateFile)) {
+      throw new IllegalArgumentException(
+          "--ca-certificate '" + caCertificateFile + "' is not a file");
+    }
     if (endpoints == null) {
       BenchTarget target = BenchTarget.readClusterFile(directory.resolve("cluster.json"));
+      if (caCertificateFile != null) {
+        target = target.withCaCertificate(caCertificateFile);
+      }
       return bucket == null ? target : target.withBucket(bucket);
     }
     Map<String, BenchTarget.Region> regions = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.homeward.bench.client;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.homeward.bench.BenchTarget;
@@ -33,6 +34,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -275,7 +277,11 @@ public final class S3Client {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      close("connection failed: " + cause.getClass().getSimpleName());
+      close(
+          cause.getCause() instanceof SSLHandshakeException
+              ? "TLS handshake failed (see --ca-certificate): "
+                  + Throwables.getRootCause(cause).getMessage()
+              : "connection failed: " + cause.getClass().getSimpleName());
     }
 
     void forget() {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import io.homeward.bench.history.Operation;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,10 +19,19 @@ public record WorkloadResult(List<Operation> operations, List<String> violations
     if (!violations.isEmpty()) {
       throw new AssertionError(describeViolations());
     }
-    if (operations.stream()
-        .noneMatch(each -> each.isWrite() && each.outcome() == Operation.Outcome.OK)) {
+    if (!hasAcknowledgedWrite()) {
       throw new AssertionError("No write was acknowledged: " + countOutcomes());
     }
+  }
+
+  /** Without one, a history says nothing about consistency. */
+  public boolean hasAcknowledgedWrite() {
+    return operations.stream()
+        .anyMatch(each -> each.isWrite() && each.outcome() == Operation.Outcome.OK);
+  }
+
+  public void printOutcomes(PrintWriter output) {
+    countOutcomes().forEach((outcome, count) -> output.printf("%9d %s%n", count, outcome));
   }
 
   /** Returns the operations that ended without an answer or with an error. */

@@ -79,6 +79,13 @@ class DeploymentIT {
       uploadAndReadBack("usw-1", "first");
       assertThat(getPlainStatusCode(ports.basePort() + 1, "/live")).isEqualTo(200);
       assertThat(getPlainStatusCode(ports.basePort() + 1, "/api/status")).isEqualTo(403);
+      assertThat(
+              runAsOperator(
+                  """
+                  homeward bench record --dir cluster --rate 5 --duration 2s history.jsonl
+                  homeward check --dir cluster history.jsonl
+                  """))
+          .contains("\n0 violations");
       waitUntil(
           "the copy home",
           () ->
