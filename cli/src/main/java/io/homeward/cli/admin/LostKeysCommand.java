@@ -10,6 +10,7 @@ import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostUpload;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.relocation.FsckReport;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Command;
     description = {
       "List the objects whose bytes are lost, one JSON object per line.",
       "Those with may_recover are only unreadable, and return with their disks.",
-      "Unfinished multipart uploads with such parts are named on standard error."
+      "Unfinished multipart uploads with such parts are named on standard error.",
+      "Writes that a forced resume has lost cannot be listed, which is said there too."
     })
 public final class LostKeysCommand extends AdminCommand {
   private static final Duration RECORDING_TIMEOUT = Duration.ofMinutes(1);
@@ -44,6 +46,7 @@ public final class LostKeysCommand extends AdminCommand {
                 printNotice(
                     "All objects of bucket=%s were lost with its index in region=%s, and cannot be listed."
                         .formatted(bucket.name(), bucket.homeRegion())));
+    printUnlistedLosses(client.call(AdminMethods.GET_STATUS, new Empty()).groups());
     checkState(
         report.unrecordedExtentCount() == 0,
         "The list is incomplete: the index has not recorded the loss of extentCount=%s yet. Start or remove any node that is down, and repeat the command.",
@@ -52,6 +55,27 @@ public final class LostKeysCommand extends AdminCommand {
         report.unreachable().isEmpty(),
         "The list may be incomplete: %s could not be checked. Repeat the command once they answer or are removed.",
         report.unreachable());
+  }
+
+  /** A lost commit leaves no row, so only the resume that lost it can be named. */
+  private void printUnlistedLosses(List<GroupStatus> groups) {
+    List<Integer> groupIds =
+        groups.stream()
+            .filter(
+                group ->
+                    Objects.equals(group.hasLostCommits(), true)
+                        || Objects.requireNonNullElse(group.forcedResumeCount(), 0) > 0)
+            .map(GroupStatus::id)
+            .toList();
+    if (!groupIds.isEmpty()) {
+      printNotice(
+          """
+          The list may be incomplete: groups %s have been resumed by force or from old disks. An \
+          upload, overwrite or delete that they lost then has left no record, and cannot be listed. \
+          Compare the buckets with your own record of the writes before that resume.\
+          """
+              .formatted(groupIds));
+    }
   }
 
   /** Returns the last report of fsck. The index learns of losses from periodic inventories. */

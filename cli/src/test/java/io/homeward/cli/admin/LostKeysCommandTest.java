@@ -27,6 +27,7 @@ class LostKeysCommandTest {
   private final StringWriter output = new StringWriter();
   private final StringWriter errors = new StringWriter();
   private String uploadsField = "";
+  private String groups = "";
 
   @Test
   void listsALossThatTheIndexRecordsLate() throws IOException, InterruptedException {
@@ -52,11 +53,26 @@ class LostKeysCommandTest {
     assertThat(errors.toString().lines()).singleElement().asString().endsWith(UPLOAD_JSON);
   }
 
+  @Test
+  void saysThatItCannotListWhatAResumeHasLost() throws IOException, InterruptedException {
+    groups =
+        """
+        {"id": 1, "forced_resume_count": 1}, {"id": 2, "forced_resume_count": 0},
+        {"id": 3, "has_lost_commits": true}, {"id": 4}
+        """;
+
+    runCommand("{\"unreachable\":[]}");
+
+    assertThat(output.toString()).isEmpty();
+    assertThat(errors.toString()).contains("groups [1, 3]", "cannot be listed");
+  }
+
   /** The cluster lists the key only after a second fsck, whose report is complete. */
   private void runCommand(String firstReport) throws IOException, InterruptedException {
     var fsckCount = new AtomicInteger();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     addRoute(server, "/live", () -> "live");
+    addRoute(server, "/api/status", () -> "{\"groups\":[%s]}".formatted(groups));
     addRoute(server, "/api/buckets", () -> "{\"buckets\":[]}");
     addRoute(
         server,

@@ -83,6 +83,7 @@ class LostCommitsIT {
         key ->
             assertThatThrownBy(() -> CLUSTER.getObject("sin", key))
                 .isInstanceOf(NoSuchKeyException.class));
+    assertThat(CLUSTER.run("lost-keys").errors()).contains("1, 2] have been resumed");
   }
 
   /** Uses every nearby gateway, and repeats each upload until it is acknowledged. */

@@ -84,6 +84,7 @@ public record ClusterStatus(
    * @param leavingNodes former voters whose removal is not complete
    * @param hasLostCommits whether it resumed without a commit that a node has witnessed, and no
    *     operator has accepted that; null in an answer of an earlier release
+   * @param forcedResumeCount how often an operator has accepted a loss; null without a leader
    */
   public record GroupStatus(
       int id,
@@ -94,7 +95,8 @@ public record ClusterStatus(
       List<String> voters,
       List<String> unavailableVoters,
       List<String> leavingNodes,
-      @Nullable Boolean hasLostCommits) {
+      @Nullable Boolean hasLostCommits,
+      @Nullable Integer forcedResumeCount) {
     public static final String HEALTHY = "HEALTHY";
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.consensus.GroupStatus.State;
+import io.homeward.consensus.Terms;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
@@ -192,7 +193,8 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         getNames(placement.getVoterNodeIdsList()),
         getNames(unavailable),
         getNames(placement.getLeavingNodeIdsList()),
-        !listLossWitnessIds(groupId).isEmpty());
+        !listLossWitnessIds(groupId).isEmpty(),
+        leader.map(found -> Terms.getForcedResumeCount(found.getValue().getTerm())).orElse(null));
   }
 
   /** Describes one direction of a link from the reports of the nodes at both of its ends. */
