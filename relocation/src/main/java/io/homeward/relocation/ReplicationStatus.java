@@ -14,7 +14,7 @@ public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<
   /**
    * The live bytes in one region that are not home yet, open extents included.
    *
-   * @param oldestAge the time since the first write to the oldest of these extents
+   * @param oldestAge the time since the oldest of these bytes was written
    */
   public record Backlog(long pendingBytes, long pendingExtentCount, Duration oldestAge) {
     static final Backlog EMPTY = new Backlog(0, 0, Duration.ZERO);

@@ -6,6 +6,7 @@ import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogStatistics;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.AppendAge;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.relocation.ReplicationStatus.Backlog;
@@ -170,12 +171,24 @@ final class ReplicationStatusCollector {
     return listReplicas(row).stream().map(Replica::getNodeId).anyMatch(health::isDown);
   }
 
+  /** Returns the age of the extent's first byte that is live and not home. */
   private long getAgeMillis(ExtentRow row) {
     long extentId = ExtentRows.getId(row);
-    return statisticsByShardId
-        .getOrDefault(ExtentIds.getShardId(extentId), CatalogStatistics.getDefaultInstance())
-        .getStreamedAgeMillisOrDefault(
-            extentId, listFoundReplicas(row).mapToLong(ReplicaInfo::getAgeMillis).max().orElse(0));
+    long offset =
+        statisticsByShardId
+            .getOrDefault(ExtentIds.getShardId(extentId), CatalogStatistics.getDefaultInstance())
+            .getFirstPendingOffsetsOrDefault(extentId, 0);
+    long replicaOffset =
+        offset / Placements.getRequiredReplicaCount(ExtentRows.getPlacement(row).getLayout());
+    return listFoundReplicas(row)
+        .mapToLong(
+            replica ->
+                replica.getAppendAgesList().stream()
+                    .filter(append -> append.getOffset() <= replicaOffset)
+                    .mapToLong(AppendAge::getAgeMillis)
+                    .reduce(replica.getAgeMillis(), Math::min))
+        .max()
+        .orElse(0);
   }
 
   private Stream<ReplicaInfo> listFoundReplicas(ExtentRow row) {

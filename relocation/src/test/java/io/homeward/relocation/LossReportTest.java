@@ -240,6 +240,19 @@ class LossReportTest {
     assertThat(getOldestAge()).isBetween(Duration.ofSeconds(25), Duration.ofSeconds(27));
   }
 
+  @Test
+  void countsThePendingAgeFromTheFirstLiveByte() {
+    cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
+    long extentId = writer.writeOpenExtent(1000, NODE_IDS.toArray(Integer[]::new));
+    cluster.runForSeconds(15);
+    writer.appendBytes(extentId, 1000);
+    writer.release(extentId, 0, 1000);
+
+    cluster.runForSeconds(35);
+
+    assertThat(getOldestAge()).isBetween(Duration.ofSeconds(35), Duration.ofSeconds(37));
+  }
+
   /** Writes more extents than the statistics examine per node. */
   private void writePendingExtentsOnDeadNodes() {
     cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);

@@ -54,6 +54,17 @@ class StreamTest {
   }
 
   @Test
+  void pendingAgeOmitsTheBytesThatAreHomeAlsoAfterTheReportsEnd() {
+    growFor(15);
+    cluster.health.setRegionReachable(NEARBY, false);
+
+    cluster.runForSeconds(35);
+
+    assertThat(cluster.getStatus().backlogsByRegion().get(NEARBY).oldestAge())
+        .isBetween(Duration.ofSeconds(35), Duration.ofSeconds(40));
+  }
+
+  @Test
   void shortExtentGetsAnExactLayoutAndStillCrossesTheLinkOnce() {
     growFor(3);
     length = writer.appendBytes(extentId, 1000);

@@ -40,6 +40,7 @@ final class ReplicaStore {
 
   private final Disk disk;
   private final Scheduler scheduler;
+  private final AppendTimes appendTimes = new AppendTimes();
   private final NavigableMap<ReplicaId, StoredReplica> replicas;
   private final Map<ReplicaId, StoredReplica> openReplicas = new LinkedHashMap<>();
   private final SpaceReservations space;
@@ -186,6 +187,9 @@ final class ReplicaStore {
     appendedBytesCounter.increment(byteCount);
     boolean isCopy =
         request.getFinalLength() > 0 || request.getPurpose() != WritePurpose.WRITE_PURPOSE_UPLOAD;
+    if (!isCopy) {
+      appendTimes.recordAppend(id, request.getOffset(), replica.lastAppendNanos);
+    }
     CompletableFuture<AppendStatus> outcome =
         isCopy || (byteCount > MAX_JOURNALED_BYTES && !request.getIsSmall())
             ? writer.appendToFile(data)
@@ -229,6 +233,10 @@ final class ReplicaStore {
       replica.reservedBytes += missingBytes;
     }
     return null;
+  }
+
+  AppendTimes getAppendTimes() {
+    return appendTimes;
   }
 
   private boolean hasReplicaOfLength(long extentId, long minLength) {

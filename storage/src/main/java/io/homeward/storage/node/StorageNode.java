@@ -287,7 +287,10 @@ public final class StorageNode implements AutoCloseable {
   private ReplicaInfo describeReplica(StoredReplica replica) {
     long nowNanos = replicaScheduler.getNanoTime();
     Duration age = Duration.ofNanos(nowNanos - replica.firstAppendNanos.orElse(nowNanos));
-    return replica.toInfo().toBuilder().setAgeMillis(age.toMillis()).build();
+    return replica.toInfo().toBuilder()
+        .setAgeMillis(age.toMillis())
+        .addAllAppendAges(store.getAppendTimes().listAges(replica.id, nowNanos))
+        .build();
   }
 
   private void registerGauges(MeterRegistry meters) {

@@ -1,6 +1,5 @@
 package io.homeward.shard.leader.catalog;
 
-import io.homeward.shard.leader.task.ErasureScanner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -26,6 +25,7 @@ import io.homeward.shard.leader.placement.PlacementPolicy;
 import io.homeward.shard.leader.placement.RebalancePlanner;
 import io.homeward.shard.leader.session.SessionManager;
 import io.homeward.shard.leader.session.SessionRecovery;
+import io.homeward.shard.leader.task.ErasureScanner;
 import io.homeward.shard.leader.task.LeaseManager;
 import io.homeward.shard.leader.task.SpreadScanner;
 import io.homeward.shard.leader.task.StreamCoordinator;
@@ -191,13 +191,7 @@ public final class CatalogLeader implements AutoCloseable {
                     ? statistics.setConcentratedExtentCount(
                         spreadScanner.getConcentratedExtentCount())
                     : statistics)
-        .thenApply(
-            statistics ->
-                CatalogResponse.newBuilder()
-                    .setStatistics(
-                        statistics.putAllStreamedAgeMillis(
-                            reports.getPendingAgeMillisByExtentId(log.getLocalState())))
-                    .build());
+        .thenApply(statistics -> CatalogResponse.newBuilder().setStatistics(statistics).build());
   }
 
   /** A gateway with an old map must not put replicas on a node that has been removed. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The read-only requests, each answered from one state of the catalog, on any thread. */
 final class CatalogQueries {
@@ -167,6 +168,21 @@ final class CatalogQueries {
     lostRows.stream()
         .filter(this::isUnreadablePending)
         .forEach(row -> addToBacklog(statistics, row, nowMillis));
+    Stream.concat(
+            statistics.getOpenExtentsList().stream(),
+            statistics.getBacklogsMap().values().stream()
+                .flatMap(backlog -> backlog.getOldestExtentsList().stream()))
+        .forEach(
+            row -> {
+              long extentId = ExtentRows.getId(row);
+              long offset = Placements.getHomePrefixLength(row.getLocation());
+              if (row.getReleasedBytes() > 0) {
+                offset = catalog.findFirstLiveOffset(extentId, offset);
+              }
+              if (offset > 0) {
+                statistics.putFirstPendingOffsets(extentId, offset);
+              }
+            });
     return statistics;
   }
 

@@ -1,15 +1,9 @@
 package io.homeward.shard.leader.catalog;
 
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.OpenExtentReport;
-import io.homeward.shard.api.ExtentRows;
-import io.homeward.shard.state.catalog.CatalogReader;
-import io.homeward.storage.Placements;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -19,12 +13,10 @@ import java.util.TreeMap;
  */
 public final class OpenExtentReports {
   private static final Duration RETENTION = Duration.ofSeconds(10);
-  private static final int MAX_HISTORY_SIZE = 128;
 
   /** One extent's reports. */
   public static final class History {
     public final long firstReportMillis;
-    private final NavigableMap<Long, Long> reportNanosByLength = new TreeMap<>();
     OpenExtentReport latest = OpenExtentReport.getDefaultInstance();
     private long latestNanos;
 
@@ -47,10 +39,6 @@ public final class OpenExtentReports {
     if (report.getLength() >= history.latest.getLength()) {
       history.latest = report;
       history.latestNanos = scheduler.getNanoTime();
-      history.reportNanosByLength.put(report.getLength(), history.latestNanos);
-      if (history.reportNanosByLength.size() > MAX_HISTORY_SIZE) {
-        history.reportNanosByLength.pollFirstEntry();
-      }
     }
   }
 
@@ -63,24 +51,6 @@ public final class OpenExtentReports {
     return findHistory(extentId)
         .map(history -> history.latest)
         .orElse(OpenExtentReport.getDefaultInstance());
-  }
-
-  /** The bytes after a home prefix were written after the last report that it covers. */
-  Map<Long, Long> getPendingAgeMillisByExtentId(CatalogReader catalog) {
-    Map<Long, Long> ages = new TreeMap<>();
-    for (ExtentRow row : catalog.findExtents(List.copyOf(historiesByExtentId.keySet()))) {
-      findHistory(ExtentRows.getId(row))
-          .map(
-              history ->
-                  history.reportNanosByLength.floorEntry(
-                      Placements.getHomePrefixLength(row.getLocation())))
-          .ifPresent(
-              covered ->
-                  ages.put(
-                      ExtentRows.getId(row),
-                      Duration.ofNanos(scheduler.getNanoTime() - covered.getValue()).toMillis()));
-    }
-    return ages;
   }
 
   void removeExpired() {

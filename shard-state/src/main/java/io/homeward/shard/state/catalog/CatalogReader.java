@@ -130,6 +130,24 @@ public final class CatalogReader {
         (key, value) -> parse(key, value, ExtentRow.parser()));
   }
 
+  /** Returns the first offset from {@code startOffset} on that is not released. */
+  public long findFirstLiveOffset(long extentId, long startOffset) {
+    long offset = startOffset;
+    try (KeyValueCursor cursor =
+        store.openCursor(
+            CatalogKeys.create(Table.RELEASED, extentId, offset + 1),
+            CatalogKeys.create(Table.RELEASED, extentId + 1))) {
+      for (; cursor.isValid(); cursor.next()) {
+        ReleasedRange range = parseReleasedRange(cursor.getKey(), cursor.getValue());
+        if (range.row().getOffset() > offset) {
+          break;
+        }
+        offset = range.endOffset();
+      }
+    }
+    return offset;
+  }
+
   public List<Long> listFlaggedExtentIds(ExtentFlag flag, long startAfterExtentId, int limit) {
     return scan(
         CatalogKeys.create(Table.FLAGGED, flag.ordinal()),
