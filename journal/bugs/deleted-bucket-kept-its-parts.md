@@ -1,6 +1,6 @@
 # The parts of a deleted bucket outlast a short `erase_deadline`
 
-Found by an independent tester, a model that wrote none of the code. It is open.
+Found by an independent tester, a model that wrote none of the code.
 
 **Symptom.** With an `erase_deadline` of 40 s, a cold copy with a since deleted bucket was restored, and three power cuts
 followed. The bucket's objects left the disks, but a part of its unfinished multipart upload was still there after the deadline.
@@ -9,6 +9,6 @@ followed. The bucket's objects left the disks, but a part of its unfinished mult
 `UploadExpiry`, which starts 30 s after each election and each previous scan, whatever the deadline. In virtual time
 that scan releases the part, so the delay does not matter at the default of 7 days.
 
-**Why it is open.** No fix was attempted.
+**Fix.** The scan runs at least eight times per `erase_deadline`, and rereads that setting every second.
 
-**Test.** `LostCommitsTest.releasesTheRestoredPartsOfADeletedBucketWithinAShortEraseDeadline`, an expected failure.
+**Test.** `LostCommitsTest.releasesTheRestoredPartsOfADeletedBucketWithinAShortEraseDeadline`, which failed before.

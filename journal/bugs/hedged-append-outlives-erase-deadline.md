@@ -20,5 +20,9 @@ the other test finds 180,000 stored bytes instead of 60,000.
 
 **Cost.** One more rewrite of each such extent, and a field that needs feature version 3.
 
-**Still open.** A tail that was sealed before that version stays until its extent is rewritten for another reason,
-because its row does not record it. `SpaceManagementTest.erasesDiscardedTailFromBeforeFeatureVersion3` is the expected failure.
+## Tails from before feature version 3
+
+Their rows do not record them, so they stayed. Rewriting every extent that was never rewritten would copy all that was
+ever uploaded at home. But the inventory already compares each replica's length with its row. From feature version 4 it
+reports a longer one, if the shard says that no rewrite is scheduled, and the shard counts the deadline from the seal.
+`SpaceManagementTest.erasesDiscardedTailFromBeforeFeatureVersion3` failed before.

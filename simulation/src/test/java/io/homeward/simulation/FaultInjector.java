@@ -26,6 +26,8 @@ final class FaultInjector {
     SLOW_LINK,
     EXPIRED_SESSIONS,
     LATE_WORKERS,
+    /** All faults, while some index nodes have a much longer grace period and erase deadline. */
+    CHANGING_DEADLINES,
     /** Shards lose commits, while messages from before the loss are still on their way. */
     LOST_COMMITS
   }
@@ -65,7 +67,7 @@ final class FaultInjector {
           case EXPIRED_SESSIONS -> List.of(this::dropRenewals, this::pauseNode);
           case LATE_WORKERS -> List.of(this::delayRelocation);
           case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
-          case ALL ->
+          case ALL, CHANGING_DEADLINES ->
               List.of(
                   this::restartNode,
                   this::restartNode,

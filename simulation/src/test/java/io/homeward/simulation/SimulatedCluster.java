@@ -48,12 +48,18 @@ final class SimulatedCluster {
 
   final Random random;
   final RemovedFence removedFence;
+  final boolean hasMixedDeadlines;
   final SimulatedNetwork network;
   final ClusterMap initialMap;
   final boolean usesNearbyCoding;
   private ClusterSnapshot newestSnapshot;
 
   SimulatedCluster(long seed, RemovedFence removedFence) {
+    this(seed, removedFence, /* hasMixedDeadlines= */ false);
+  }
+
+  SimulatedCluster(long seed, RemovedFence removedFence, boolean hasMixedDeadlines) {
+    this.hasMixedDeadlines = hasMixedDeadlines;
     this.removedFence = removedFence;
     // Consecutive seeds give Random similar first values.
     random = new Random(new Random(seed).nextLong());

@@ -69,6 +69,13 @@ final class SimulatedNode {
           /* repairDelay= */ Duration.ofSeconds(8),
           /* sessionTimeout= */ Duration.ofSeconds(6),
           ExtentSettings.DEFAULTS.minCodedBytes());
+  private static final ExtentSettings LONG_DEADLINE_SETTINGS =
+      new ExtentSettings(
+          /* gracePeriod= */ Duration.ofSeconds(60),
+          /* eraseDeadline= */ Duration.ofMinutes(5),
+          EXTENT_SETTINGS.repairDelay(),
+          EXTENT_SETTINGS.sessionTimeout(),
+          EXTENT_SETTINGS.minCodedBytes());
   private static final IndexSettings INDEX_SETTINGS = new IndexSettings(Duration.ofSeconds(60));
   private static final ClusterSettings CLUSTER_SETTINGS =
       new ClusterSettings(Duration.ofSeconds(10));
@@ -235,7 +242,9 @@ final class SimulatedNode {
             member.getView(),
             member.getHealth(),
             cluster.random,
-            EXTENT_SETTINGS,
+            cluster.hasMixedDeadlines && self.getId() % 2 == 1
+                ? LONG_DEADLINE_SETTINGS
+                : EXTENT_SETTINGS,
             METERS);
     var loop = new ShardLoop(router, environment);
     var readLoops = ReadLoops.createShared(router, FirstBytesReader.create(storage.getReader()));

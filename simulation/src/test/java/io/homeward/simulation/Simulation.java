@@ -41,7 +41,7 @@ final class Simulation {
   Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
     this.seed = seed;
     this.mix = mix;
-    cluster = new SimulatedCluster(seed, removedFence);
+    cluster = new SimulatedCluster(seed, removedFence, mix == FaultInjector.Mix.CHANGING_DEADLINES);
     workload = new Workload(cluster);
     faults = new FaultInjector(cluster, mix);
   }

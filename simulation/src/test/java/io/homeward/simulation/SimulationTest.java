@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=M} selects other or more seeds. */
 class SimulationTest {
@@ -30,6 +31,13 @@ class SimulationTest {
   @MethodSource("listSeeds")
   void keepsLaterWritesAfterLostCommits(long seed) {
     System.out.println(new Simulation(seed, Mix.LOST_COMMITS, RemovedFence.NONE).run());
+  }
+
+  /** Each election may then shorten the deadline, and the disks must still become empty. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void keepsInvariantsWhileTheEraseDeadlineChanges(long seed) {
+    System.out.println(new Simulation(seed, Mix.CHANGING_DEADLINES, RemovedFence.NONE).run());
   }
 
   @Test
