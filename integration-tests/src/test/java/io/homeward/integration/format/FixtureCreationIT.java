@@ -22,14 +22,14 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 /**
  * Writes the fixture of a new format version. A released format's fixture is never replaced.
  *
- * <pre>bin/test FixtureCreationIT -Dfixture.create=true</pre>
+ * <pre>bin/test FixtureCreationIT -Dfixture.create=true [-Dfixture.checkout=BUILT_CHECKOUT]</pre>
  */
 @EnabledIfSystemProperty(named = "fixture.create", matches = "true")
 class FixtureCreationIT {
   /** Frequent snapshots put both a snapshot and a log suffix into each replica. */
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(
+      FixtureWriter.createCluster(
           Stream.concat(
                   Stream.of(FixtureObjects.DEV_OPTIONS),
                   Stream.of(
@@ -46,6 +46,8 @@ class FixtureCreationIT {
     writer.putObject(FixtureObjects.DELETED_KEY, 5000);
     putInParts(CLUSTER.getClient("usw"), FixtureObjects.MULTIPART_KEY);
     CLUSTER.getClient("sin").deleteObject(r -> r.bucket(BUCKET).key(FixtureObjects.DELETED_KEY));
+    var state = new FixtureState(CLUSTER);
+    state.writeHomeState();
     CLUSTER.waitForDrain();
     Path snapshots = CLUSTER.getDataDirectory("sin-1").resolve("consensus/group-1/snapshots");
     TestCluster.waitUntil("a snapshot", () -> assertThat(snapshots).isNotEmptyDirectory());
@@ -53,9 +55,10 @@ class FixtureCreationIT {
     CLUSTER.setBandwidth("usw", "sin", "1Mbps");
     FixtureObjects.PENDING_SIZES.forEach(writer::putObject);
     assertThat(CLUSTER.locate("pending/video").get("state").asText()).isEqualTo("PENDING");
+    state.writePendingState();
     keepOnlyInterimReplicas("pending/video");
 
-    writer.archiveCluster(FixtureObjects.getArchivePath(FeatureVersion.LATEST));
+    writer.archiveCluster(FixtureObjects.getReleaseArchivePath(FeatureVersion.LATEST));
   }
 
   private static void recordResumeAndRevocation() {

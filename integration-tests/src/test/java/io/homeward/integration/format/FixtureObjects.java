@@ -10,9 +10,17 @@ import java.util.stream.IntStream;
 
 /** What the committed fixtures hold. Changing anything here invalidates them. */
 final class FixtureObjects {
-  /** Seven home nodes are enough for erasure coding. */
+  /** Seven home nodes are enough for erasure coding. An unfinished upload lasts for 35 years. */
   static final String[] DEV_OPTIONS = {
-    "--regions", "sin,usw", "--shards", "2", "--home-nodes", "7", "--index-nodes", "5"
+    "--regions",
+    "sin,usw",
+    "--shards",
+    "2",
+    "--home-nodes",
+    "7",
+    "--index-nodes",
+    "5",
+    "--set=index.multipart_expiry=13000d"
   };
 
   static final Map<String, Integer> HOME_SIZES =
@@ -46,6 +54,11 @@ final class FixtureObjects {
   /** Returns the path of a fixture in the checkout. */
   static String getArchivePath(int formatVersion) {
     return "integration-tests/fixtures/format-%d.tar.gz".formatted(formatVersion);
+  }
+
+  /** Returns the path of a fixture that also holds {@link FixtureState}. */
+  static String getReleaseArchivePath(int formatVersion) {
+    return "integration-tests/fixtures/format-%d-release.tar.gz".formatted(formatVersion);
   }
 
   static String getStreamedArchivePath(int formatVersion) {

@@ -5,9 +5,11 @@ import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cli.ClusterFile;
+import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.integration.harness.TestFiles;
+import io.homeward.integration.upgrade.Release;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.PemCredentials;
 import io.homeward.server.config.CertificateFiles;
@@ -21,6 +23,22 @@ import software.amazon.awssdk.core.sync.RequestBody;
 
 /** The steps that the creation of every fixture takes. */
 record FixtureWriter(TestCluster cluster) {
+  /**
+   * Returns a cluster whose nodes run the build in {@code -Dfixture.checkout}, or else this one.
+   */
+  static TestCluster createCluster(String... devOptions) {
+    Path checkout =
+        TestFiles.PROJECT_DIRECTORY.resolve(System.getProperty("fixture.checkout", "."));
+    return new TestCluster(devOptions) {
+      @Override
+      public CommandResult run(String... arguments) {
+        return arguments[0].equals("dev")
+            ? new Release(checkout).runCommand(getDirectory(), arguments)
+            : super.run(arguments);
+      }
+    };
+  }
+
   /**
    * The map records when the certificates were issued, and refuses older ones. The fixture must
    * also accept new certificates on a machine whose clock is behind this one's.
@@ -62,7 +80,7 @@ record FixtureWriter(TestCluster cluster) {
     cluster.killAll();
     Shell.run(
             cluster.getDirectory(),
-            "shopt -s nullglob; tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json data nodes/*/*/ > \"$CHECKOUT\"/"
+            "shopt -s nullglob; tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json *.access-key.json data nodes/*/*/ > \"$CHECKOUT\"/"
                 + archivePath)
         .assertSuccess();
   }

@@ -44,20 +44,52 @@ class StorageFormatIT {
   }
 
   @Nested
-  class StreamedFormat2 extends FormatTest {
+  class StreamedFormat2 extends StreamedFormatTest {
     StreamedFormat2() {
+      super(2);
+    }
+  }
+
+  @Nested
+  class Format3 extends InterimFormatTest {
+    Format3() {
+      super(FixtureObjects.getArchivePath(3));
+    }
+  }
+
+  /** Written by release 0.3.0 itself, as is the next one. */
+  @Nested
+  class ReleasedFormat3 extends InterimFormatTest {
+    ReleasedFormat3() {
+      super(FixtureObjects.getReleaseArchivePath(3));
+    }
+
+    @Override
+    void checkFurtherState() throws IOException {
+      new FixtureState(cluster).assertStateAndCompleteUpload();
+    }
+  }
+
+  @Nested
+  class StreamedFormat3 extends StreamedFormatTest {
+    StreamedFormat3() {
+      super(3);
+    }
+  }
+
+  abstract static class StreamedFormatTest extends FormatTest {
+    StreamedFormatTest(int formatVersion) {
       super(
-          FixtureObjects.getStreamedArchivePath(2),
+          FixtureObjects.getStreamedArchivePath(formatVersion),
           FixtureObjects.STREAMED_DEV_OPTIONS,
           Maps.toMap(FixtureObjects.STREAMED_KEYS, _ -> FixtureObjects.STREAMED_SIZE));
     }
   }
 
   /** The only replicas of pending/video are interim ones, which its shard has yet to adopt. */
-  @Nested
-  class Format3 extends FormatTest {
-    Format3() {
-      super(3);
+  abstract static class InterimFormatTest extends FormatTest {
+    InterimFormatTest(String archivePath) {
+      super(archivePath, FixtureObjects.DEV_OPTIONS, FixtureObjects.getSizesByKey());
     }
 
     @Override
@@ -105,14 +137,18 @@ class StorageFormatIT {
     /** Runs before the first read. */
     void waitForRecovery() {}
 
+    /** Runs after the drain. */
+    void checkFurtherState() throws IOException {}
+
     @Test
-    void readsEveryObjectAndResumesTheBacklog() {
+    void readsEveryObjectAndResumesTheBacklog() throws IOException {
       waitForRecovery();
       assertAllObjects(cluster.getClient("usw"), sizes);
 
       cluster.waitForDrain();
 
       assertAllObjects(cluster.getClient("sin"), sizes);
+      checkFurtherState();
     }
   }
 

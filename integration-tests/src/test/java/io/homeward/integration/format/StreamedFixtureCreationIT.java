@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class StreamedFixtureCreationIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(
+      FixtureWriter.createCluster(
           ObjectArrays.concat(
               FixtureObjects.STREAMED_DEV_OPTIONS, "--set=gateway.extent_idle_timeout=15s"));
 
