@@ -3,6 +3,8 @@ package io.homeward.cluster;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.UInt32Value;
+import io.homeward.cluster.map.UpgradeBarrier;
 import io.homeward.protocol.cluster.AnnouncementResponse;
 import io.homeward.protocol.cluster.BootstrapRequest;
 import io.homeward.protocol.cluster.BootstrapResponse;
@@ -77,6 +79,15 @@ public final class ClusterMethods {
           ClusterMap.parser(),
           Empty.parser());
 
+  /** See {@link UpgradeBarrier}, which recognizes releases before 0.4.0 by its absence. */
+  public static final RpcMethod<Empty, UInt32Value> GET_FEATURE_VERSION =
+      new RpcMethod<>(
+          209,
+          "cluster.getFeatureVersion",
+          Callers.CERTIFICATE_HOLDERS,
+          Empty.parser(),
+          UInt32Value.parser());
+
   public static final RpcMethod<HistoryRequest, HistoryResponse> GET_HISTORY =
       new RpcMethod<>(
           210,
@@ -112,7 +123,7 @@ public final class ClusterMethods {
 
   /** The methods with which a node finds its history, which are served across histories. */
   public static final Set<Integer> OPEN_METHOD_IDS =
-      Set.of(GET_MAP_COPY.id(), GET_HISTORY.id(), PREPARE_FOUNDING.id());
+      Set.of(GET_MAP_COPY.id(), GET_FEATURE_VERSION.id(), GET_HISTORY.id(), PREPARE_FOUNDING.id());
 
   private ClusterMethods() {}
 

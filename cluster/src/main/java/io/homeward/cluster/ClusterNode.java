@@ -119,7 +119,7 @@ public final class ClusterNode implements AutoCloseable {
     announcer =
         new NodeAnnouncer(self, environment.signer().getIdentity(), view, topology, client, server);
     IntConsumer raiseFormatVersion = environment.raiseFormatVersion();
-    upgrade = new FeatureUpgrade(client, server, updater, raiseFormatVersion);
+    upgrade = new FeatureUpgrade(copy, client, server, updater, raiseFormatVersion);
     // A new or restored data directory has not taken part in the upgrade.
     subscriptions.add(
         copy.addListener(

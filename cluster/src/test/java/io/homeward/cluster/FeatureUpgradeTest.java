@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.map.UpgradeBarrier;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
@@ -13,6 +14,9 @@ import io.homeward.protocol.cluster.FeatureResponse;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.testkit.SimulatedNetwork;
 import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 1 to 5 are index nodes in sin, and 6 to 10 are in usw. Node 11 has not started. */
@@ -20,19 +24,14 @@ class FeatureUpgradeTest {
   private static final ClusterMap MAP = TestMaps.createMap(5, 1, "sin", "usw");
   private static final Node LAST_NODE = TestMaps.createNode(11, "usw", 6, false);
 
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          MAP.toBuilder().setFormatVersion(1).clearFeatureVersion().addNodes(LAST_NODE).build(),
-          1,
-          node -> !node.equals(LAST_NODE));
+  private SimulatedCluster cluster = createCluster(FeatureVersion.V3);
 
   @Test
-  void waitsForANodeThatIsDownOrRunsTheFirstRelease() {
-    assertVersionStaysAtOne();
+  void waitsForANodeThatIsDownOrRunsThePreviousRelease() {
+    assertVersionStays();
 
-    // Release 0.1.0 has no handler for the leader's question.
-    cluster.network.addNode(LAST_NODE.getId(), cluster.scheduler);
-    assertVersionStaysAtOne();
+    addLastNode(_ -> FeatureVersion.V3);
+    assertVersionStays();
 
     cluster.startNode(LAST_NODE);
     cluster.waitUntil(() -> cluster.getSnapshot(11).featureVersion() == FeatureVersion.LATEST, 10);
@@ -53,23 +52,34 @@ class FeatureUpgradeTest {
 
   @Test
   void waitsForANodeThatIsRolledBackBeforeItMarksItsDataDirectory() {
-    SimulatedNetwork.Endpoint node = cluster.network.addNode(LAST_NODE.getId(), cluster.scheduler);
-    node.register(
-        ClusterMethods.PREPARE_FEATURE_VERSION,
-        cluster.scheduler,
-        (_, request) ->
-            completedFuture(
-                FeatureResponse.newBuilder()
-                    .setSupportedVersion(
-                        request.getPreparedVersion() == 0
-                            ? FeatureVersion.LATEST
-                            : FeatureVersion.V3)
-                    .build()));
+    addLastNode(
+        preparedVersion -> preparedVersion == 0 ? FeatureVersion.LATEST : FeatureVersion.V3);
 
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.formatVersions).containsEntry(1, FeatureVersion.LATEST);
-    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V1);
+    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V3);
+  }
+
+  @Test
+  void logsTheVersionOfTheBarrierWithoutTheNodeThatIsDown() {
+    cluster = createCluster(FeatureVersion.V2);
+    for (int nodeId = 1; nodeId <= 10; nodeId++) {
+      SimulatedNetwork.Endpoint endpoint = cluster.getEndpoint(nodeId);
+      new UpgradeBarrier(
+              nodeId,
+              cluster.getNode(nodeId).getMapCopy(),
+              endpoint,
+              endpoint,
+              _ -> {},
+              new Random(1))
+          .pass(FeatureVersion.V2, List.of());
+    }
+
+    cluster.waitUntil(() -> cluster.getSnapshot(10).featureVersion() == FeatureVersion.LATEST, 60);
+
+    assertThat(cluster.getSnapshot(10).getMap().getFormatVersion())
+        .isEqualTo(FeatureVersion.LATEST);
   }
 
   @Test
@@ -83,11 +93,35 @@ class FeatureUpgradeTest {
     assertThatThrownBy(() -> new MapCopy(store, MAP)).hasMessageContaining("featureVersion=99");
   }
 
-  private void assertVersionStaysAtOne() {
+  private void assertVersionStays() {
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V1);
-    assertThat(cluster.getSnapshot(1).getMap().hasSignature()).isFalse();
-    assertThat(cluster.formatVersions.values()).as("a rollback stays possible").containsOnly(1);
+    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V3);
+    assertThat(cluster.formatVersions.values())
+        .as("a rollback stays possible")
+        .containsOnly(FeatureVersion.V3);
+  }
+
+  /** Starts a node that only answers the leader, with a function of the prepared version. */
+  private void addLastNode(IntUnaryOperator getSupportedVersion) {
+    cluster
+        .network
+        .addNode(LAST_NODE.getId(), cluster.scheduler)
+        .register(
+            ClusterMethods.PREPARE_FEATURE_VERSION,
+            cluster.scheduler,
+            (_, request) ->
+                completedFuture(
+                    FeatureResponse.newBuilder()
+                        .setSupportedVersion(
+                            getSupportedVersion.applyAsInt(request.getPreparedVersion()))
+                        .build()));
+  }
+
+  private static SimulatedCluster createCluster(int featureVersion) {
+    return new SimulatedCluster(
+        FeatureVersion.setVersion(MAP.toBuilder(), featureVersion).addNodes(LAST_NODE).build(),
+        1,
+        node -> !node.equals(LAST_NODE));
   }
 }

@@ -108,7 +108,8 @@ final class SimulatedCluster {
     var endpoint = network.addNode(nodeId, process);
     var copy = new MapCopy(stores.computeIfAbsent(nodeId, _ -> new InMemoryMapStore()), initialMap);
     var identity = new PeerIdentity(nodeId, certificateIssuedSeconds.getOrDefault(nodeId, 0L));
-    endpoint.setAuthorization(identity, new MapAuthorizer(nodeId, copy::getSnapshot));
+    endpoint.setAuthorization(
+        identity, new MapAuthorizer(nodeId, copy::getSnapshot, copy::getFeatureVersion));
     var node =
         new ClusterNode(
             configuration,

@@ -10,7 +10,6 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
-import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.IdentityFiles;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
@@ -26,7 +25,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,23 +114,8 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /**
-   * Returns {@code configured}, but with the Raft log in this directory for as long as release
-   * 0.1.0 may return to it. That release looks nowhere else.
-   */
-  synchronized ConsensusSettings restrictSettings(ConsensusSettings configured) {
-    if (identity.formatVersion() >= FeatureVersion.V2 || configured.logDirectory().isEmpty()) {
-      return configured;
-    }
-    LOG.warn(
-        "consensus.log_directory takes effect at the first start after the feature version has risen");
-    return new ConsensusSettings(
-        configured.electionTimeout(),
-        configured.batchInterval(),
-        configured.snapshotIntervalBytes(),
-        configured.blockCacheBytes(),
-        configured.writeBufferBytes(),
-        Optional.empty());
+  synchronized int getFormatVersion() {
+    return identity.formatVersion();
   }
 
   /** Durably makes releases that support less than {@code version} refuse this directory. */

@@ -48,7 +48,7 @@ public final class IndexImport {
       directory.raiseFormatVersion(formatVersion);
       return ReplicaImporter.importReplicas(
           directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
-          directory.restrictSettings(config.consensus()),
+          config.consensus(),
           sources.stream().map(source -> source.resolve(DataDirectory.CONSENSUS_NAME)).toList());
     }
   }

@@ -8,7 +8,9 @@ import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.health.ClockSynchronizer;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.map.UpgradeBarrier;
 import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.common.WallClock;
@@ -117,8 +119,8 @@ public final class NodeRuntime implements AutoCloseable {
         clusterServices,
         new LocalRoles(
             diskUsage,
-            home -> areAllReady(gateways, gateway -> gateway.isReadyForUploads(home)),
-            home -> areAllReady(gateways, gateway -> gateway.isReadyForReads(home)),
+            home -> areAllReady(services, gateways, gateway -> gateway.isReadyForUploads(home)),
+            home -> areAllReady(services, gateways, gateway -> gateway.isReadyForReads(home)),
             witness.getLossDetector()));
     LOG.info(
         "Started node {} in region {} with roles {}",
@@ -133,8 +135,12 @@ public final class NodeRuntime implements AutoCloseable {
     shutdown.run();
   }
 
-  private boolean areAllReady(List<Gateway> gateways, Predicate<Gateway> isReady) {
-    return !isStopping && !gateways.isEmpty() && gateways.stream().allMatch(isReady);
+  private boolean areAllReady(
+      NodeServices services, List<Gateway> gateways, Predicate<Gateway> isReady) {
+    return !isStopping
+        && services.cluster().getView().getSnapshot().featureVersion() >= FeatureVersion.MINIMUM
+        && !gateways.isEmpty()
+        && gateways.stream().allMatch(isReady);
   }
 
   private void startAdminServer(
@@ -196,7 +202,7 @@ public final class NodeRuntime implements AutoCloseable {
     }
     PeerDirectory peers = new ConfiguredPeers(config.cluster().readPeers(), mapCopy);
     RpcNodeOptions rpcOptions = createRpcOptions();
-    var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot);
+    var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot, mapCopy::getFeatureVersion);
     RpcNode rpc =
         shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
@@ -212,9 +218,14 @@ public final class NodeRuntime implements AutoCloseable {
       rpc.setServingLoop(TrafficClass.WRITE, bulkLoop);
       rpc.setServingLoop(TrafficClass.BULK, bulkLoop);
     }
-    rpc.start();
-
     RpcClient controlClient = rpc.getClient(eventLoops.getSchedulers().getLast());
+    var barrier =
+        new UpgradeBarrier(
+            nodeId, mapCopy, controlClient, rpc, directory::raiseFormatVersion, createRandom());
+    rpc.start();
+    List<Integer> peerNodeIds = config.cluster().readPeers().stream().map(Peer::nodeId).toList();
+    barrier.pass(directory.getFormatVersion(), peerNodeIds).join();
+
     if (config.hasRole(NodeRole.INDEX)) {
       var survey =
           new ClockSynchronizer(
@@ -229,7 +240,7 @@ public final class NodeRuntime implements AutoCloseable {
                     initialMap.getClusterId(),
                     nodeId,
                     directory.prepareConsensusDirectory(),
-                    directory.restrictSettings(config.consensus()),
+                    config.consensus(),
                     rpc.getClient(consensusLoop),
                     rpc,
                     meters,
@@ -254,7 +265,7 @@ public final class NodeRuntime implements AutoCloseable {
     if (storageDirectories.filter(StorageDirectories::holdsData).isPresent()) {
       cluster.getFounding().recordExistingData();
     }
-    cluster.join(config.cluster().readPeers().stream().map(Peer::nodeId).toList()).join();
+    cluster.join(peerNodeIds).join();
 
     var topology = new ClusterStorageTopology(nodeId, cluster.getView(), cluster.getHealth());
     // Each router polls the shard leaders and stays connected to every index node.

@@ -3,15 +3,11 @@ package io.homeward.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.consensus.ConsensusSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,20 +48,6 @@ class DataDirectoryTest {
         .hasMessageContainingAll("cluster_id=cluster-a", "cluster_id=cluster-b");
     assertThatThrownBy(() -> DataDirectory.open(directory, "cluster-a", 8))
         .hasMessageContainingAll("node_id=7", "node_id=8");
-  }
-
-  @Test
-  void keepsTheRaftLogWhileTheFirstReleaseMayReturn() throws IOException {
-    var configured =
-        new ConsensusSettings(
-            Duration.ofSeconds(1), Duration.ZERO, 1, 1, 1, Optional.of(Path.of("/log")));
-    try (var opened = DataDirectory.open(directory, "cluster-a", 7)) {
-      assertThat(opened.restrictSettings(configured).logDirectory()).isEmpty();
-
-      opened.raiseFormatVersion(FeatureVersion.V2);
-
-      assertThat(opened.restrictSettings(configured)).isEqualTo(configured);
-    }
   }
 
   @Test

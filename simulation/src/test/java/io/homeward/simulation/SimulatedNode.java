@@ -160,7 +160,8 @@ final class SimulatedNode {
     var mapCopy = new MapCopy(mapStore, cluster.initialMap);
     NodeEnvironment environment = TestEnvironments.createEnvironment(self.getId());
     rpc.setAuthorization(
-        environment.signer().getIdentity(), new MapAuthorizer(self.getId(), mapCopy::getSnapshot));
+        environment.signer().getIdentity(),
+        new MapAuthorizer(self.getId(), mapCopy::getSnapshot, mapCopy::getFeatureVersion));
     var member =
         new ClusterNode(
             self,

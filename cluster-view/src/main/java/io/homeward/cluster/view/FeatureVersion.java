@@ -20,13 +20,23 @@ public final class FeatureVersion {
   /** Release 0.4.0. */
   public static final int V4 = 4;
 
+  /**
+   * The lowest version at which this build runs, so no code checks for it. Data of lower versions
+   * still opens, and rises at the start.
+   */
+  public static final int MINIMUM = V3;
+
   /** The highest version that this build supports, and the version of a new cluster. */
   public static final int LATEST = V4;
 
   private FeatureVersion() {}
 
   /** Also raises the format version, which is all that release 0.1.0 checks. */
+  public static ClusterMap.Builder setVersion(ClusterMap.Builder map, int version) {
+    return map.setFeatureVersion(version).setFormatVersion(version);
+  }
+
   public static ClusterMap.Builder setLatest(ClusterMap.Builder map) {
-    return map.setFeatureVersion(LATEST).setFormatVersion(LATEST);
+    return setVersion(map, LATEST);
   }
 }

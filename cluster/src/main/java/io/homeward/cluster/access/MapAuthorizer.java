@@ -1,5 +1,6 @@
 package io.homeward.cluster.access;
 
+import java.util.function.IntSupplier;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
@@ -17,10 +18,12 @@ import java.util.function.Supplier;
 public final class MapAuthorizer implements PeerAuthorizer {
   private final int nodeId;
   private final Supplier<ClusterSnapshot> getSnapshot;
+  private final IntSupplier getFeatureVersion;
 
-  public MapAuthorizer(int nodeId, Supplier<ClusterSnapshot> getSnapshot) {
+  public MapAuthorizer(int nodeId, Supplier<ClusterSnapshot> getSnapshot, IntSupplier getFeatureVersion) {
     this.nodeId = nodeId;
     this.getSnapshot = getSnapshot;
+    this.getFeatureVersion = getFeatureVersion;
   }
 
   @Override
@@ -32,18 +35,18 @@ public final class MapAuthorizer implements PeerAuthorizer {
   public Caller admitCaller(PeerIdentity peer, int supportedFeatureVersion) {
     ClusterSnapshot snapshot = getSnapshot.get();
     List<Role> roles = getRoles(snapshot, peer);
-    if (supportedFeatureVersion < snapshot.featureVersion()) {
+    if (supportedFeatureVersion < getFeatureVersion()) {
       throw new RefusalException(
           Refusal.REFUSAL_RELEASE_TOO_OLD,
           "The cluster has featureVersion=%d, but nodeId=%d supports only %d; upgrade it"
-              .formatted(snapshot.featureVersion(), peer.nodeId(), supportedFeatureVersion));
+              .formatted(getFeatureVersion(), peer.nodeId(), supportedFeatureVersion));
     }
     return new Caller(peer, roles, snapshot.featureVersion() == FeatureVersion.V1);
   }
 
   @Override
   public int getFeatureVersion() {
-    return getSnapshot.get().featureVersion();
+    return getFeatureVersion.getAsInt();
   }
 
   @Override

@@ -33,12 +33,13 @@ public final class FeatureUpgrade {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
-  private final RpcClient client;
+  private final MapCopy copy;
+ private final RpcClient client;
   private final MapUpdater updater;
 
-  public FeatureUpgrade(
-      RpcClient client, RpcServer server, MapUpdater updater, IntConsumer raiseFormatVersion) {
-    this.client = client;
+  public FeatureUpgrade(MapCopy copy, RpcClient client, RpcServer server, MapUpdater updater, IntConsumer raiseFormatVersion) {
+    this.copy = copy;
+ this.client = client;
     this.updater = updater;
     server.register(
         ClusterMethods.PREPARE_FEATURE_VERSION,
@@ -64,6 +65,12 @@ public final class FeatureUpgrade {
       ClusterSnapshot snapshot, Predicate<Node> isRequired) {
     if (snapshot.featureVersion() >= FeatureVersion.LATEST) {
       return completedFuture(null);
+    }
+    int startupVersion = copy.getFeatureVersion();
+    if (snapshot.featureVersion() < startupVersion) {
+      // The UpgradeBarrier has decided this rise, and no gateway is ready until it is logged.
+      return updater.updateMap(
+          map -> FeatureVersion.setVersion(map, Math.max(map.getFeatureVersion(), startupVersion)));
     }
     Set<Integer> nodeIds = getNodeIds(snapshot, isRequired);
     return askNodes(nodeIds, /* preparedVersion= */ 0)

@@ -38,6 +38,7 @@ public final class MapCopy implements PeerDirectory {
   private final ClusterMap initialMap;
   private volatile ClusterSnapshot snapshot;
   private volatile long historyId;
+  private volatile int startupVersion;
   private volatile boolean hasLeaderContact;
   private volatile boolean hasLostCommits;
   private volatile @Nullable ClusterMap foundingMap;
@@ -66,6 +67,19 @@ public final class MapCopy implements PeerDirectory {
 
   public ClusterSnapshot getSnapshot() {
     return snapshot;
+  }
+
+  /**
+   * Returns the version that peers must support: the map's, or while that is below the minimum, the
+   * one with which this node passed the {@link UpgradeBarrier}.
+   */
+  public int getFeatureVersion() {
+    int version = snapshot.featureVersion();
+    return version >= FeatureVersion.MINIMUM ? version : Math.max(version, startupVersion);
+  }
+
+  void setStartupVersion(int version) {
+    startupVersion = version;
   }
 
   /** Returns the version with which this node would restart. */
