@@ -6,6 +6,7 @@ import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,6 +188,14 @@ final class ModelCluster implements PeerDirectory {
   public Optional<Peer> findPeer(int nodeId) {
     return Optional.of(
         new Peer(nodeId, nodeId <= senderCount ? SOURCE_REGION : TARGET_REGION, "model", 0));
+  }
+
+  /** Returns the node that all senders select as coordinator while none has failed. */
+  int getFirstCoordinatorId() {
+    return IntStream.rangeClosed(1, senderCount)
+        .boxed()
+        .min(Comparator.comparingInt(id -> (id ^ TARGET_REGION.hashCode()) * 0x9E3779B9))
+        .orElseThrow();
   }
 
   @Override

@@ -135,7 +135,7 @@ class PacerModelTest {
   @Test
   void continuesWhenTheCoordinatorPausesOrStops() {
     ModelCluster cluster = startSteadyCluster();
-    ModelNode coordinator = cluster.getNode(ModelLegacyNode.getCoordinatorId(cluster));
+    ModelNode coordinator = cluster.getNode(cluster.getFirstCoordinatorId());
     coordinator.pause(Duration.ofSeconds(3));
     assertFull(cluster.runFor(10), 0.88, 25);
 
@@ -164,21 +164,6 @@ class PacerModelTest {
 
     cluster.runFor(0.03);
     assertThat(isSent).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void sharesTheLinkWithTheFirstRelease(boolean isCoordinatorOld) {
-    var cluster = new ModelCluster(SENDER_COUNT, SEED);
-    int coordinatorId = ModelLegacyNode.getCoordinatorId(cluster);
-    new ModelLegacyNode(cluster, coordinatorId % SENDER_COUNT + 1);
-    new ModelLegacyNode(
-        cluster, isCoordinatorOld ? coordinatorId : (coordinatorId + 1) % SENDER_COUNT + 1);
-    cluster.startBacklog().runFor(10);
-
-    assertFull(cluster.runFor(20), 0.95, 12);
-    assertThat(IntStream.rangeClosed(1, SENDER_COUNT).mapToObj(cluster::getSentFraction))
-        .allMatch(fraction -> fraction > 0.05);
   }
 
   @Test

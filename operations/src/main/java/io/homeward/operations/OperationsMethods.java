@@ -22,7 +22,7 @@ public final class OperationsMethods {
       new RpcMethod<>(
           801,
           "operations.forceResume",
-          Callers.ADMIN_EXECUTORS,
+          Callers.INDEX_NODES,
           ForceResumeRequest.parser(),
           ForceResumeResponse.parser());
 
@@ -31,7 +31,7 @@ public final class OperationsMethods {
       new RpcMethod<>(
           802,
           "operations.acceptLoss",
-          Callers.ADMIN_EXECUTORS,
+          Callers.INDEX_NODES,
           ForceResumeRequest.parser(),
           ForceResumeResponse.parser());
 

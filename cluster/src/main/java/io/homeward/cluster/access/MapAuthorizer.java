@@ -1,6 +1,5 @@
 package io.homeward.cluster.access;
 
-import java.util.function.IntSupplier;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
@@ -12,6 +11,7 @@ import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Authorizes peers by this node's copy of the cluster map. */
@@ -20,7 +20,8 @@ public final class MapAuthorizer implements PeerAuthorizer {
   private final Supplier<ClusterSnapshot> getSnapshot;
   private final IntSupplier getFeatureVersion;
 
-  public MapAuthorizer(int nodeId, Supplier<ClusterSnapshot> getSnapshot, IntSupplier getFeatureVersion) {
+  public MapAuthorizer(
+      int nodeId, Supplier<ClusterSnapshot> getSnapshot, IntSupplier getFeatureVersion) {
     this.nodeId = nodeId;
     this.getSnapshot = getSnapshot;
     this.getFeatureVersion = getFeatureVersion;
@@ -41,7 +42,7 @@ public final class MapAuthorizer implements PeerAuthorizer {
           "The cluster has featureVersion=%d, but nodeId=%d supports only %d; upgrade it"
               .formatted(getFeatureVersion(), peer.nodeId(), supportedFeatureVersion));
     }
-    return new Caller(peer, roles, snapshot.featureVersion() == FeatureVersion.V1);
+    return new Caller(peer, roles);
   }
 
   @Override

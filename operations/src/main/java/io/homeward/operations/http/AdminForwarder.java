@@ -3,7 +3,6 @@ package io.homeward.operations.http;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -59,9 +58,9 @@ public final class AdminForwarder {
     }
   }
 
-  /** Returns whether this node must forward changes. At feature version 1 it makes them itself. */
+  /** Returns whether this node must forward changes. */
   boolean isNeeded() {
-    return cluster.getView().getSnapshot().featureVersion() >= FeatureVersion.V2 && !isIndexNode();
+    return !isIndexNode();
   }
 
   /** Sends a JSON POST request once, and blocks until this node's map has its effect. */

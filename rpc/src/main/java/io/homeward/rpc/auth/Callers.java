@@ -11,9 +11,7 @@ public enum Callers implements CallerRule<Object> {
   MEMBERS,
   GATEWAYS,
   STORAGE_NODES,
-  INDEX_NODES,
-  /** For the admin API's changes: index nodes, and at feature version 1 all members. */
-  ADMIN_EXECUTORS;
+  INDEX_NODES;
 
   public boolean includes(Caller caller) {
     return caller.hasRole(Role.ROLE_INDEX)
@@ -23,7 +21,6 @@ public enum Callers implements CallerRule<Object> {
           case GATEWAYS -> caller.hasRole(Role.ROLE_GATEWAY);
           case STORAGE_NODES -> caller.hasRole(Role.ROLE_STORAGE);
           case INDEX_NODES -> false;
-          case ADMIN_EXECUTORS -> caller.isLegacyCluster() && MEMBERS.includes(caller);
         };
   }
 

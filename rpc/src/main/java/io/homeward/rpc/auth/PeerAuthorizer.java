@@ -17,7 +17,7 @@ public interface PeerAuthorizer {
 
         @Override
         public Caller admitCaller(PeerIdentity peer, int supportedFeatureVersion) {
-          return new Caller(peer, List.of(Role.ROLE_INDEX), /* isLegacyCluster= */ false);
+          return new Caller(peer, List.of(Role.ROLE_INDEX));
         }
 
         @Override

@@ -3,8 +3,6 @@ package io.homeward.rpc.pacing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.rpc.GrantRequest;
-import io.homeward.protocol.rpc.GrantResponse;
 import io.homeward.protocol.rpc.ProbeRequest;
 import io.homeward.protocol.rpc.ProbeResponse;
 import io.homeward.protocol.rpc.ShareRequest;
@@ -19,7 +17,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -27,9 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * of the region is the {@link LinkCoordinator}, and every node is a {@link LinkSender}.
  */
 public final class LinkPacer {
-  public static final RpcMethod<GrantRequest, GrantResponse> GRANT =
-      new RpcMethod<>(
-          1, "pacer.grant", Callers.MEMBERS, GrantRequest.parser(), GrantResponse.parser());
+
   public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>(
           2, "pacer.probe", Callers.MEMBERS, ProbeRequest.parser(), ProbeResponse.parser());
@@ -38,15 +33,12 @@ public final class LinkPacer {
           5, "pacer.share", Callers.MEMBERS, ShareRequest.parser(), ShareResponse.parser());
   static final String REGION_TAG = "target_region";
 
-  private record GrantKey(String targetRegion, boolean isRead) {}
-
   private final RpcNodeOptions options;
   private final PeerDirectory peers;
   private final RpcClient client;
   private final MeterRegistry metrics;
   private final Map<String, LinkSender> senders = new ConcurrentHashMap<>();
   private final Map<String, LinkCoordinator> coordinators = new HashMap<>();
-  private final Map<GrantKey, GrantServer> grantServers = new HashMap<>();
 
   /** {@code client} should have a thread of its own, so that probes leave when they are stamped. */
   public LinkPacer(
@@ -64,7 +56,6 @@ public final class LinkPacer {
         SHARE,
         scheduler,
         (nodeId, request) -> completedFuture(getCoordinator(request).assignShare(nodeId, request)));
-    server.register(GRANT, scheduler, (_, request) -> enqueueGrant(request));
     server.register(
         PROBE,
         new CallingThreadScheduler(scheduler),
@@ -102,17 +93,5 @@ public final class LinkPacer {
               .register(metrics);
           return coordinator;
         });
-  }
-
-  private CompletableFuture<GrantResponse> enqueueGrant(GrantRequest request) {
-    LinkSender sender = getSender(request.getTargetRegion());
-    return grantServers
-        .computeIfAbsent(
-            new GrantKey(request.getTargetRegion(), request.getIsRead()),
-            _ -> new GrantServer(sender::getLinkBytesPerSecond))
-        .enqueue(
-            request,
-            sender.createBudget(
-                request.getTargetNodeId(), request.getIsRead(), client.getScheduler()));
   }
 }

@@ -1,20 +1,16 @@
 package io.homeward.rpc.pacing;
 
 import io.homeward.common.Cancellable;
-import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.rpc.GrantRequest;
 import io.homeward.protocol.rpc.ShareRequest;
 import io.homeward.protocol.rpc.ShareResponse;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.RpcException;
 import io.homeward.rpc.transport.RpcNodeOptions;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,7 +66,6 @@ final class LinkSender {
           .setLinkBytesPerSecond(LinkCoordinator.INITIAL_BYTES_PER_SECOND)
           .build();
   private Cancellable timer = () -> {};
-  private List<GrantClient> grantClients = List.of();
   private int coordinatorId;
   private double handoverBytesPerSecond;
   private long handoverEndNanos;
@@ -201,8 +196,7 @@ final class LinkSender {
         nowNanos);
     reportedBytes += sentByteCount;
     reportedNanos = nowNanos;
-    // A coordinator that gives grants counts their bytes itself.
-    pacedBytes.increment(grantClients.isEmpty() ? (double) sentByteCount : 0);
+    pacedBytes.increment((double) sentByteCount);
     Optional<QueueSample> queue = prober.findQueue();
     queueSeconds = queue.map(QueueSample::queueSeconds).orElse(0.0);
     queue.ifPresent(own -> machineLimit.recordQueue(own, share, nowNanos));
@@ -242,7 +236,6 @@ final class LinkSender {
     int askedNodeId = selector.selectCoordinator();
     if (askedNodeId != coordinatorId) {
       coordinatorId = askedNodeId;
-      grantClients = List.of();
       if (share.getSenderCount() > 1) {
         handoverBytesPerSecond = (double) share.getLinkBytesPerSecond() / share.getSenderCount();
         handoverEndNanos = nowNanos + HANDOVER_NANOS;
@@ -257,34 +250,11 @@ final class LinkSender {
                 return;
               }
               if (failure == null) {
-                grantClients = List.of();
                 applyShare(response);
-              } else if (Futures.unwrap(failure) instanceof RpcException error
-                  && error.getReason() == RpcException.Reason.REMOTE_ERROR) {
-                requestGrants();
               } else {
                 selector.markFailed(askedNodeId);
               }
             });
-  }
-
-  /** A coordinator of release 0.1.0 refuses each report, which still shows that it is alive. */
-  private void requestGrants() {
-    if (grantClients.isEmpty()) {
-      GrantRequest.Builder template =
-          GrantRequest.newBuilder()
-              .setTargetRegion(targetRegion)
-              .setKnownBytesPerSecond(share.getLinkBytesPerSecond());
-      grantClients =
-          List.of(
-              new GrantClient(template.setIsRead(true).build(), reads, selector, client),
-              new GrantClient(template.setIsRead(false).build(), copies, selector, client));
-    }
-    grantClients.forEach(each -> each.requestGrants(receiverNodeId));
-    share =
-        ShareResponse.newBuilder()
-            .setLinkBytesPerSecond(grantClients.getLast().getLinkBytesPerSecond())
-            .build();
   }
 
   private void applyShare(ShareResponse response) {

@@ -41,13 +41,6 @@ final class PacedTraffic {
     bucket.setRate(bytesPerSecond, MAX_BURST_WRITES * bytesPerSecond * WRITE_SECONDS, nowNanos);
   }
 
-  /** Stops the rate, and lets {@code sizeBytes} more pass. */
-  void grant(int sizeBytes, long nowNanos) {
-    bucket.setRate(0, MAX_BURST_WRITES * sizeBytes, nowNanos);
-    bucket.deposit(sizeBytes);
-    writeBytes = Math.max(MIN_WRITE_BYTES, sizeBytes);
-  }
-
   long getSentBytes() {
     return sentBytes.get();
   }

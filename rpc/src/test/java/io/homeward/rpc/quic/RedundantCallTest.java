@@ -366,7 +366,7 @@ class RedundantCallTest {
     @Override
     public Caller admitCaller(PeerIdentity peer, int supportedFeatureVersion) {
       checkPeer(peer);
-      return new Caller(peer, List.of(Role.ROLE_GATEWAY), /* isLegacyCluster= */ false);
+      return new Caller(peer, List.of(Role.ROLE_GATEWAY));
     }
 
     @Override
