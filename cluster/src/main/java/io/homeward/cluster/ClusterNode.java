@@ -30,7 +30,6 @@ import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
@@ -241,18 +240,10 @@ public final class ClusterNode implements AutoCloseable {
     return topology;
   }
 
-  /**
-   * Removes a lost home. Its nodes must not hold back the feature version that this needs. Any
-   * thread may call.
-   */
+  /** Any thread may call. */
   public CompletableFuture<ClusterSnapshot> removeLostHome(String region) {
     return Futures.startOn(
-        scheduler,
-        () ->
-            upgrade
-                .raiseVersionIfSupported(
-                    view.getSnapshot(), node -> !node.getRegion().equals(region))
-                .thenCompose(_ -> topology.setRegionState(region, RegionState.REGION_STATE_LOST)));
+        scheduler, () -> topology.setRegionState(region, RegionState.REGION_STATE_LOST));
   }
 
   public MapVersionCollector getVersionCollector() {
@@ -289,8 +280,7 @@ public final class ClusterNode implements AutoCloseable {
         .setBootId(bootId)
         .setCapacityBytes(disk.capacityBytes())
         .setIsIndexFull(disk.isIndexFull())
-        .setIsStorageFailed(
-            disk.isStorageFailed() && getView().getSnapshot().featureVersion() >= FeatureVersion.V3)
+        .setIsStorageFailed(disk.isStorageFailed())
         .setFreeBytes(disk.freeBytes())
         .setStoredBytes(disk.storedBytes())
         .addAllLedGroupIds(groups.getLedGroupIds());

@@ -6,7 +6,6 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.testing.TestMaps;
-import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
@@ -28,7 +27,7 @@ class LostHomeTest {
 
   @Test
   void confirmsRevocationsOnlyAfterTheRemoval() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
     assertThat(cluster.awaitFailure(cluster.getAccessKeys(1).revokeKey(SECOND_ADMIN_KEY.getId())))
         .isEqualTo(Reason.UNAVAILABLE);
 
@@ -71,7 +70,7 @@ class LostHomeTest {
 
   @Test
   void refusesToRemoveTheFirstHomeOrToDrainAHome() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
 
     assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("sin")))
         .isEqualTo(Reason.INVALID_ARGUMENT);
@@ -82,23 +81,6 @@ class LostHomeTest {
                     .getTopology()
                     .setRegionState("fra", RegionState.REGION_STATE_DRAINING)))
         .isEqualTo(Reason.INVALID_ARGUMENT);
-  }
-
-  @Test
-  void raisesTheFeatureVersionOnceAllOtherNodesSupportIt() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.V2);
-    cluster.killNode(5);
-    cluster.scheduler.runFor(Duration.ofSeconds(30));
-    assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("fra")))
-        .isEqualTo(Reason.INVALID_ARGUMENT);
-    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V2);
-    cluster.restartNode(5);
-    cluster.scheduler.runFor(Duration.ofSeconds(10));
-
-    ClusterSnapshot snapshot = cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
-
-    assertThat(snapshot.featureVersion()).isEqualTo(FeatureVersion.LATEST);
-    assertThat(snapshot.getHomeRegionNames()).containsExactly("sin");
   }
 
   @Test
@@ -132,12 +114,11 @@ class LostHomeTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "refusal to remove one of two destroyed homes")
-  void removesOneOfTwoDestroyedHomesBelowFeatureVersion3() {
+  void removesOneOfTwoDestroyedHomesDuringAnUpgrade() {
     ClusterMap.Builder map =
         TestMaps.createMap(5, 1, "sin", "fra", "syd").toBuilder()
-            .setFeatureVersion(FeatureVersion.V2)
-            .setFormatVersion(FeatureVersion.V2);
+            .setFeatureVersion(FeatureVersion.V3)
+            .setFormatVersion(FeatureVersion.V3);
     map.getNodesBuilderList().subList(5, 15).forEach(node -> node.addRoles(Role.ROLE_INDEX));
     for (String region : List.of("fra", "syd")) {
       InitialMap.addShards(map, region, 1, InitialMap.getIndexNodes(map, region));
@@ -146,30 +127,23 @@ class LostHomeTest {
 
     assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("fra")))
         .as("refusal to remove one of two destroyed homes")
-        .isNotEqualTo(Reason.INVALID_ARGUMENT);
+        .isNull();
   }
 
   private static SimulatedCluster startClusterAndRemoveHome() {
-    SimulatedCluster cluster = startCluster(FeatureVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
     cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
     return cluster;
   }
 
-  /** Below feature version 3, fra never starts, and so holds the version back. */
-  private static SimulatedCluster startCluster(int featureVersion) {
+  private static SimulatedCluster startCluster() {
     ClusterMap.Builder map =
         TestMaps.createMap(5, 1, "sin", "fra").toBuilder()
-            .setFeatureVersion(featureVersion)
-            .setFormatVersion(featureVersion)
             .addAccessKeys(SECOND_ADMIN_KEY)
             .addBuckets(Bucket.newBuilder().setId(2).setName("lost").setHomeRegion("fra"));
     map.getNodesBuilderList().subList(5, 10).forEach(node -> node.addRoles(Role.ROLE_INDEX));
     InitialMap.addShards(map, "fra", 1, InitialMap.getIndexNodes(map, "fra"));
-    var cluster =
-        new SimulatedCluster(
-            map.build(),
-            1,
-            node -> featureVersion >= FeatureVersion.V3 || node.getRegion().equals("sin"));
+    var cluster = new SimulatedCluster(map.build(), 1);
     cluster.isolateRegion("fra");
     cluster.shards.unreachableShardIds.add(SHARD_ID);
     cluster.scheduler.runFor(Duration.ofSeconds(10));

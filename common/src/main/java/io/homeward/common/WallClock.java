@@ -2,7 +2,6 @@ package io.homeward.common;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ public final class WallClock {
   /** The reference time minus the monotonic time. */
   private volatile @Nullable Long referenceOffsetMillis;
 
-  private volatile BooleanSupplier isReferenceRequired = () -> false;
+  private volatile boolean isReferenceRequired;
 
   public WallClock(LongSupplier systemMillis, LongSupplier monotonicNanos) {
     this.systemMillis = systemMillis;
@@ -50,11 +49,11 @@ public final class WallClock {
 
   /** Returns false while the time is only the system's, although a reference is required. */
   public boolean isConfirmed() {
-    return referenceOffsetMillis != null || !isReferenceRequired.getAsBoolean();
+    return referenceOffsetMillis != null || !isReferenceRequired;
   }
 
-  public void requireReference(BooleanSupplier condition) {
-    isReferenceRequired = condition;
+  public void requireReference() {
+    isReferenceRequired = true;
   }
 
   public void setReference(long epochMillis) {

@@ -28,16 +28,14 @@ public final class Revocations {
 
   /** Makes requests of {@code principalId} need the version of {@code map}. */
   public static void revokePrincipal(ClusterMap.Builder map, long principalId) {
-    if (map.getFeatureVersion() >= FeatureVersion.V3) {
-      RecentRevocations.Builder recent = getRecentRevocations(map).toBuilder();
-      if (recent.getEntriesCount() == 0) {
-        recent.setBaseVersion(map.getRequiredVersion());
-      } else if (recent.getEntriesCount() >= MAX_ENTRY_COUNT) {
-        recent.setBaseVersion(recent.getEntries(0).getMapVersion()).removeEntries(0);
-      }
-      recent.addEntriesBuilder().setMapVersion(map.getVersion()).setPrincipalId(principalId);
-      map.setRecentRevocations(recent);
+    RecentRevocations.Builder recent = getRecentRevocations(map).toBuilder();
+    if (recent.getEntriesCount() == 0) {
+      recent.setBaseVersion(map.getRequiredVersion());
+    } else if (recent.getEntriesCount() >= MAX_ENTRY_COUNT) {
+      recent.setBaseVersion(recent.getEntries(0).getMapVersion()).removeEntries(0);
     }
+    recent.addEntriesBuilder().setMapVersion(map.getVersion()).setPrincipalId(principalId);
+    map.setRecentRevocations(recent);
     map.setRequiredVersion(map.getVersion());
   }
 

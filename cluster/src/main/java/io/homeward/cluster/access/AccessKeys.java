@@ -9,7 +9,6 @@ import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -148,8 +147,7 @@ public final class AccessKeys {
 
   /** Lets a repeated revocation find the nodes that must confirm it. */
   private static void recordAdminPortKey(ClusterMap.Builder map, AccessKey key) {
-    if (map.getFeatureVersion() < FeatureVersion.V3
-        || !(key.getIsAdmin() || key.getIsMonitoring())) {
+    if (!(key.getIsAdmin() || key.getIsMonitoring())) {
       return;
     }
     if (map.getRevokedAdminPortKeysCount() >= MAX_REVOKED_KEY_COUNT) {
@@ -175,10 +173,6 @@ public final class AccessKeys {
         Reason.INVALID_ARGUMENT,
         "A key needs admin rights, monitoring rights or at least one grant");
     require(
-        !template.getIsMonitoring() || map.getFeatureVersion() >= FeatureVersion.V2,
-        Reason.INVALID_ARGUMENT,
-        "A monitoring key needs feature version 2; upgrade every node first");
-    require(
         map.getAccessKeysCount() < MAX_KEY_COUNT,
         Reason.LIMIT_EXCEEDED,
         "A cluster holds at most %d access keys".formatted(MAX_KEY_COUNT));
@@ -189,8 +183,7 @@ public final class AccessKeys {
             .setDescription(template.getDescription())
             .setCreatedAtMillis(scheduler.getEpochMillis())
             .build();
-    map.addAccessKeys(
-        map.getFeatureVersion() >= FeatureVersion.V2 ? KeySecrets.hashSecret(key) : key);
+    map.addAccessKeys(KeySecrets.hashSecret(key));
     return key;
   }
 

@@ -1,23 +1,17 @@
 package io.homeward.cluster.access;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Role;
 
-/**
- * What each node may read and change in the cluster map. At feature version 1 every node reads and
- * writes all of it, as release 0.1.0 requires.
- */
+/** What each node may read and change in the cluster map. */
 public final class MapAccess {
   private MapAccess() {}
 
   /** Returns the map for {@code nodeId}. Only gateways and index nodes get the signing keys. */
   public static ClusterMap getReadableMap(ClusterSnapshot snapshot, int nodeId) {
     ClusterMap map = snapshot.getMap();
-    if (snapshot.featureVersion() == FeatureVersion.V1
-        || snapshot.hasRole(nodeId, Role.ROLE_INDEX)
-        || snapshot.hasRole(nodeId, Role.ROLE_GATEWAY)) {
+    if (snapshot.hasRole(nodeId, Role.ROLE_INDEX) || snapshot.hasRole(nodeId, Role.ROLE_GATEWAY)) {
       return map;
     }
     return map.toBuilder()
@@ -30,9 +24,6 @@ public final class MapAccess {
 
   /** Returns whether {@code nodeId} may replace {@code current} by {@code next}. */
   public static boolean permitsChange(ClusterSnapshot current, ClusterMap next, int nodeId) {
-    if (current.featureVersion() == FeatureVersion.V1) {
-      return !current.isRemoved(nodeId);
-    }
     return current.hasRole(nodeId, Role.ROLE_INDEX)
         || (current.hasRole(nodeId, Role.ROLE_GATEWAY) && isBucketChange(current.getMap(), next));
   }

@@ -1,9 +1,7 @@
 package io.homeward.cluster.access;
 
 import io.homeward.cluster.NodeEnvironment;
-import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.rpc.auth.PeerIdentity;
@@ -19,11 +17,9 @@ public final class MapTrust {
     this.environment = environment;
   }
 
-  /** Returns {@code map} with this node's signature, from feature version 2 on. */
+  /** Returns {@code map} with this node's signature. */
   public ClusterMap signMap(ClusterMap map) {
-    return map.getFeatureVersion() < FeatureVersion.V2
-        ? map
-        : map.toBuilder().setSignature(environment.signer().sign(getSignedBytes(map))).build();
+    return map.toBuilder().setSignature(environment.signer().sign(getSignedBytes(map))).build();
   }
 
   /** Returns whether a node with the map {@code own} may adopt what {@code sourceNodeId} sent. */
@@ -32,9 +28,6 @@ public final class MapTrust {
       return true;
     }
     ClusterMap map = received.getMap();
-    if (received.featureVersion() == FeatureVersion.V1) {
-      return own.featureVersion() == FeatureVersion.V1 && InitialMap.isFounded(own.getMap());
-    }
     return environment
         .signer()
         .verifySignature(getSignedBytes(map), map.getSignature())

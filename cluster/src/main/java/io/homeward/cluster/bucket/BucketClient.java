@@ -31,11 +31,11 @@ public interface BucketClient {
 
   /**
    * Returns the bucket from this node's map, once the shards of its home refuse every map in which
-   * it has an older CORS document or policy. Before feature version 3 it refreshes the map instead.
+   * it has an older CORS document or policy.
    */
   CompletableFuture<Bucket> confirmDocuments(String name);
 
-  /** Like {@link #setPolicy}, for the CORS document. Before feature version 3 it needs no shard. */
+  /** Like {@link #setPolicy}, for the CORS document. */
   CompletableFuture<Void> setCors(String name, String corsXml);
 
   /**

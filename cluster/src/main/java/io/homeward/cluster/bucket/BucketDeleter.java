@@ -7,7 +7,6 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
@@ -165,9 +164,6 @@ public final class BucketDeleter {
   }
 
   private static void recordDeletion(ClusterMap.Builder map, Bucket bucket, long latestDateMillis) {
-    if (map.getFeatureVersion() < FeatureVersion.V3) {
-      return;
-    }
     if (map.getDeletedBucketsCount() >= MAX_DELETED_BUCKET_COUNT) {
       map.setEvictedDateMillis(
           Math.max(map.getEvictedDateMillis(), map.getDeletedBuckets(0).getLatestDateMillis()));

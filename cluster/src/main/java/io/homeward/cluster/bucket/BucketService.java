@@ -168,11 +168,7 @@ public final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Bucket> confirmDocuments(String name) {
-    ClusterSnapshot snapshot = view.getSnapshot();
-    return (snapshot.featureVersion() < FeatureVersion.V3
-            ? view.refresh()
-            : completedFuture(snapshot))
-        .thenCompose(current -> fenceOlderDocuments(current, name));
+    return fenceOlderDocuments(view.getSnapshot(), name);
   }
 
   @Override
@@ -180,9 +176,7 @@ public final class BucketService implements BucketClient {
     return updateMap(
             map -> {
               changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml));
-              return map.getFeatureVersion() < FeatureVersion.V3
-                  ? List.<Shard>of()
-                  : withdrawDocuments(map, name);
+              return withdrawDocuments(map, name);
             })
         .thenCompose(shards -> confirmChange(shards, "CORS document", name));
   }
@@ -220,14 +214,12 @@ public final class BucketService implements BucketClient {
 
   /** Without this, a read of an unconfirmed change could be followed by one of its predecessor. */
   private CompletableFuture<Bucket> fenceOlderDocuments(ClusterSnapshot snapshot, String name) {
-    Bucket bucket =
-        snapshot
-            .findBucket(name)
-            .orElseThrow(
-                () ->
-                    new ClusterException(
-                        Reason.NOT_FOUND, "bucket=%s does not exist".formatted(name)));
-    if (snapshot.featureVersion() < FeatureVersion.V3 || snapshot.isAccessEnforced()) {
+    Bucket bucket = snapshot.findBucket(name).orElse(null);
+    if (bucket == null) {
+      return CompletableFuture.failedFuture(
+          new ClusterException(Reason.NOT_FOUND, "bucket=%s does not exist".formatted(name)));
+    }
+    if (snapshot.isAccessEnforced()) {
       return completedFuture(bucket);
     }
     return enforcer

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.BoolValue;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException;
@@ -51,9 +50,6 @@ public final class InboundReachability {
 
   /** Sends a probe to each voter of {@code ledGroupIds} that has none in flight. */
   void probeVoters(List<Integer> ledGroupIds) {
-    if (view.getSnapshot().featureVersion() < FeatureVersion.V3) {
-      return;
-    }
     Set<Integer> voterIds = new TreeSet<>();
     ledGroupIds.forEach(groupId -> voterIds.addAll(listOtherVoterIds(groupId)));
     failureCountsByNodeId.keySet().retainAll(voterIds);

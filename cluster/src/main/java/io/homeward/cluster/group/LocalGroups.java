@@ -107,16 +107,13 @@ public final class LocalGroups implements GroupRegistry {
     boolean isMapCurrent = hasRefreshedMap;
     view.getSnapshot()
         .findSharedSettings()
-        .filter(_ -> view.getSnapshot().featureVersion() >= FeatureVersion.V3)
         .ifPresent(
             shared ->
                 replica
                     .group()
                     .setEraseDeadline(Duration.ofMillis(shared.getEraseDeadlineMillis())));
     ClusterSnapshot snapshot = view.getSnapshot();
-    if (snapshot.featureVersion() >= FeatureVersion.V3) {
-      replica.group().enableLineage();
-    }
+    replica.group().enableLineage();
     snapshot
         .findPlacement(groupId)
         .ifPresent(

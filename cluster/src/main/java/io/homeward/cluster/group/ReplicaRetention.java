@@ -1,7 +1,6 @@
 package io.homeward.cluster.group;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
@@ -84,8 +83,7 @@ public final class ReplicaRetention {
     // A removed node cannot ask a leader. It deletes only a replica that left while it was a
     // member.
     boolean isRemoved = snapshot.isRemoved(nodeId);
-    if (snapshot.featureVersion() < FeatureVersion.V3
-        || (isRemoved && confirmingGroupIds.contains(groupId))) {
+    if (isRemoved && confirmingGroupIds.contains(groupId)) {
       storedGroupIds.remove(groupId);
     }
     if (!isRemoved && storedGroupIds.contains(groupId) && confirmingGroupIds.add(groupId)) {

@@ -6,7 +6,6 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.common.WallClock;
@@ -87,7 +86,7 @@ public final class ClockSynchronizer {
         READ_CORRECTED_CLOCK,
         scheduler,
         (_, _) -> completedFuture(Int64Value.of(clock.getEpochMillis())));
-    clock.requireReference(() -> snapshots.get().featureVersion() >= FeatureVersion.V3);
+    clock.requireReference();
     scheduler.execute(this::surveyUntilConfirmed);
     return scheduler.scheduleRepeatedly(PERIOD, this::requestReadings);
   }
@@ -101,10 +100,6 @@ public final class ClockSynchronizer {
   }
 
   private void requestReadings() {
-    ClusterSnapshot snapshot = snapshots.get();
-    if (snapshot.featureVersion() < FeatureVersion.V3) {
-      return;
-    }
     listPeerIds().forEach(this::requestReading);
   }
 

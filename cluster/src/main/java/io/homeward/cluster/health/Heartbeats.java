@@ -4,7 +4,6 @@ import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapGossip;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.HeartbeatRequest;
@@ -175,12 +174,10 @@ public final class Heartbeats {
       if (round % 2 == 0 || region.isSourceFailing() || region.isSourceInMinority()) {
         List<Node> nodes = snapshot.getNodes(name);
         int sourceNodeId = region.chooseSource(nodes);
-        boolean isSoleSurvivor =
-            region.isSourceSoleSurvivor() && snapshot.featureVersion() >= FeatureVersion.V3;
         fetchReport(
             region,
             sourceNodeId,
-            request.toBuilder().setIsReceiverSoleSurvivor(isSoleSurvivor).build());
+            request.toBuilder().setIsReceiverSoleSurvivor(region.isSourceSoleSurvivor()).build());
         if (region.isSourceInMinority()) {
           for (Node node : nodes) {
             if (node.getId() != sourceNodeId && awaitedNodeIds.add(node.getId())) {
@@ -240,11 +237,9 @@ public final class Heartbeats {
         HeartbeatResponse.newBuilder()
             .setMapVersion(mapVersion)
             .setOwnRegion(shorten.apply(table.createReport()));
-    if (copy.getSnapshot().featureVersion() >= FeatureVersion.V3) {
-      response.setSavedMapVersion(copy.getSavedVersion());
-      response.setHasMapLeaderContact(copy.hasLeaderContact());
-      response.setIsCallerUnknown(copy.getSnapshot().findNode(sourceNodeId).isEmpty());
-    }
+    response.setSavedMapVersion(copy.getSavedVersion());
+    response.setHasMapLeaderContact(copy.hasLeaderContact());
+    response.setIsCallerUnknown(copy.getSnapshot().findNode(sourceNodeId).isEmpty());
     if (request.getIncludesRemoteRegions()) {
       remoteRegions
           .values()

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,12 +33,17 @@ public final class FeatureUpgrade {
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
   private final MapCopy copy;
- private final RpcClient client;
+  private final RpcClient client;
   private final MapUpdater updater;
 
-  public FeatureUpgrade(MapCopy copy, RpcClient client, RpcServer server, MapUpdater updater, IntConsumer raiseFormatVersion) {
+  public FeatureUpgrade(
+      MapCopy copy,
+      RpcClient client,
+      RpcServer server,
+      MapUpdater updater,
+      IntConsumer raiseFormatVersion) {
     this.copy = copy;
- this.client = client;
+    this.client = client;
     this.updater = updater;
     server.register(
         ClusterMethods.PREPARE_FEATURE_VERSION,
@@ -55,14 +59,6 @@ public final class FeatureUpgrade {
 
   /** Does nothing unless every node of {@code snapshot} answers and supports the latest version. */
   public CompletableFuture<?> raiseVersionIfSupported(ClusterSnapshot snapshot) {
-    return raiseVersionIfSupported(snapshot, _ -> true);
-  }
-
-  /**
-   * Asks only the nodes that match {@code isRequired}. Others are refused until they are upgraded.
-   */
-  public CompletableFuture<?> raiseVersionIfSupported(
-      ClusterSnapshot snapshot, Predicate<Node> isRequired) {
     if (snapshot.featureVersion() >= FeatureVersion.LATEST) {
       return completedFuture(null);
     }
@@ -72,16 +68,15 @@ public final class FeatureUpgrade {
       return updater.updateMap(
           map -> FeatureVersion.setVersion(map, Math.max(map.getFeatureVersion(), startupVersion)));
     }
-    Set<Integer> nodeIds = getNodeIds(snapshot, isRequired);
+    Set<Integer> nodeIds = getNodeIds(snapshot);
     return askNodes(nodeIds, /* preparedVersion= */ 0)
         .thenCompose(
             isSupported ->
                 isSupported ? askNodes(nodeIds, FeatureVersion.LATEST) : completedFuture(false))
-        .thenCompose(
-            isPrepared -> isPrepared ? logVersion(nodeIds, isRequired) : completedFuture(null));
+        .thenCompose(isPrepared -> isPrepared ? logVersion(nodeIds) : completedFuture(null));
   }
 
-  /** Returns whether all support the latest version. Release 0.1.0 has no handler for the call. */
+  /** Returns whether all support the latest version. */
   private CompletableFuture<Boolean> askNodes(Set<Integer> nodeIds, int preparedVersion) {
     var request = FeatureRequest.newBuilder().setPreparedVersion(preparedVersion).build();
     return Futures.collectAll(
@@ -96,13 +91,11 @@ public final class FeatureUpgrade {
         .thenApply(versions -> versions.stream().allMatch(each -> each >= FeatureVersion.LATEST));
   }
 
-  private CompletableFuture<Void> logVersion(
-      Set<Integer> preparedNodeIds, Predicate<Node> isRequired) {
+  private CompletableFuture<Void> logVersion(Set<Integer> preparedNodeIds) {
     return updater
         .updateMap(
             map -> {
-              if (!preparedNodeIds.containsAll(
-                  getNodeIds(new ClusterSnapshot(map.build()), isRequired))) {
+              if (!preparedNodeIds.containsAll(getNodeIds(new ClusterSnapshot(map.build())))) {
                 throw new ClusterException(
                     ClusterException.Reason.UNAVAILABLE, "A node has joined in the meantime");
               }
@@ -111,7 +104,7 @@ public final class FeatureUpgrade {
         .thenRun(() -> LOG.info("Raised the cluster to featureVersion={}", FeatureVersion.LATEST));
   }
 
-  private static Set<Integer> getNodeIds(ClusterSnapshot snapshot, Predicate<Node> filter) {
-    return snapshot.getNodes().stream().filter(filter).map(Node::getId).collect(toImmutableSet());
+  private static Set<Integer> getNodeIds(ClusterSnapshot snapshot) {
+    return snapshot.getNodes().stream().map(Node::getId).collect(toImmutableSet());
   }
 }

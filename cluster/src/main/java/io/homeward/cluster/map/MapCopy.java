@@ -101,7 +101,7 @@ public final class MapCopy implements PeerDirectory {
 
   /** Returns whether the next answer of the map's leader would be recorded. */
   boolean needsLeaderContact() {
-    return !hasLeaderContact && snapshot.featureVersion() >= FeatureVersion.V3;
+    return !hasLeaderContact;
   }
 
   synchronized void recordLeaderContact() {

@@ -9,7 +9,6 @@ import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
@@ -88,7 +87,7 @@ public final class MapGossip {
    */
   public void offerMap(String region) {
     ClusterSnapshot snapshot = copy.getSnapshot();
-    if (snapshot.featureVersion() < FeatureVersion.V3 || !snapshot.getMap().hasSignature()) {
+    if (!snapshot.getMap().hasSignature()) {
       return;
     }
     snapshot.getIndexNodes().stream()

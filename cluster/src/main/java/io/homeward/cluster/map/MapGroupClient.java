@@ -4,7 +4,6 @@ import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -116,7 +115,7 @@ public final class MapGroupClient implements ClusterView {
             () ->
                 result.completeExceptionally(
                     new ClusterException(ClusterException.Reason.UNAVAILABLE, describeTimeout())));
-    request.setMayOmitMap(getSnapshot().featureVersion() >= FeatureVersion.V3);
+    request.setMayOmitMap(true);
     sendAttempt(request.setKnownVersion(getSnapshot().getVersion()).build(), result);
     return result.whenComplete((_, _) -> timeout.cancel());
   }

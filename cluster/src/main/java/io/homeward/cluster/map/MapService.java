@@ -11,7 +11,6 @@ import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.group.ReplicaRetention;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
@@ -191,7 +190,6 @@ public final class MapService {
     Leadership leadership = current.group().getLeadership();
     return leadership.isLeader()
         && copy.isFounded()
-        && copy.getSnapshot().featureVersion() >= FeatureVersion.V3
         && !MapResumes.followsResume(current.stateMachine().getMap(), leadership.term());
   }
 
@@ -279,8 +277,8 @@ public final class MapService {
   }
 
   /**
-   * This node's copy is ahead of its group only before the founding map is logged, or after a
-   * resume below feature version 3 has lost changes. Logging the copy handles both.
+   * This node's copy is ahead of its group before the founding map is logged, or after a resume of
+   * an earlier release has lost changes. Logging the copy handles both.
    */
   private void proposeNewerCopy(Replica current) {
     ClusterMap map = copy.findBootstrapMap().orElseGet(() -> copy.getSnapshot().getMap());

@@ -4,7 +4,6 @@ import io.homeward.cluster.BackgroundTasks;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -48,7 +47,6 @@ public final class SettingsPublisher {
         () -> {
           ClusterSnapshot snapshot = view.getSnapshot();
           if (InitialMap.isFounded(snapshot.getMap())
-              && snapshot.featureVersion() >= FeatureVersion.V2
               && !snapshot.getNode(nodeId).getConfiguredSettings().equals(configured)) {
             tasks.startUnlessRunning(
                 "publish settings",

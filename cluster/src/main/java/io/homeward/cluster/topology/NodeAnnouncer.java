@@ -6,7 +6,6 @@ import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapGroupClient;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.AnnouncementResponse;
 import io.homeward.protocol.cluster.Node;
@@ -20,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records this node, its addresses and its certificate in the map. From feature version 2 on, the
- * map's leader makes the change, so that no node needs the right to change the list of nodes.
+ * Records this node, its addresses and its certificate in the map. The map's leader makes the
+ * change, so that no node needs the right to change the list of nodes.
  */
 public final class NodeAnnouncer {
   private static final CallOptions OPTIONS =
@@ -30,7 +29,6 @@ public final class NodeAnnouncer {
   private final Node self;
   private final PeerIdentity identity;
   private final MapGroupClient view;
-  private final Topology topology;
   private final RpcClient client;
 
   public NodeAnnouncer(
@@ -43,7 +41,6 @@ public final class NodeAnnouncer {
     this.self = self;
     this.identity = identity;
     this.view = view;
-    this.topology = topology;
     this.client = client;
     server.register(
         ClusterMethods.ANNOUNCE_NODE,
@@ -59,20 +56,13 @@ public final class NodeAnnouncer {
             .findNode(self.getId())
             .filter(
                 entry ->
-                    !NodeChanges.applyConfiguration(entry, describeSelf(snapshot))
-                        .build()
-                        .equals(entry))
+                    !NodeChanges.applyConfiguration(entry, describeSelf()).build().equals(entry))
             .isPresent();
   }
 
   /** Completes once this node's copy of the map has the entry. Fails with a ClusterException. */
   public CompletableFuture<ClusterSnapshot> announceSelf() {
-    return view.refresh()
-        .thenCompose(
-            snapshot ->
-                snapshot.featureVersion() < FeatureVersion.V2
-                    ? topology.announceNode(self)
-                    : askLeader(describeSelf(snapshot)));
+    return view.refresh().thenCompose(_ -> askLeader(describeSelf()));
   }
 
   private CompletableFuture<ClusterSnapshot> askLeader(Node node) {
@@ -95,10 +85,10 @@ public final class NodeAnnouncer {
             });
   }
 
-  private Node describeSelf(ClusterSnapshot snapshot) {
-    return snapshot.featureVersion() < FeatureVersion.V2
-        ? self
-        : self.toBuilder().setCertificateIssuedSeconds(identity.certificateIssuedSeconds()).build();
+  private Node describeSelf() {
+    return self.toBuilder()
+        .setCertificateIssuedSeconds(identity.certificateIssuedSeconds())
+        .build();
   }
 
   private static AnnouncementResponse createResponse(@Nullable Throwable failure) {

@@ -6,7 +6,6 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -33,9 +32,7 @@ final class NodeChanges {
               .formatted(node.getId(), known.get().getName(), known.get().getRegion()));
       require(
           !snapshot.isRemoved(node.getId())
-              && (snapshot.featureVersion() < FeatureVersion.V2
-                  || node.getCertificateIssuedSeconds()
-                      >= known.get().getCertificateIssuedSeconds()),
+              && node.getCertificateIssuedSeconds() >= known.get().getCertificateIssuedSeconds(),
           Reason.INVALID_ARGUMENT,
           "node=%s has been removed, or its certificate has been replaced"
               .formatted(node.getName()));

@@ -7,7 +7,6 @@ import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
@@ -87,11 +86,6 @@ final class RegionChanges {
             && !region.equals(snapshot.getMap().getDefaultHomeRegion()),
         Reason.INVALID_ARGUMENT,
         "region=%s is a home region, which cannot be removed".formatted(region));
-    require(
-        snapshot.featureVersion() >= FeatureVersion.V3,
-        Reason.INVALID_ARGUMENT,
-        "The removal of home region=%s needs feature version 3; start and upgrade all nodes of the other regions"
-            .formatted(region));
   }
 
   private static int getRegionIndex(ClusterMap.Builder map, String name) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.WallClock;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.testkit.SimulatedNetwork;
@@ -120,17 +119,6 @@ class ClockSynchronizerTest {
 
     assertThat(clocks.values()).allMatch(WallClock::isConfirmed);
     assertCorrectTime(nodeIds);
-  }
-
-  @Test
-  void waitsForFeatureVersion3() {
-    view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-    skewDays.put(1, 8);
-
-    startNodes(1, 2, 3);
-
-    assertThat(clocks.get(1).getEpochMillis()).isEqualTo(clocks.get(1).getSystemMillis());
-    assertThat(clocks.values()).allMatch(WallClock::isConfirmed);
   }
 
   private void startNodes(int... nodeIds) {

@@ -15,7 +15,7 @@ class UnconfirmedClockTest {
     try (var cluster = new RaftTestCluster(directory)) {
       cluster.createGroup();
       cluster.stopNode(5);
-      cluster.getWallClock(5).requireReference(() -> true);
+      cluster.getWallClock(5).requireReference();
       cluster.writeValues(1);
 
       cluster.startNode(5, false);
