@@ -106,12 +106,6 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
    */
   CompletableFuture<Void> forceResume();
 
-  /**
-   * Makes each resume that this replica coordinates record its id with the logs, by which a later
-   * resume recognizes disks from both sides of a rollback. Needs feature version 3.
-   */
-  default void enableLineage() {}
-
   /** On a leader, returns the lineage's id for the entries of {@code term}, or zero if unknown. */
   long getSegmentId(long term);
 

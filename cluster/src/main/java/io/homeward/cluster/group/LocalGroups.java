@@ -10,7 +10,6 @@ import io.homeward.cluster.topology.InitialVoters;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -113,7 +112,6 @@ public final class LocalGroups implements GroupRegistry {
                     .group()
                     .setEraseDeadline(Duration.ofMillis(shared.getEraseDeadlineMillis())));
     ClusterSnapshot snapshot = view.getSnapshot();
-    replica.group().enableLineage();
     snapshot
         .findPlacement(groupId)
         .ifPresent(

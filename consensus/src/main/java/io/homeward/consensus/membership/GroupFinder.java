@@ -109,10 +109,6 @@ public final class GroupFinder {
     return divergedNodeIds;
   }
 
-  public void enableLineage() {
-    coordinator.enableLineage();
-  }
-
   public CompletableFuture<Void> forceResume() {
     return surveyGroup().thenCompose(survey -> resumeGroup(survey, true));
   }

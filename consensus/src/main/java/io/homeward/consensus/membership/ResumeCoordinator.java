@@ -36,14 +36,9 @@ final class ResumeCoordinator {
   private static final RandomGenerator RANDOM = new SecureRandom();
 
   private final GroupPeers peers;
-  private boolean isLineageEnabled;
 
   ResumeCoordinator(GroupPeers peers) {
     this.peers = peers;
-  }
-
-  void enableLineage() {
-    isLineageEnabled = true;
   }
 
   /** With {@code isForced}, a majority of the voters is enough, and commits may be lost. */
@@ -120,12 +115,8 @@ final class ResumeCoordinator {
         .thenApply(_ -> null);
   }
 
-  /** A stored lineage proves feature version 3, even if this node's copy of the map is older. */
   private LogLineage createLineage(ReplicaReports frozen) {
-    boolean hasLineage =
-        frozen.reports().values().stream()
-            .anyMatch(report -> report.getLineage().getSegmentEndsCount() > 0);
-    return (isLineageEnabled || hasLineage) && !frozen.isEveryLogEmpty()
+    return !frozen.isEveryLogEmpty()
         ? Lineage.fromReport(frozen.getBestReport())
             .appendSegment(frozen.getNextTerm(), RANDOM.nextLong(1, Long.MAX_VALUE))
         : LogLineage.getDefaultInstance();

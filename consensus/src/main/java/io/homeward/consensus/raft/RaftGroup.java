@@ -71,7 +71,6 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private volatile boolean isClosing;
   private boolean hasFailed;
   private boolean exceedsCache;
-  private boolean isLineageEnabled;
 
   RaftGroup(
       HostContext host,
@@ -172,9 +171,6 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   private ReplicaReport completeReport(ReplicaReport.Builder report) {
-    if (!isLineageEnabled) {
-      report.clearAppliedIndex();
-    }
     return report.setMayCreate(options.mayCreate() && !supervisor.hasUnrepairedDamage()).build();
   }
 
@@ -399,12 +395,6 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
     finder.setCommitWitness(askWitnesses);
-  }
-
-  @Override
-  public void enableLineage() {
-    isLineageEnabled = true;
-    finder.enableLineage();
   }
 
   @Override

@@ -118,31 +118,14 @@ class DivergedCopyTest {
   }
 
   @Test
-  void aLineageBeginsAtFeatureVersion3AndOutlastsACoordinatorWithAnOldMap() throws IOException {
-    cluster.setLineageEnabled(false);
+  void eachResumeExtendsTheLineage() throws IOException {
     cluster.createGroup();
-    FIVE_NODES.forEach(cluster::stopNode);
-    cluster.backUpDisk(1);
-    startNodes();
-    assertThat(stopAndCountSegments()).isZero();
-    cluster.restoreDisk(1);
-    startNodes();
-    assertThat(stopAndCountSegments()).isZero();
-    List.of(1, 2, 3).forEach(nodeId -> cluster.startNode(nodeId, false));
-    awaitWithTimeout().until(() -> cluster.getStatus(2).unavailableNodeIds().equals(List.of(4, 5)));
-    cluster.callAsync(2, ReplicatedGroup::forceResume).join();
-    cluster.writeValues(1);
-    List.of(4, 5).forEach(nodeId -> cluster.startNode(nodeId, false));
     assertThat(stopAndCountSegments()).isZero();
 
-    cluster.setLineageEnabled(true);
     startNodes();
     assertThat(stopAndCountSegments()).isGreaterThanOrEqualTo(2);
 
-    for (int nodeId : FIVE_NODES) {
-      cluster.setLineageEnabled(nodeId != 1);
-      cluster.startNode(nodeId, false);
-    }
+    startNodes();
     assertThat(stopAndCountSegments()).isGreaterThanOrEqualTo(3);
   }
 

@@ -59,7 +59,6 @@ final class RaftTestCluster implements AutoCloseable {
   private volatile boolean isWitnessReachable = true;
   private volatile boolean hasDivergedCommit;
   private List<Integer> placement = FIVE_NODES;
-  private boolean isLineageEnabled = true;
   private int writeCount;
 
   RaftTestCluster(Path directory) {
@@ -102,20 +101,12 @@ final class RaftTestCluster implements AutoCloseable {
                                 isWitnessReachable,
                                 hasDivergedCommit,
                                 Set.of(witnessedCommit)))));
-    if (isLineageEnabled) {
-      process.loops().getScheduler(nodeId).execute(group::enableLineage);
-    }
     nodes.put(nodeId, new Node(process, group));
   }
 
   /** Sets the voters in the options of the nodes that start from now on. */
   void setPlacement(List<Integer> nodeIds) {
     placement = nodeIds;
-  }
-
-  /** With false, the nodes that start from now on run as below feature version 3. */
-  void setLineageEnabled(boolean isEnabled) {
-    isLineageEnabled = isEnabled;
   }
 
   WallClock getWallClock(int nodeId) {
