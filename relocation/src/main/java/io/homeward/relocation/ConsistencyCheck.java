@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Node;
@@ -203,9 +202,6 @@ final class ConsistencyCheck {
   }
 
   private CompletableFuture<Void> checkObjects(Shard shard) {
-    if (snapshot.featureVersion() < FeatureVersion.V2) {
-      return completedFuture(null);
-    }
     var done = new CompletableFuture<Void>();
     checkObjectPage(shard, ByteString.EMPTY, done);
     return done;

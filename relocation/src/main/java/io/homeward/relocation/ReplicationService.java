@@ -63,12 +63,8 @@ public final class ReplicationService implements AutoCloseable {
     ExtentCopier copier = storage.getCopier();
     placements =
         new PlacementRecords(
-            nodeId,
-            placementStore,
-            rpc,
-            router,
-            view,
-            () -> !storage.getDiskUsage().faults().isEmpty());
+            nodeId, placementStore, rpc, router, () -> !storage.getDiskUsage().faults().isEmpty());
+
     worker = new RelocationWorker(nodeId, scheduler, router, copier, placements, registry);
     var probe = new ShardProbe(scheduler, router, view, health);
     pendingPlacements = new PendingPlacements(nodeId, pendingPlacementStore, rpc);

@@ -111,18 +111,6 @@ class LossReportTest {
   }
 
   @Test
-  void logsNoNewCommandBeforeTheFeatureVersionRises() {
-    cluster.view.update(map -> map.clearFeatureVersion());
-    long extentId = writeHomeExtent();
-
-    cluster.getNodeIds(extentId).forEach(this::wipeDisk);
-    cluster.runForSeconds(20);
-
-    assertThat(cluster.getRow(extentId).getDamagedReplicaIdsList()).isNotEmpty();
-    assertThat(cluster.getRow(extentId).getUnreadable()).isFalse();
-  }
-
-  @Test
   void removalRisksOnlyCommittedBytesThatNoRunningNodeConfirms() {
     cluster.health.setRegionReachable(SimulatedCluster.NEARBY, false);
     long sealedId = writer.writeExtent(EXTENT_BYTES, 11, 12, 13);

@@ -3,7 +3,6 @@ package io.homeward.relocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.extents.ExtentSeal;
 import io.homeward.protocol.extents.ExtentSpec;
@@ -39,6 +38,7 @@ final class SimulatedWriter {
 
   final ExtentCatalogClient catalog;
   final long sessionId;
+  boolean isAnnouncing = true;
   private final SimulatedCluster cluster;
   private final int nodeId;
   private final StorageClient storage;
@@ -79,7 +79,8 @@ final class SimulatedWriter {
                     SimulatedCluster.HOME, sessionId, ++registrationCount, List.of(spec)))
             .getFirst();
     long extentId = location.getExtentId();
-    registeredLocationsByExtentId.put(extentId, location);
+    registeredLocationsByExtentId.put(
+        extentId, isAnnouncing ? location : location.toBuilder().clearNeedsAnnouncement().build());
     appendBytes(extentId, length);
     return extentId;
   }
@@ -111,11 +112,16 @@ final class SimulatedWriter {
 
   /** Appended bytes past {@code length} are reported as a discarded tail. */
   void sealExtent(long extentId, int length) {
+    sealExtent(extentId, length, bytesByExtentId.get(extentId).length - length);
+  }
+
+  void sealExtent(long extentId, int length, int discardedTailBytes) {
     storage.seal(cluster.getRow(extentId).getLocation());
-    var seal = ExtentSeal.newBuilder().setExtentId(extentId).setLength(length);
-    if (cluster.view.getSnapshot().featureVersion() >= FeatureVersion.V3) {
-      seal.setDiscardedTailBytes(bytesByExtentId.get(extentId).length - length);
-    }
+    var seal =
+        ExtentSeal.newBuilder()
+            .setExtentId(extentId)
+            .setLength(length)
+            .setDiscardedTailBytes(discardedTailBytes);
     var update =
         UpdateExtents.newBuilder()
             .setSessionId(sessionId)

@@ -4,7 +4,6 @@ import static io.homeward.relocation.SimulatedCluster.HOME;
 import static io.homeward.relocation.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
@@ -68,10 +67,9 @@ class SpaceManagementTest {
 
   @Test
   void erasesDiscardedTailFromBeforeFeatureVersion3() {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-    writer.sealExtent(writer.writeOpenExtent(60_000, 1, 2, 3), 20_000);
+    // Release 0.2.0 reported no discarded tail.
+    writer.sealExtent(writer.writeOpenExtent(60_000, 1, 2, 3), 20_000, /* discardedTailBytes= */ 0);
 
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V4));
     cluster.scheduler.runFor(SimulatedCluster.SETTINGS.eraseDeadline());
 
     assertThat(cluster.getStoredBytes(HOME))

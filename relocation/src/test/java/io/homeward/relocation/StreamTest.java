@@ -3,9 +3,7 @@ package io.homeward.relocation;
 import static io.homeward.relocation.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.NodeState;
-import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.Layout;
@@ -129,19 +127,6 @@ class StreamTest {
 
     cluster.runUntil(() -> cluster.isAtHome(extentId), 30);
     writer.assertReadable(nodeIds.getLast(), extentId, 0, prefixLength);
-  }
-
-  @Test
-  void repairsNoPrefixBeforeFeatureVersion3() {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-    loseNearbyRegionBeforeTheSwap();
-    ExtentRow row = cluster.getRow(extentId);
-
-    cluster.kill(listPrefixNodeIds().getFirst());
-    cluster.startEmpty(listPrefixNodeIds().getLast(), SimulatedCluster.CAPACITY_BYTES);
-    cluster.runForSeconds(45);
-
-    assertThat(cluster.getRow(extentId)).isEqualTo(row);
   }
 
   private void loseNearbyRegionBeforeTheSwap() {
@@ -268,15 +253,6 @@ class StreamTest {
     cluster.setDropFilter(message -> message.body() instanceof ReadRequest);
     writer.writeExtent(1000, 14, 15, 16);
     cluster.runForSeconds(6);
-
-    growFor(4);
-
-    assertThat(cluster.getRow(extentId).hasLease()).isFalse();
-  }
-
-  @Test
-  void startsNoStreamBeforeTheFeatureVersionRises() {
-    cluster.view.update(map -> map.clearFeatureVersion());
 
     growFor(4);
 

@@ -2,8 +2,6 @@ package io.homeward.relocation.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -55,7 +53,6 @@ public final class PlacementRecords {
   private final PlacementStore store;
   private final RpcClient rpc;
   private final ShardRouter router;
-  private final ClusterView view;
   private final BooleanSupplier hasDiskFault;
 
   /**
@@ -70,13 +67,11 @@ public final class PlacementRecords {
       PlacementStore store,
       RpcClient rpc,
       ShardRouter router,
-      ClusterView view,
       BooleanSupplier hasDiskFault) {
     this.nodeId = nodeId;
     this.store = store;
     this.rpc = rpc;
     this.router = router;
-    this.view = view;
     this.hasDiskFault = hasDiskFault;
   }
 
@@ -90,8 +85,7 @@ public final class PlacementRecords {
    * any one record is enough, and a full disk must not prevent its own compaction.
    */
   public CompletableFuture<?> recordOnTargets(RelocationTask task, CompleteTask completion) {
-    if (view.getSnapshot().featureVersion() < FeatureVersion.V3
-        || task.getLease().getRepairsHomePrefix()
+    if (task.getLease().getRepairsHomePrefix()
         || task.getLease().getKind() == TaskKind.TASK_KIND_COPY_PREFIX) {
       return completedFuture(null);
     }
@@ -134,9 +128,6 @@ public final class PlacementRecords {
    * the replica while the record of another node may need it.
    */
   private CompletableFuture<Optional<PlacementRecord>> createEmptyRecord(ReplicaKey key) {
-    if (view.getSnapshot().featureVersion() < FeatureVersion.V3) {
-      return completedFuture(Optional.empty());
-    }
     var extentIds = ExtentIdList.newBuilder().addExtentIds(key.getExtentId());
     return callShard(key, CatalogRequest.newBuilder().setLocateExtents(extentIds))
         .thenApply(

@@ -3,7 +3,6 @@ package io.homeward.shard.leader.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.AbandonTask;
@@ -14,7 +13,6 @@ import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
 import io.homeward.protocol.extents.CompleteTask;
-import io.homeward.protocol.extents.RebalanceState;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.shard.api.ExtentBackoff;
@@ -187,10 +185,7 @@ public final class CatalogLeader implements AutoCloseable {
     return log.readInBackground(ReadSize.FEW_ROWS, queries::getStatistics)
         .thenApply(
             statistics ->
-                environment.hasFeatureVersion(FeatureVersion.V3)
-                    ? statistics.setConcentratedExtentCount(
-                        spreadScanner.getConcentratedExtentCount())
-                    : statistics)
+                statistics.setConcentratedExtentCount(spreadScanner.getConcentratedExtentCount()))
         .thenApply(statistics -> CatalogResponse.newBuilder().setStatistics(statistics).build());
   }
 
@@ -215,11 +210,7 @@ public final class CatalogLeader implements AutoCloseable {
     return response.build();
   }
 
-  /** A leader whose map is outdated leaves the replica for a later offer. */
   private CompletableFuture<CatalogResponse> adoptReplica(AdoptReplica offer) {
-    if (!environment.hasFeatureVersion(FeatureVersion.V3)) {
-      return completedFuture(createResponse(true));
-    }
     AdoptReplica.Builder adoption = offer.toBuilder().clearUnavailableReplicaIds();
     log.getLocalState().findExtent(offer.getReplica().getKey().getExtentId()).stream()
         .flatMap(row -> ExtentRows.getPlacement(row).getReplicasList().stream())
@@ -230,11 +221,9 @@ public final class CatalogLeader implements AutoCloseable {
 
   private RegisterExtents addNonces(RegisterExtents register) {
     RegisterExtents.Builder changed = register.toBuilder();
-    if (environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2) {
-      changed
-          .getExtentsBuilderList()
-          .forEach(spec -> spec.setNonce(environment.random().nextLong() | 1));
-    }
+    changed
+        .getExtentsBuilderList()
+        .forEach(spec -> spec.setNonce(environment.random().nextLong() | 1));
     return changed.build();
   }
 
@@ -298,7 +287,6 @@ public final class CatalogLeader implements AutoCloseable {
   /** Damage alone proves no loss: replicas with different bad blocks still repair each other. */
   private boolean provesLoss(AbandonTask abandon) {
     return abandon.getIsExtentAtFault()
-        && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2
         && log.getLocalState()
             .findExtent(abandon.getLease().getExtentId())
             // A displaced copy has not tried the replicas that repairs have added.
@@ -310,12 +298,8 @@ public final class CatalogLeader implements AutoCloseable {
 
   private CompletableFuture<CatalogResponse> startRound(RebalancePlanner.Round round) {
     var keys = ReplicaKeyList.newBuilder().addAllKeys(round.evictedKeys());
-    RebalanceState.Builder progress = round.progress().toBuilder();
-    if (!environment.hasFeatureVersion(FeatureVersion.V3)) {
-      progress.clearIsScanning().clearNodes();
-    }
     return log.propose(CatalogCommand.newBuilder().setMarkEvicted(keys))
-        .thenApply(_ -> CatalogResponse.newBuilder().setRebalance(progress).build());
+        .thenApply(_ -> CatalogResponse.newBuilder().setRebalance(round.progress()).build());
   }
 
   public static CatalogResponse createResponse(boolean isSuccess) {

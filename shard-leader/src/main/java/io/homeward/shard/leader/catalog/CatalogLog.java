@@ -1,6 +1,5 @@
 package io.homeward.shard.leader.catalog;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -42,7 +41,7 @@ public final class CatalogLog {
         .setEraseDelayMillis(settings.getEraseDelay().toMillis())
         .setMinCodedBytes(policy.getMinCodedBytes())
         .setHomeDataCount(policy.getHomeDataCount())
-        .setHasFeatureVersion3(environment.hasFeatureVersion(FeatureVersion.V3));
+        .setHasFeatureVersion3(true);
     return shard
         .propose(command.build())
         .thenApply(

@@ -67,7 +67,7 @@ final class CatalogQueries {
 
   /** Returns whether the storage nodes of {@code region} must know this shard's placements. */
   boolean allowsInterimReplicas(String region) {
-    return !region.equals(homeRegion) && environment.hasFeatureVersion(FeatureVersion.V3);
+    return !region.equals(homeRegion);
   }
 
   CatalogResponse listReferences(CatalogReader catalog, ListReferences request) {
@@ -90,9 +90,7 @@ final class CatalogQueries {
               .setKey(key)
               .setRequiredLength(isRequired ? ExtentRows.getReplicaLength(row) : 0)
               .setIsDamaged(row.getDamagedReplicaIdsList().contains(key.getReplicaId()));
-      if (environment.hasFeatureVersion(FeatureVersion.V3)
-          && ExtentRows.hasLiveBytes(row)
-          && ExtentRows.isInHomePrefix(row, key.getReplicaId())) {
+      if (ExtentRows.hasLiveBytes(row) && ExtentRows.isInHomePrefix(row, key.getReplicaId())) {
         reference
             .setIsInHomePrefix(true)
             .setRequiredLength(ExtentRows.getReplicaLength(ExtentRows.createHomePrefixRow(row)))
@@ -144,9 +142,7 @@ final class CatalogQueries {
     List<ExtentRow> lostRows =
         catalog.listFlaggedExtents(ExtentFlag.LOST).stream().filter(ExtentRows::isLost).toList();
     countDegradedExtents(catalog, lostRows, statistics);
-    if (environment.hasFeatureVersion(FeatureVersion.V3)) {
-      statistics.setUnreadableExtentCount(lostRows.stream().filter(ExtentRows::mayRecover).count());
-    }
+    statistics.setUnreadableExtentCount(lostRows.stream().filter(ExtentRows::mayRecover).count());
     lostRows.stream().filter(ExtentRow::getLost).forEach(row -> subtractReplicas(statistics, row));
     long nowMillis = environment.getScheduler().getEpochMillis();
     catalog
@@ -257,7 +253,7 @@ final class CatalogQueries {
     statistics
         .setUnderReplicatedExtentCount(
             undamagedCount + unexaminedCount + catalog.countFlaggedExtents(ExtentFlag.DAMAGED))
-        .setIsSampled(unexaminedCount > 0 && environment.hasFeatureVersion(FeatureVersion.V3))
+        .setIsSampled(unexaminedCount > 0)
         .setUnavailableExtentCount(
             rowsById.values().stream().filter(row -> nodes.countSpareReplicas(row) < 0).count());
   }

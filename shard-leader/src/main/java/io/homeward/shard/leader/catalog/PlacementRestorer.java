@@ -3,7 +3,6 @@ package io.homeward.shard.leader.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -66,9 +65,6 @@ final class PlacementRestorer {
   /** Returns whether the replicas of {@code record} must be kept. */
   CompletableFuture<Boolean> handleOffer(PlacementRecord record) {
     ExtentLocation offered = record.getLocation();
-    if (view.getSnapshot().featureVersion() < FeatureVersion.V3) {
-      return completedFuture(true);
-    }
     return log.readInBackground(
             ReadSize.FEW_ROWS, catalog -> catalog.findExtent(offered.getExtentId()))
         .thenCompose(

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -151,8 +150,7 @@ final class RedundancyChecker {
           !deficientRows.isEmpty()
               && deficientRows.stream()
                   .allMatch(
-                      row -> countSpareReplicas(row) == ExtentRows.TOLERATED_FAILURE_COUNT - 1)
-              && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V3;
+                      row -> countSpareReplicas(row) == ExtentRows.TOLERATED_FAILURE_COUNT - 1);
       return CatalogLeader.createResponse(deficientRows.isEmpty()).toBuilder()
           .setIsRepairing(isRepairing)
           .build();

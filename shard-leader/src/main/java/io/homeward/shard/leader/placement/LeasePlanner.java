@@ -2,7 +2,6 @@ package io.homeward.shard.leader.placement;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.TaskKind;
@@ -121,7 +120,6 @@ public final class LeasePlanner {
       return WritePurpose.WRITE_PURPOSE_RELOCATION;
     }
     return policy.isHomeRegion(task.route().workerRegion())
-            && nodes.view().getSnapshot().featureVersion() >= FeatureVersion.V3
         ? WritePurpose.WRITE_PURPOSE_HOME_REPAIR
         : WritePurpose.WRITE_PURPOSE_MAINTENANCE;
   }

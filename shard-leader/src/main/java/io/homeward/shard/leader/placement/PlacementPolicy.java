@@ -7,7 +7,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.DiskUsage;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.storage.Layout;
@@ -67,11 +66,9 @@ public final class PlacementPolicy {
     return listHomeNodes().size() >= requiredNodeCount ? environment.settings().minCodedBytes() : 0;
   }
 
-  /** Returns the data count of a large home extent's code, or 0 before feature version 2. */
+  /** Returns the data count of a large home extent's code. */
   public int getHomeDataCount() {
-    return environment.view().getSnapshot().featureVersion() < FeatureVersion.V2
-        ? 0
-        : chooseLayout(getMinCodedBytes(), Integer.MAX_VALUE).getDataCount();
+    return chooseLayout(getMinCodedBytes(), Integer.MAX_VALUE).getDataCount();
   }
 
   /** Returns how many of {@code candidates} one code may use, given their failure domains. */

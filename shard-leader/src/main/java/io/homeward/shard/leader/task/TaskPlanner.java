@@ -1,7 +1,6 @@
 package io.homeward.shard.leader.task;
 
 import com.google.common.collect.Comparators;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.TaskKind;
 import io.homeward.protocol.storage.Replica;
@@ -104,9 +103,7 @@ public final class TaskPlanner {
    * headroom.
    */
   private Optional<Task> planHomePrefixRepair(ExtentRow row, boolean needsNearbyRepair) {
-    if (!row.getLocation().hasHomePrefix()
-        || row.hasDisplacedLease()
-        || !environment.hasFeatureVersion(FeatureVersion.V3)) {
+    if (!row.getLocation().hasHomePrefix() || row.hasDisplacedLease()) {
       return Optional.empty();
     }
     boolean isOnlyCopy =
@@ -173,10 +170,7 @@ public final class TaskPlanner {
 
   private Optional<Task> planStream(ExtentRow row, CatalogReader catalog) {
     String region = ExtentRows.getRegion(row);
-    if (row.hasLease()
-        || row.getLocation().hasHomePrefix()
-        || region.equals(homeRegion)
-        || environment.view().getSnapshot().featureVersion() < FeatureVersion.V2) {
+    if (row.hasLease() || row.getLocation().hasHomePrefix() || region.equals(homeRegion)) {
       return Optional.empty();
     }
     return reports

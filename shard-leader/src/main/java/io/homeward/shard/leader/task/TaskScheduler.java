@@ -1,6 +1,5 @@
 package io.homeward.shard.leader.task;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
@@ -253,10 +252,9 @@ public final class TaskScheduler {
       var lease =
           LeaseRef.newBuilder().setExtentId(extentId).setLeaseId(row.getLease().getLeaseId());
       CatalogCommand.Builder command = CatalogCommand.newBuilder();
-      boolean mayContinue =
-          row.getSealed() && environment.view().getSnapshot().featureVersion() >= FeatureVersion.V2;
       propose(
-          extentId, mayContinue ? command.setDisplaceLease(lease) : command.setRevokeLease(lease));
+          extentId,
+          row.getSealed() ? command.setDisplaceLease(lease) : command.setRevokeLease(lease));
     } else {
       markLost(row);
     }
@@ -269,7 +267,7 @@ public final class TaskScheduler {
   private void markLost(ExtentRow row) {
     long extentId = ExtentRows.getId(row);
     CatalogCommand.Builder command = CatalogCommand.newBuilder().setMarkLost(row.getLocation());
-    if (!row.getLocation().hasHomePrefix() || !environment.hasFeatureVersion(FeatureVersion.V3)) {
+    if (!row.getLocation().hasHomePrefix()) {
       propose(extentId, command);
       return;
     }

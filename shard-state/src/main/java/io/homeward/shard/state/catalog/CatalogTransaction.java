@@ -49,6 +49,7 @@ final class CatalogTransaction {
     return context.getForcedResumeCount();
   }
 
+  /** Returns false for a command that an earlier release logged, which must replay as it ran. */
   boolean hasFeatureVersion3() {
     return command.getHasFeatureVersion3();
   }
