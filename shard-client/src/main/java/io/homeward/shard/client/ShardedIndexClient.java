@@ -1,7 +1,6 @@
 package io.homeward.shard.client;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.WaitStage;
@@ -74,9 +73,6 @@ public final class ShardedIndexClient implements IndexClient {
       long sessionId, BucketRef bucket, PutObject put, Duration elapsed) {
     checkFragments(put.getFragmentsList(), put.getInfo().getSize());
     Write.Builder write = createWrite(sessionId, bucket).setPutObject(put);
-    if (put.getCondition().getRequiredVersion() != 0 && !hasFeatureVersion3()) {
-      write.getPutObjectBuilder().getConditionBuilder().clearRequiredVersion();
-    }
     return mapAnswer(
         submitWrite(bucket, put.getKey(), write, elapsed),
         result ->
@@ -119,14 +115,13 @@ public final class ShardedIndexClient implements IndexClient {
   @Override
   public CompletableFuture<UploadInfo> createUpload(
       long sessionId, BucketRef bucket, UploadInfo upload) {
-    UploadInfo.Builder withoutSuffix = upload.toBuilder().clearUploadIdSuffix();
-    UploadInfo request = hasFeatureVersion2() ? upload : withoutSuffix.build();
     return submitWrite(
-            bucket, upload.getKey(), createWrite(sessionId, bucket).setCreateUpload(request))
+            bucket, upload.getKey(), createWrite(sessionId, bucket).setCreateUpload(upload))
         .answer()
         .thenApply(
             result ->
-                withoutSuffix
+                upload.toBuilder()
+                    .clearUploadIdSuffix()
                     .setUploadId(result.getUploadId())
                     .setInitiatedMillis(result.getModifiedMillis())
                     .build());
@@ -150,11 +145,7 @@ public final class ShardedIndexClient implements IndexClient {
       UploadCompletion completion,
       List<ReplicaInfo> inspectedReplicas) {
     var complete = CompleteUpload.newBuilder().setKey(key).setCompletion(completion);
-    if (hasFeatureVersion2()) {
-      complete.addAllInspectedReplicas(inspectedReplicas).getCompletionBuilder().setIsStrict(true);
-    } else {
-      complete.getCompletionBuilder().clearExpectedChecksumType();
-    }
+    complete.addAllInspectedReplicas(inspectedReplicas).getCompletionBuilder().setIsStrict(true);
     return submitWrite(bucket, key, createWrite(sessionId, bucket).setCompleteUpload(complete))
         .answer()
         .thenApply(CommandResult::getCompletedObject);
@@ -239,14 +230,6 @@ public final class ShardedIndexClient implements IndexClient {
     return true;
   }
 
-  private boolean hasFeatureVersion2() {
-    return getSnapshot().featureVersion() >= FeatureVersion.V2;
-  }
-
-  private boolean hasFeatureVersion3() {
-    return getSnapshot().featureVersion() >= FeatureVersion.V3;
-  }
-
   /** Returns the next shard in rotation, and skips those that are silent unless all are. */
   private int selectShardId(String homeRegion) {
     List<Shard> shards = getSnapshot().getShards(homeRegion);
@@ -308,7 +291,7 @@ public final class ShardedIndexClient implements IndexClient {
   private Write.Builder createWrite(long sessionId, BucketRef bucket) {
     return Write.newBuilder()
         .setSessionId(sessionId)
-        .setTracksDates(hasFeatureVersion3())
+        .setTracksDates(true)
         .setMinimumDateMillis(
             getSnapshot()
                 .findBucket(bucket.bucketId())

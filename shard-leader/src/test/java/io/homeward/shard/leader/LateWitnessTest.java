@@ -108,16 +108,6 @@ class LateWitnessTest {
     assertThat(detector.listLostShardIds()).isEmpty();
   }
 
-  @Test
-  void logsNoResumeIdBelowFeatureVersion3() {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-
-    resumeUnwitnessed(countCommits() - 1, false);
-
-    assertThat(directory.resolve(LossDetector.FILE_NAME)).doesNotExist();
-    assertThat(detector.listLostShardIds()).isEmpty();
-  }
-
   /** The shard gets the same answers as in {@link #aPowerCutNeedsNoAnswerFromADeadNode}. */
   @Test
   @KnownBug(failureMessage = "resumes without the only witness of a commit")

@@ -3,7 +3,6 @@ package io.homeward.shard.leader;
 import static io.homeward.shard.leader.SimulatedIndex.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.object.ObjectInfo;
 import java.time.Duration;
@@ -35,15 +34,6 @@ class ModificationDateTest {
       previous = current;
     }
     assertThat(ambiguousCount).isBetween(1, 19);
-  }
-
-  @Test
-  void marksNothingWhileOlderReplicasMayRun() {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-
-    for (int i = 0; i < 5; i++) {
-      assertThat(client.put("key", "version " + i).getIsDateAmbiguous()).isFalse();
-    }
   }
 
   @Test

@@ -8,7 +8,6 @@ import static io.homeward.shard.leader.SimulatedIndex.BUCKET;
 import static io.homeward.shard.leader.SimulatedIndex.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
@@ -95,18 +94,6 @@ class ObjectOperationsTest {
         client.startPut(client.createPut("missing", "x").setCondition(second)).answer(),
         INDEX_STATUS_NO_SUCH_KEY);
     scheduler.await(client.startPut(client.createPut("key", "x").setCondition(second)).answer());
-    assertThat(client.getMd5("key")).isEqualTo(hash("x"));
-  }
-
-  @Test
-  void omitsRequiredVersionThatOlderReplicasWouldIgnore() {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-    var condition =
-        matchEtagOf("same").toBuilder().setRequiredVersion(client.put("key", "same").getVersion());
-    client.put("key", "same");
-
-    scheduler.await(client.startPut(client.createPut("key", "x").setCondition(condition)).answer());
-
     assertThat(client.getMd5("key")).isEqualTo(hash("x"));
   }
 

@@ -9,7 +9,6 @@ import static io.homeward.shard.leader.SimulatedIndex.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
@@ -22,7 +21,7 @@ import io.homeward.protocol.object.UploadInfo;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The ids and checksums of multipart uploads, in both feature versions. */
+/** The ids and checksums of multipart uploads. */
 class UploadChecksumTest {
   private static final Checksum CRC32 =
       Checksum.newBuilder()
@@ -74,31 +73,26 @@ class UploadChecksumTest {
   }
 
   @Test
-  void usesNoNewFieldAtVersion1AndKeepsItsIdsValid() {
-    cluster.view.update(map -> map.clearFeatureVersion());
-    String completedId = createUpload();
-    String compositeId = createUpload();
-    putPart(completedId, Checksum.getDefaultInstance());
-    putPart(compositeId, CRC32);
-    var composite =
-        startCompletion(compositeId).setExpectedChecksumType(ChecksumType.CHECKSUM_TYPE_COMPOSITE);
-    assertThat(awaitCompletion(startCompletion(completedId)).hasChecksum()).isFalse();
-    assertThat(awaitCompletion(composite).getChecksum()).isEqualTo(CRC32);
-    String laterId = createUpload();
+  void completesAnUploadWhoseIdHasNoSuffix() {
+    // Release 0.1.0 created such ids.
+    String uploadId = createUpload("");
 
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
-    putPart(laterId, CRC32);
+    putPart(uploadId, CRC32);
 
-    assertThat(laterId).matches("[0-9a-f]{16}");
-    assertThat(awaitCompletion(startCompletion(laterId)).getChecksum()).isEqualTo(CRC32);
+    assertThat(uploadId).matches("[0-9a-f]{16}");
+    assertThat(awaitCompletion(startCompletion(uploadId)).getChecksum()).isEqualTo(CRC32);
   }
 
   private String createUpload() {
+    return createUpload("-crc32");
+  }
+
+  private String createUpload(String idSuffix) {
     var upload =
         UploadInfo.newBuilder()
             .setKey("key")
             .setChecksumAlgorithm(CRC32.getAlgorithm())
-            .setUploadIdSuffix("-crc32");
+            .setUploadIdSuffix(idSuffix);
     return cluster
         .scheduler
         .await(client.index.createUpload(client.sessionId, BUCKET, upload.build()))

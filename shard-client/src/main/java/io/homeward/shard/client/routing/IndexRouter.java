@@ -3,7 +3,6 @@ package io.homeward.shard.client.routing;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
@@ -96,10 +95,7 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   @Override
   public CompletableFuture<List<ByteRange>> listUnreleasedRanges(int shardId, long extentId) {
     var request =
-        OwnedRangesRequest.newBuilder()
-            .setExtentId(extentId)
-            .setIncludesQueuedReleases(
-                clusterView.getSnapshot().featureVersion() >= FeatureVersion.V3);
+        OwnedRangesRequest.newBuilder().setExtentId(extentId).setIncludesQueuedReleases(true);
     return collectOwnedRanges(shardId, request, new ArrayList<>());
   }
 

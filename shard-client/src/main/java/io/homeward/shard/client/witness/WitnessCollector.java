@@ -1,7 +1,6 @@
 package io.homeward.shard.client.witness;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.common.Futures;
 import io.homeward.consensus.LogPositions;
@@ -10,9 +9,7 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.GetWitnessedCommitsRequest;
-import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.CallOptions;
-import io.homeward.rpc.RpcException;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.IndexMethods;
 import io.homeward.shard.client.routing.IndexRouter;
@@ -83,20 +80,6 @@ public final class WitnessCollector {
                 hasDivergedCommit |= isDiverged.test(witnessed);
               }
             })
-        .exceptionally(
-            failure -> {
-              if (isFirstReleaseAnswer(failure)) {
-                answeredNodes.add(node);
-              }
-              return null;
-            });
-  }
-
-  /** Release 0.1.0 has no handler for the call, and witnesses nothing that a shard could await. */
-  private boolean isFirstReleaseAnswer(Throwable failure) {
-    return router.getClusterView().getSnapshot().featureVersion() == FeatureVersion.V1
-        && Futures.unwrap(failure) instanceof RpcException e
-        && e.getReason() == RpcException.Reason.REMOTE_ERROR
-        && e.getRefusal() == Refusal.REFUSAL_NONE;
+        .exceptionally(_ -> null);
   }
 }

@@ -2,7 +2,6 @@ package io.homeward.shard.leader.recovery;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReplicatedGroup;
@@ -96,7 +95,7 @@ public final class ResumeRecovery implements Cancellable {
   }
 
   private void startIfNeeded() {
-    if (isRunning || isCancelled || view.getSnapshot().featureVersion() < FeatureVersion.V2) {
+    if (isRunning || isCancelled) {
       return;
     }
     ShardHeader header = ShardQueries.readHeader(group.getLocalState());
@@ -133,10 +132,10 @@ public final class ResumeRecovery implements Cancellable {
 
   private CompletableFuture<Boolean> fenceEarlierSessions() {
     RandomGenerator random = loop.catalogEnvironment().random();
-    Command.Builder start = Command.newBuilder().setStartResume(random.nextLong());
-    if (view.getSnapshot().featureVersion() >= FeatureVersion.V3) {
-      start.setResumedAfterIndex(group.getStatus().appliedIndex());
-    }
+    Command.Builder start =
+        Command.newBuilder()
+            .setStartResume(random.nextLong())
+            .setResumedAfterIndex(group.getStatus().appliedIndex());
     return propose(start)
         .thenCompose(_ -> collectResumeStates())
         .thenCompose(

@@ -2,8 +2,6 @@ package io.homeward.shard.leader.write;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.Leadership;
@@ -22,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class NewKeyMarker {
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final ClusterView view;
 
   /** Of all buckets together, which at worst omits a mark. */
   private final Multiset<String> pendingKeys = HashMultiset.create();
@@ -30,9 +27,8 @@ public final class NewKeyMarker {
   /** The latest term with a write that has failed, yet may still be applied. */
   private long uncertainTerm;
 
-  public NewKeyMarker(ReplicatedGroup<Command, CommandResult> group, ClusterView view) {
+  public NewKeyMarker(ReplicatedGroup<Command, CommandResult> group) {
     this.group = group;
-    this.view = view;
   }
 
   CompletableFuture<CommandResult> logWrite(Write write) {
@@ -68,10 +64,7 @@ public final class NewKeyMarker {
 
   private boolean mayMark(long term) {
     Leadership leadership = group.getLeadership();
-    return leadership.isLeader()
-        && leadership.term() == term
-        && term > uncertainTerm
-        && view.getSnapshot().featureVersion() >= FeatureVersion.V2;
+    return leadership.isLeader() && leadership.term() == term && term > uncertainTerm;
   }
 
   private boolean isAbsent(long bucketId, String key) {

@@ -3,8 +3,6 @@ package io.homeward.shard.leader.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.homeward.cluster.testing.InMemoryClusterView;
-import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.ConsensusException.Reason;
 import io.homeward.consensus.Leadership;
@@ -17,8 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class NewKeyMarkerTest {
-  private final InMemoryClusterView view = new InMemoryClusterView(TestMaps.createMap(5, 1, "sin"));
-  private final NewKeyMarker marker = new NewKeyMarker(createGroup(), view);
+  private final NewKeyMarker marker = new NewKeyMarker(createGroup());
   private long leaderTerm = 1;
   private Command lastCommand;
   private CompletableFuture<CommandResult> lastResult;
@@ -41,13 +38,6 @@ class NewKeyMarkerTest {
   @Test
   void marksNoWriteForAnotherTerm() {
     assertThat(logPut(2).getIsNewKey()).isFalse();
-  }
-
-  @Test
-  void marksNoKeyAtFeatureVersion1() {
-    view.update(map -> map.setFeatureVersion(1));
-
-    assertThat(logPut(1).getIsNewKey()).isFalse();
   }
 
   private Command logPut(long deadlineTerm) {
