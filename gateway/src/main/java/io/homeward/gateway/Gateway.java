@@ -3,7 +3,6 @@ package io.homeward.gateway;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
@@ -326,16 +325,6 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
-  public boolean allowsOpaqueMarkers() {
-    return hasFeatureVersion3();
-  }
-
-  @Override
-  public boolean allowsConditionInUploadId() {
-    return hasFeatureVersion3();
-  }
-
-  @Override
   public CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload) {
     return uploads
         .checkIndexSpace(access)
@@ -389,10 +378,6 @@ public final class Gateway implements ObjectStore {
 
   private <T> CompletableFuture<T> adoptMapChange(CompletableFuture<T> change) {
     return Failures.translate(Futures.completeOn(context.getScheduler(), change));
-  }
-
-  private boolean hasFeatureVersion3() {
-    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V3;
   }
 
   private BucketClient getBucketClient(RequestDeadline deadline) {

@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.gateway.common.GatewaySettings;
 import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class DiscardedTailTest {
   private final GatewayFixture fixture =
       new GatewayFixture(GatewaySettings.DEFAULTS.withNearbyCoding(false), 1);
 
-  @ParameterizedTest
-  @CsvSource({"2, 0", "3, 30000"})
-  void sealReportsLosingAppendFromFeatureVersion3(int featureVersion, long expectedTailBytes) {
-    fixture.view.update(map -> map.setFeatureVersion(featureVersion));
+  @Test
+  void sealReportsLosingAppend() {
     fixture.putObject("kept", fixture.createContent(20_000));
     fixture.processes.get(fixture.findOtherNodeId("kept")).pause(Duration.ofSeconds(1));
 
@@ -22,7 +19,7 @@ class DiscardedTailTest {
 
     fixture.assertNoByteIsLeaked();
     assertThat(getRow("kept").sealedLength).isEqualTo(20_000);
-    assertThat(getRow("kept").discardedTailBytes).isEqualTo(expectedTailBytes);
+    assertThat(getRow("kept").discardedTailBytes).isEqualTo(30_000);
     assertThat(getRow("hedged").discardedTailBytes).isZero();
   }
 

@@ -136,14 +136,8 @@ public interface ObjectStore {
   /** Lists objects. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query);
 
-  /** Returns whether every gateway of the cluster decodes opaque listing markers. */
-  boolean allowsOpaqueMarkers();
-
   /** Lists multipart uploads. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query);
-
-  /** Returns whether every gateway of the cluster applies a condition that an upload id carries. */
-  boolean allowsConditionInUploadId();
 
   /** Starts a multipart upload, and returns {@code upload} with its id and time. */
   CompletableFuture<UploadInfo> createUpload(BucketAccess access, UploadInfo upload);

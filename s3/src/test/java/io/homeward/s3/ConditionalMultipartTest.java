@@ -3,7 +3,6 @@ package io.homeward.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.object.WriteCondition;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,16 +43,5 @@ class ConditionalMultipartTest {
             : WriteCondition.newBuilder().addIfMatchEtags(value);
     assertThat(server.store.lastCompletion.getCondition()).isEqualTo(expected.build());
     completion.setHeader("if-match", "other").send().assertError(501, "NotImplemented");
-  }
-
-  @Test
-  void refusesConditionThatOlderGatewaysWouldIgnore() {
-    server.store.allowsConditionInUploadId = false;
-
-    server
-        .createRequest("POST", "/clips/k?uploads")
-        .setHeader("if-none-match", "*")
-        .send()
-        .assertError(501, "NotImplemented");
   }
 }

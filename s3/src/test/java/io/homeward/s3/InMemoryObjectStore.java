@@ -81,8 +81,6 @@ final class InMemoryObjectStore implements ObjectStore {
   volatile long unreadableOffset = Long.MAX_VALUE;
   volatile UploadCompletion lastCompletion;
   volatile WriteCondition lastCondition;
-  volatile boolean allowsConditionInUploadId = true;
-  volatile boolean allowsOpaqueMarkers = true;
 
   /** False for an index at feature version 1. */
   volatile boolean appendsUploadIdSuffix = true;
@@ -288,16 +286,6 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query) {
     return completedFuture(ListPage.newBuilder().addAllUploads(uploads.values()).build());
-  }
-
-  @Override
-  public boolean allowsOpaqueMarkers() {
-    return allowsOpaqueMarkers;
-  }
-
-  @Override
-  public boolean allowsConditionInUploadId() {
-    return allowsConditionInUploadId;
   }
 
   @Override

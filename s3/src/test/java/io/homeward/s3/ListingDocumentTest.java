@@ -75,21 +75,6 @@ class ListingDocumentTest {
   }
 
   @Test
-  void decodesButDoesNotSendOpaqueMarkersBeforeFeatureVersion3() {
-    server.store.putObject("000999", new byte[0]);
-    server.store.putObject("a/b", new byte[0]);
-    server.store.putObject("z", new byte[0]);
-    String query = "delimiter=%7C&encoding-type=url&max-keys=1";
-    String opaqueMarker = listAsMinio(query).getElementText("NextMarker");
-
-    server.store.allowsOpaqueMarkers = false;
-
-    assertThat(listAsMinio(query).getElementText("NextMarker")).isEqualTo("000999");
-    RawResponse page = listAsMinio(query + "&versions&key-marker=" + opaqueMarker);
-    assertThat(page.getElementText("NextKeyMarker")).isEqualTo("a/b");
-  }
-
-  @Test
   void listsTheTimeOfTheLastModifiedHeader() {
     server.store.putObject("k", new byte[0]);
     String header = server.createRequest("HEAD", "/clips/k").send().headers().get("last-modified");

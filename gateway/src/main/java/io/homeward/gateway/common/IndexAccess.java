@@ -1,7 +1,6 @@
 package io.homeward.gateway.common;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
@@ -139,9 +138,7 @@ public final class IndexAccess {
     long principalId =
         key == null ? Revocations.getPrincipalId(bucket) : Revocations.getPrincipalId(key);
     // Without a principal, a shard refuses every map below its minimum version.
-    boolean sendsPrincipal =
-        snapshot.featureVersion() >= FeatureVersion.V3
-            && (!access.needsCurrentMap() || isMapRefreshed);
+    boolean sendsPrincipal = !access.needsCurrentMap() || isMapRefreshed;
     return new BucketRef(
         bucket.getId(),
         bucket.getHomeRegion(),

@@ -2,7 +2,6 @@ package io.homeward.gateway.multipart;
 
 import com.google.common.hash.Hashing;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.upload.Committers;
@@ -95,9 +94,6 @@ public final class MultipartService {
   /** Uses rendezvous hashing, so a gateway's failure moves only its own uploads. */
   private Optional<Integer> findDirectoryNodeId(long uploadHash) {
     ClusterSnapshot snapshot = context.clusterView().getSnapshot();
-    if (snapshot.featureVersion() < FeatureVersion.V2) {
-      return Optional.empty();
-    }
     return snapshot.getActiveNodes(context.region(), Role.ROLE_GATEWAY).stream()
         .map(Node::getId)
         .filter(nodeId -> !context.health().isDown(nodeId))

@@ -1,7 +1,6 @@
 package io.homeward.gateway.session;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.placement.NodeLatency;
@@ -86,11 +85,9 @@ public final class RegionExtents {
         && (!region.getName().equals(session.getHomeRegion()) || isHomeCoded());
   }
 
-  /** Before feature version 2, relocation would not widen the code of an extent written at home. */
   private boolean isHomeCoded() {
     ClusterSnapshot snapshot = context.clusterView().getSnapshot();
-    return snapshot.featureVersion() >= FeatureVersion.V2
-        && snapshot.findSharedSettings().map(shared -> shared.getMinCodedBytes() > 0).orElse(true);
+    return snapshot.findSharedSettings().map(shared -> shared.getMinCodedBytes() > 0).orElse(true);
   }
 
   /** Returns an extent that can take a chunk now, or null. */

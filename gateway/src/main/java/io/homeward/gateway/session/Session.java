@@ -1,6 +1,5 @@
 package io.homeward.gateway.session;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
@@ -117,17 +116,17 @@ public final class Session {
 
   /** The replicas may hold up to {@code discardedTailBytes} past {@code length}. */
   void sealExtent(long extentId, long length, long discardedTailBytes) {
-    var seal = ExtentSeal.newBuilder().setExtentId(extentId).setLength(length);
-    if (context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V3) {
-      seal.setDiscardedTailBytes(discardedTailBytes);
-    }
+    var seal =
+        ExtentSeal.newBuilder()
+            .setExtentId(extentId)
+            .setLength(length)
+            .setDiscardedTailBytes(discardedTailBytes);
     addChange(update -> update.addSeals(seal));
   }
 
   /** Lets the copy home start before the seal. A report that fails is replaced by the next. */
   void reportOpenExtents(List<OpenExtentReport> reports) {
-    if (!reports.isEmpty()
-        && context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V2) {
+    if (!reports.isEmpty()) {
       catalog.reportOpenExtents(reports);
     }
   }

@@ -4,7 +4,6 @@ import static io.homeward.gateway.common.NearbyInspection.MAX_UNVERIFIED_AGE_NAN
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -125,8 +124,7 @@ public final class Upload<T> implements UploadSink<T> {
   }
 
   private CompletableFuture<List<ReplicaInfo>> inspectOldReplicas(long nowNanos) {
-    if (!body.hasBytesSentBefore(nowNanos - MAX_UNVERIFIED_AGE_NANOS)
-        || context.clusterView().getSnapshot().featureVersion() < FeatureVersion.V2) {
+    if (!body.hasBytesSentBefore(nowNanos - MAX_UNVERIFIED_AGE_NANOS)) {
       return CompletableFuture.completedFuture(List.of());
     }
     return NearbyInspection.findReplicas(context.rpc(), context.health(), listNearbyExtents());

@@ -48,8 +48,7 @@ public final class Conditions {
 
   /**
    * Returns a condition that only the version {@code info} meets, or throws if that version does
-   * not meet {@code condition}. The ETag is for an index below feature version 3, which ignores
-   * versions.
+   * not meet {@code condition}.
    */
   public static WriteCondition requireVersion(WriteCondition condition, ObjectInfo info) {
     List<String> entityTags = condition.getIfMatchEtagsList();
@@ -57,10 +56,7 @@ public final class Conditions {
       throw S3Error.PRECONDITION_FAILED.createException(
           "The key's current version does not meet If-Match or If-None-Match");
     }
-    return WriteCondition.newBuilder()
-        .addIfMatchEtags(EntityTags.unquote(EntityTags.format(info)))
-        .setRequiredVersion(info.getVersion())
-        .build();
+    return WriteCondition.newBuilder().setRequiredVersion(info.getVersion()).build();
   }
 
   /**

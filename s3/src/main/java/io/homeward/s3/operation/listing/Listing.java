@@ -41,7 +41,6 @@ public final class Listing {
   private final String delimiter;
   private final boolean isUrlEncoded;
   private final boolean usesOpaqueMarkers;
-  private final boolean sendsOpaqueMarkers;
 
   public Listing(RequestContext context) {
     this.context = context;
@@ -49,7 +48,6 @@ public final class Listing {
     prefix = request.getParameter("prefix");
     delimiter = request.getParameter("delimiter");
     usesOpaqueMarkers = OpaqueMarkers.isRequiredBy(request);
-    sendsOpaqueMarkers = usesOpaqueMarkers && context.store().allowsOpaqueMarkers();
     String encodingType = request.getParameter("encoding-type");
     isUrlEncoded = encodingType.equals("url");
     if (!isUrlEncoded && !encodingType.isEmpty()) {
@@ -120,7 +118,7 @@ public final class Listing {
             // minio-js puts this marker into its query unescaped, and then signs a slash wrongly.
             document.add(
                 "NextKeyMarker",
-                sendsOpaqueMarkers && nextMarker.contains("/")
+                usesOpaqueMarkers && nextMarker.contains("/")
                     ? OpaqueMarkers.encodeKey(nextMarker)
                     : encodeMarker(nextMarker));
             document.add("NextVersionIdMarker", "null");
@@ -255,7 +253,7 @@ public final class Listing {
   }
 
   private String encodeMarker(String key) {
-    return sendsOpaqueMarkers && !OpaqueMarkers.isLiteralSafe(key)
+    return usesOpaqueMarkers && !OpaqueMarkers.isLiteralSafe(key)
         ? OpaqueMarkers.encodeKey(key)
         : encode(key);
   }

@@ -26,7 +26,7 @@ final class OpaqueMarkers {
     return request.headers().get(HttpHeaderNames.USER_AGENT, "").contains("minio-js/");
   }
 
-  /** Returns whether {@code key} can be its own marker, which older gateways understand too. */
+  /** Returns whether {@code key} can be its own marker. */
   static boolean isLiteralSafe(String key) {
     return SAFE_CHARACTERS.matcher(key).matches() && !BOOLEAN_OR_NUMBER.matcher(key).matches();
   }

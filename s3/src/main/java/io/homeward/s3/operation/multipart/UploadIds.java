@@ -61,9 +61,9 @@ public final class UploadIds {
     String entityTags = String.join(",", condition.getIfMatchEtagsList());
     boolean isEncodable =
         condition.getIfAbsent() ? entityTags.isEmpty() : ENTITY_TAG.matcher(entityTags).matches();
-    if (!isEncodable || !context.store().allowsConditionInUploadId()) {
+    if (!isEncodable) {
       throw S3Error.NOT_IMPLEMENTED.createException(
-          "CreateMultipartUpload supports either If-None-Match: * or If-Match with one ETag, from feature version 3");
+          "CreateMultipartUpload supports either If-None-Match: * or If-Match with one ETag");
     }
     return "-if." + (condition.getIfAbsent() ? ABSENT : entityTags);
   }
