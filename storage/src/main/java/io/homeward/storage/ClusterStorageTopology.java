@@ -3,7 +3,6 @@ package io.homeward.storage;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import java.time.Duration;
@@ -41,16 +40,6 @@ public final class ClusterStorageTopology implements StorageTopology {
   @Override
   public boolean isRegionReachable(String region) {
     return !health.isRegionSilent(region);
-  }
-
-  @Override
-  public boolean supportsRemoteReconstruction() {
-    return view.getSnapshot().featureVersion() >= FeatureVersion.V2;
-  }
-
-  @Override
-  public boolean supportsReadFlows() {
-    return view.getSnapshot().featureVersion() >= FeatureVersion.V3;
   }
 
   /**

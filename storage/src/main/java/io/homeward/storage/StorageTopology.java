@@ -17,16 +17,6 @@ public interface StorageTopology {
   /** Returns false for a region that is believed to be cut off from this one. */
   boolean isRegionReachable(String region);
 
-  /** Returns whether every node serves {@link StorageMethods#RECONSTRUCT}. */
-  default boolean supportsRemoteReconstruction() {
-    return true;
-  }
-
-  /** Returns whether every cache node tells streams apart, and reports the backlog of its links. */
-  default boolean supportsReadFlows() {
-    return true;
-  }
-
   /** Returns how long cached bytes may stay, so that deleted ones meet the erase deadline. */
   default Optional<Duration> findMaxCacheRetention() {
     return Optional.empty();

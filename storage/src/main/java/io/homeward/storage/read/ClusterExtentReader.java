@@ -84,7 +84,7 @@ public final class ClusterExtentReader implements ExtentReader {
       return CompletableFuture.completedFuture(false);
     }
     int cacheNodeId = selectCacheNode(source.getExtentId(), offset / CACHE_SEGMENT_BYTES);
-    if (cacheNodeId == 0 || !topology.supportsReadFlows()) {
+    if (cacheNodeId == 0) {
       return CompletableFuture.completedFuture(
           remoteReads.isBacklogged(source.getRegion(), flowId, downloadCount));
     }
@@ -250,17 +250,16 @@ public final class ClusterExtentReader implements ExtentReader {
             .setLocation(extent)
             .addAllRanges(ranges)
             .setBackground(priority == ReadPriority.BACKGROUND);
-    StreamRequests tracker = topology.supportsReadFlows() ? requests : null;
-    if (tracker != null) {
+    if (requests != null) {
       request
-          .setStreamId(tracker.getStreamId())
-          .setFlow(StreamRequests.encodeFlow(tracker.getFlowId()));
+          .setStreamId(requests.getStreamId())
+          .setFlow(StreamRequests.encodeFlow(requests.getFlowId()));
     }
     CompletableFuture<ByteBuf> cached =
         placementReader.callNode(
             cacheNodeId, StorageMethods.READ_CACHED, request.build(), ranges, priority);
-    if (tracker != null) {
-      tracker.trackCacheCall(cacheNodeId, cached);
+    if (requests != null) {
+      requests.trackCacheCall(cacheNodeId, cached);
     }
     Source direct =
         new Source(

@@ -226,7 +226,7 @@ public final class PlacementReader {
       List<ByteRange> ranges,
       ReadPriority priority) {
     List<Source> sources = new ArrayList<>();
-    if (isLocal(extent) || !topology.supportsRemoteReconstruction()) {
+    if (isLocal(extent)) {
       return sources;
     }
     Supplier<ReconstructRequest> createRequest =
