@@ -66,10 +66,7 @@ record IndexFileCheck(OperationsContext context) {
                             .faults()
                             .add("group %d on %s: %s".formatted(groupId, name, fault)));
           } catch (CompletionException _) {
-            // Release 0.1.0 lacks the method. Without verification it has nothing to report.
-            if (verifiesBlocks) {
-              findings.uncheckedNodes().add("index files of " + name);
-            }
+            findings.uncheckedNodes().add("index files of " + name);
           }
         });
     return findings;

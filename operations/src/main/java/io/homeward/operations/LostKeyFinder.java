@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostUpload;
@@ -58,21 +57,17 @@ public final class LostKeyFinder {
             .join();
     List<Shard> shards = listShards(/* removedNodeIds= */ Set.of());
     List<Scan> scans = createExtentScans(shards, tails, finalTails, /* scansUploads= */ false);
-    if (context.getSnapshot().featureVersion() >= FeatureVersion.V2) {
-      for (Shard shard : context.getSnapshot().getShards()) {
-        scans.add(
-            (cursor, findings) ->
-                addObjects(
-                    context
-                        .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
-                        .join(),
-                    _ -> false,
-                    findings));
-      }
+    for (Shard shard : context.getSnapshot().getShards()) {
+      scans.add(
+          (cursor, findings) ->
+              addObjects(
+                  context
+                      .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
+                      .join(),
+                  _ -> false,
+                  findings));
     }
-    if (context.getSnapshot().featureVersion() >= FeatureVersion.V3) {
-      scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
-    }
+    scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
     return readPage(scans, page.cursor());
   }
 

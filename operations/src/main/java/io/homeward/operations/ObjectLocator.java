@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -104,7 +103,7 @@ final class ObjectLocator {
     if (extents.stream().anyMatch(ObjectLocation.Extent::isLost)) {
       return ObjectLocation.LOST;
     }
-    if (extents.stream().anyMatch(extent -> Objects.equals(extent.isUnreadable(), true))) {
+    if (extents.stream().anyMatch(extent -> extent.isUnreadable())) {
       return ObjectLocation.UNREADABLE;
     }
     return extents.stream().allMatch(extent -> extent.region().equals(homeRegion))

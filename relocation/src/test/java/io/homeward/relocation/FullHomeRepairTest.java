@@ -3,11 +3,13 @@ package io.homeward.relocation;
 import static io.homeward.relocation.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.shard.api.ExtentRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +57,7 @@ class FullHomeRepairTest {
   @CsvSource({"5, 2, 30000", "8, 2, 70000"})
   void compactsAfterRepairAtFeatureVersion2HasFilledTheHeadroom(
       int nodeCount, int lostCount, int keptBytes) {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+    cluster.setCommandRewriter(FullHomeRepairTest::useRepairPurposeOfVersion2);
 
     assertCompactionsFinish(nodeCount, lostCount, keptBytes, /* extentStride= */ 1);
   }
@@ -68,6 +70,18 @@ class FullHomeRepairTest {
     cluster.runForSeconds(45);
 
     assertCompactedAfterRelease(extentIds, 70_000);
+  }
+
+  /** Release 0.2.0 let a repair at home fill the whole headroom. */
+  private static CatalogCommand useRepairPurposeOfVersion2(CatalogCommand command) {
+    CatalogCommand.Builder changed = command.toBuilder();
+    if (command.getGrantLease().getLease().getPurpose() == WritePurpose.WRITE_PURPOSE_HOME_REPAIR) {
+      changed
+          .getGrantLeaseBuilder()
+          .getLeaseBuilder()
+          .setPurpose(WritePurpose.WRITE_PURPOSE_MAINTENANCE);
+    }
+    return changed.build();
   }
 
   private List<Long> fillHome(int nodeCount) {
@@ -100,7 +114,7 @@ class FullHomeRepairTest {
             .filter(id -> cluster.isAtHome(id) && countSpareReplicas(id) >= 0)
             .toList();
 
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
+    cluster.setCommandRewriter(UnaryOperator.identity());
     assertCompactedAfterRelease(releasedIds, keptBytes);
   }
 

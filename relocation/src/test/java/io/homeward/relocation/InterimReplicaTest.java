@@ -4,7 +4,6 @@ import static io.homeward.relocation.SimulatedCluster.CAPACITY_BYTES;
 import static io.homeward.relocation.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.CreateInterimReplicaRequest;
 import io.homeward.protocol.extents.OpenExtentReport;
@@ -133,12 +132,11 @@ class InterimReplicaTest {
   }
 
   @Test
-  void extentFromBeforeFeatureVersion3IsProtectedAfterInventory() {
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
+  void unannouncedExtentIsProtectedAfterInventory() {
+    // Release 0.2.0 announced no extent.
+    writer.isAnnouncing = false;
     writer.writeExtent(EXTENT_BYTES, 11, 12, 13);
-    cluster.runForSeconds(20);
     assertThat(listStoredRecordKeys()).isEmpty();
-    cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
     cluster.runForSeconds(20);
     startPartition();
 

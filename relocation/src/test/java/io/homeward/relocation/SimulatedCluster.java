@@ -12,6 +12,7 @@ import io.homeward.cluster.view.NodeHealth;
 import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
@@ -53,6 +54,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Production storage nodes, workers and catalog leaders in virtual time. Nodes 1 to 10 are the home
@@ -294,6 +296,10 @@ final class SimulatedCluster {
     List<Runnable> rollbacks =
         shards.values().stream().map(SimulatedShard::prepareRollback).toList();
     return () -> rollbacks.forEach(Runnable::run);
+  }
+
+  void setCommandRewriter(UnaryOperator<CatalogCommand> rewriter) {
+    shards.values().forEach(shard -> shard.commandRewriter = rewriter);
   }
 
   void replaceLeaders() {

@@ -23,11 +23,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The production catalog and leader of one shard, on a log that never fails. */
 final class SimulatedShard implements ShardHandle {
   private static final Duration LOG_DELAY = Duration.ofMillis(2);
 
+  UnaryOperator<CatalogCommand> commandRewriter = UnaryOperator.identity();
   private final int shardId;
   private final LeaderEnvironment environment;
   private final Scheduler scheduler;
@@ -79,7 +81,8 @@ final class SimulatedShard implements ShardHandle {
             _ -> {
               KeyValueBatch batch = store.createBatch();
               var context = new EntryContext(1, 1, 0, scheduler.getEpochMillis());
-              CatalogResponse response = catalog.apply(batch, context, command);
+              CatalogResponse response =
+                  catalog.apply(batch, context, commandRewriter.apply(command));
               store.write(batch);
               return response;
             });

@@ -52,13 +52,6 @@ public final class KeyCommands {
         accessKey);
   }
 
-  static void checkRevocation(String accessKey, Revocation revocation) {
-    checkState(
-        revocation.isEnforced(),
-        "key=%s is removed from the cluster map, but an unreachable shard may still accept it",
-        accessKey);
-  }
-
   @Command(name = "create", description = "Create a key and print its secret, this one time.")
   static final class CreateKey extends QueryCommand<KeyInfo> {
     @Option(names = "--admin", description = "Allow the admin API and every S3 operation.")
@@ -218,16 +211,13 @@ public final class KeyCommands {
 
     @Override
     void printText(Revocation revocation, PrintWriter output) {
-      if (revocation.isEnforced()) {
-        output.println("Revoked. No request that starts from now on can use the key.");
-      }
+      output.println("Revoked. No request that starts from now on can use the key.");
     }
 
     @Override
     void checkAnswer(Revocation revocation) throws IOException {
       AdminTarget caller = resolveTarget();
       replaceStoredKey(accessKey, caller.accessKey(), caller.secretKey());
-      checkRevocation(accessKey, revocation);
     }
   }
 }

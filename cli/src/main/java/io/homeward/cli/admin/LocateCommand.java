@@ -4,7 +4,6 @@ import io.homeward.common.Units;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.ObjectLocation;
 import java.io.PrintWriter;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -44,8 +43,6 @@ public final class LocateCommand extends QueryCommand<ObjectLocation> {
     if (extent.isLost()) {
       return ObjectLocation.LOST;
     }
-    return Objects.equals(extent.isUnreadable(), true)
-        ? ObjectLocation.UNREADABLE
-        : extent.region();
+    return extent.isUnreadable() ? ObjectLocation.UNREADABLE : extent.region();
   }
 }

@@ -63,7 +63,7 @@ public final class LostKeysCommand extends AdminCommand {
         groups.stream()
             .filter(
                 group ->
-                    Objects.equals(group.hasLostCommits(), true)
+                    group.hasLostCommits()
                         || Objects.requireNonNullElse(group.forcedResumeCount(), 0) > 0)
             .map(GroupStatus::id)
             .toList();
@@ -121,7 +121,7 @@ public final class LostKeysCommand extends AdminCommand {
       for (LostKey object : page.objects()) {
         output.println(prefix + AdminJson.MAPPER.writeValueAsString(object));
       }
-      for (LostUpload upload : Objects.requireNonNullElse(page.uploads(), List.<LostUpload>of())) {
+      for (LostUpload upload : page.uploads()) {
         printNotice.accept(
             "Abort this unfinished upload, or repeat its lost or unreadable parts: "
                 + AdminJson.MAPPER.writeValueAsString(upload));

@@ -35,8 +35,7 @@ record OwnKeyRotation(AdminTarget caller, Duration gracePeriod) {
         client.call(AdminMethods.CREATE_KEY, new NewKey(true, false, List.of(), description));
     delivery.deliverKey(newKey);
     if (gracePeriod.isZero()) {
-      KeyCommands.checkRevocation(
-          caller.accessKey(), client.call(AdminMethods.REVOKE_KEY, new Name(caller.accessKey())));
+      client.call(AdminMethods.REVOKE_KEY, new Name(caller.accessKey()));
       return;
     }
     // The API sets an expiry only together with a successor, which is redundant here.

@@ -24,7 +24,7 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
     output.println();
     printGroups(status, output);
     output.println();
-    output.println("Feature version: " + Math.max(1, status.featureVersion()));
+    output.println("Feature version: " + status.featureVersion());
     output.println("Under-replicated extents: " + formatValue(status.underReplicatedExtentCount()));
     status.warnings().forEach(warning -> output.println("Warning: " + warning));
   }

@@ -26,7 +26,7 @@ class LostKeysCommandTest {
 
   private final StringWriter output = new StringWriter();
   private final StringWriter errors = new StringWriter();
-  private String uploadsField = "";
+  private String uploadsField = ",\"uploads\":[]";
   private String groups = "";
 
   @Test

@@ -163,7 +163,8 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   /**
    * A new or wiped node is not among {@code informedNodes}, so its answer counts only if no node of
-   * another region is left to wait for. Earlier releases do not report whether they are informed.
+   * another region is left to wait for. Data from before feature version 3 does not record whether
+   * a node is informed.
    */
   public boolean areWitnessesSufficient(
       String region, List<Node> answeredNodes, List<Node> informedNodes) {

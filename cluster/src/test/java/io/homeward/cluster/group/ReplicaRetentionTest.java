@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupOptions;
@@ -43,11 +42,7 @@ class ReplicaRetentionTest {
 
   @Test
   void findsAFormerVotersReplicaOnceItsDirectoryIsReadable() {
-    var snapshot =
-        new ClusterSnapshot(
-            TestMaps.createMap(5, 1, "sin", "usw").toBuilder()
-                .setFeatureVersion(FeatureVersion.V3)
-                .build());
+    var snapshot = new ClusterSnapshot(TestMaps.createMap(5, 1, "sin", "usw").toBuilder().build());
     var scheduler = new SimulatedScheduler();
     var host = new UnreadableHost();
     var retention =

@@ -36,7 +36,7 @@ public final class AdminMessages {
   /** All access keys, without their secrets. */
   public record KeyList(List<KeyInfo> keys) {}
 
-  /** Only release 0.1.0 answers with a false {@code isEnforced}; later ones answer 503 instead. */
+  /** {@code isEnforced} is always true: a revocation that is not yet enforced gets 503. */
   public record Revocation(boolean isEnforced) {}
 
   /** A bucket and its settings. {@code isLost} is present only if its home was removed. */
@@ -95,13 +95,9 @@ public final class AdminMessages {
   public record LostUpload(
       String bucket, String key, String uploadId, @Nullable Boolean mayRecover) {}
 
-  /**
-   * Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}.
-   *
-   * @param uploads absent in an answer of release 0.2.0
-   */
+  /** Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}. */
   public record LostKeyPage(
-      List<LostKey> objects, @Nullable List<LostUpload> uploads, @Nullable String nextCursor) {}
+      List<LostKey> objects, List<LostUpload> uploads, @Nullable String nextCursor) {}
 
   /** Adds a region. With a positive {@code shardCount} it also becomes a home region. */
   public record NewRegion(String name, int shardCount) {}

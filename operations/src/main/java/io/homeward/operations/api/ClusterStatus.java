@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer of {@code GET /api/status}. A figure that cannot be determined is null.
  *
- * @param featureVersion rises once every node supports a higher one; 0 in an answer of release
- *     0.1.0
+ * @param featureVersion rises once every node supports a higher one
  * @param groups the map group, with id 0, and then the shards
  * @param warnings what an operator should know or do, in sentences
  */
@@ -83,7 +82,7 @@ public record ClusterStatus(
    * @param unavailableVoters those of them that are unreachable or not yet voting
    * @param leavingNodes former voters whose removal is not complete
    * @param hasLostCommits whether it resumed without a commit that a node has witnessed, and no
-   *     operator has accepted that; null in an answer of an earlier release
+   *     operator has accepted that
    * @param forcedResumeCount how often an operator has accepted a loss; null without a leader
    */
   public record GroupStatus(
@@ -95,7 +94,7 @@ public record ClusterStatus(
       List<String> voters,
       List<String> unavailableVoters,
       List<String> leavingNodes,
-      @Nullable Boolean hasLostCommits,
+      boolean hasLostCommits,
       @Nullable Integer forcedResumeCount) {
     public static final String HEALTHY = "HEALTHY";
   }

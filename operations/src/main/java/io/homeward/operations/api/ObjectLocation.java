@@ -1,7 +1,6 @@
 package io.homeward.operations.api;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The answer of {@code GET /api/locate}.
@@ -18,20 +17,18 @@ public record ObjectLocation(String state, long size, String homeRegion, List<Ex
   /**
    * One extent that holds {@code bytes} of the object.
    *
-   * @param unreachableNodes those of {@code nodes} that are down or cut off; absent in an answer of
-   *     release 0.2.0
+   * @param unreachableNodes those of {@code nodes} that are down or cut off
    * @param layout "copies", or a Reed-Solomon code such as "6+2"
    * @param region empty, like {@code layout}, if the index has no record of the extent
-   * @param isUnreadable whether the bytes return only with their nodes' disks; absent in an answer
-   *     of release 0.2.0
+   * @param isUnreadable whether the bytes return only with their nodes' disks
    */
   public record Extent(
       String id,
       String region,
       List<String> nodes,
-      @Nullable List<String> unreachableNodes,
+      List<String> unreachableNodes,
       String layout,
       long bytes,
       boolean isLost,
-      @Nullable Boolean isUnreadable) {}
+      boolean isUnreadable) {}
 }

@@ -3,7 +3,6 @@ package io.homeward.operations.online;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.cluster.view.ClusterHealth;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.RestartStep;
@@ -32,7 +31,7 @@ public final class RollingRestart {
 
   /**
    * The {@code restart_boot_id} of the last node, from its restart until the cluster is healthy, so
-   * that another run resumes that wait. Earlier releases take it for a boot that has ended.
+   * that another run resumes that wait.
    */
   private static final long AWAITING_HEALTH_BOOT_ID = -1;
 
@@ -77,11 +76,8 @@ public final class RollingRestart {
         "An unfinished rolling restart awaits nodes=%s, not all of which are in region=%s; resume it with its own options, or end it with --cancel",
         pending.stream().map(Node::getName).toList(),
         step.name());
-    // Below feature version 3 the map does not record the scope of the unfinished run.
     boolean isClusterWide =
-        reports.snapshot().featureVersion() < FeatureVersion.V3
-            || pendingRegions.size() > 1
-            || pending.getFirst().getIsRestartClusterWide();
+        pendingRegions.size() > 1 || pending.getFirst().getIsRestartClusterWide();
     if (step.checkpoint() == 0 && step.name().isEmpty() && !isClusterWide) {
       return beginRestart(reports, step.name());
     }
@@ -130,17 +126,10 @@ public final class RollingRestart {
   }
 
   private Progress finishRestart(NodeReports reports, RestartStep step) {
-    boolean recordsScope = reports.snapshot().featureVersion() >= FeatureVersion.V3;
-    // A node of an earlier release may have served the last step, and never sets ALL_RESTARTED.
     checkArgument(
-        step.checkpoint() == ALL_RESTARTED || !recordsScope,
+        step.checkpoint() == ALL_RESTARTED,
         "The rolling restart has ended before this command saw its last node restart; it may have been cancelled");
-    return finishWhenHealthy(
-        reports,
-        ALL_RESTARTED,
-        recordsScope || !step.name().isEmpty()
-            ? "The rolling restart is complete."
-            : "No node awaits a restart. If this run resumed one with --region, it covered only that region.");
+    return finishWhenHealthy(reports, ALL_RESTARTED, "The rolling restart is complete.");
   }
 
   private Progress finishWhenHealthy(NodeReports reports, long checkpoint, String doneMessage) {
@@ -162,13 +151,11 @@ public final class RollingRestart {
     if (obstacle.isPresent()) {
       return Progress.createRunning(obstacle.get());
     }
-    boolean isClusterWide =
-        region.isEmpty() && reports.snapshot().featureVersion() >= FeatureVersion.V3;
     long version =
         changeNodes(
             node ->
                 region.isEmpty() || node.getRegion().equals(region)
-                    ? node.setIsRestartClusterWide(isClusterWide)
+                    ? node.setIsRestartClusterWide(region.isEmpty())
                         .setRestartBootId(
                             reports
                                 .findState(node.getId())

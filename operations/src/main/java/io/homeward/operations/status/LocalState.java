@@ -80,13 +80,11 @@ public final class LocalState {
           .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
     }
     addLinks(state);
-    if (snapshot.featureVersion() >= FeatureVersion.V3) {
-      state.setIsBbrRefused(isGaugePositive(RpcNode.BBR_GAUGE_NAME));
-      state.setIsInventoryPending(isGaugePositive(InventoryReconciler.UNCHECKED_GAUGE_NAME));
-      for (Gauge gauge : meters.find(RelocationWorker.COPIED_GAUGE_NAME).gauges()) {
-        state.putCopiedBytesByRegion(
-            String.valueOf(gauge.getId().getTag("source_region")), (long) gauge.value());
-      }
+    state.setIsBbrRefused(isGaugePositive(RpcNode.BBR_GAUGE_NAME));
+    state.setIsInventoryPending(isGaugePositive(InventoryReconciler.UNCHECKED_GAUGE_NAME));
+    for (Gauge gauge : meters.find(RelocationWorker.COPIED_GAUGE_NAME).gauges()) {
+      state.putCopiedBytesByRegion(
+          String.valueOf(gauge.getId().getTag("source_region")), (long) gauge.value());
     }
     state.putAllQuicPathCountsByRegion(countPaths("quic"));
     state.putAllTcpPathCountsByRegion(countPaths("tcp"));

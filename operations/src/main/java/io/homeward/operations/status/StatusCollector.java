@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import io.homeward.cluster.map.SettingsPublisher;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.ClusterStatus;
@@ -127,14 +126,12 @@ public final class StatusCollector {
   }
 
   /** The copies of a node that does not answer start again elsewhere, so they count for nothing. */
-  private @Nullable Long sumCopiedBytes(String sourceRegion) {
-    return snapshot.featureVersion() < FeatureVersion.V3
-        ? null
-        : snapshot.getRegionNames().stream()
-            .filter(region -> !region.equals(sourceRegion))
-            .flatMap(region -> reports.getStates(region).stream())
-            .mapToLong(state -> state.getCopiedBytesByRegionOrDefault(sourceRegion, 0))
-            .sum();
+  private long sumCopiedBytes(String sourceRegion) {
+    return snapshot.getRegionNames().stream()
+        .filter(region -> !region.equals(sourceRegion))
+        .flatMap(region -> reports.getStates(region).stream())
+        .mapToLong(state -> state.getCopiedBytesByRegionOrDefault(sourceRegion, 0))
+        .sum();
   }
 
   /** Returns null unless every node with {@code role} has answered. */
@@ -155,8 +152,8 @@ public final class StatusCollector {
         node.getName(),
         node.getRegion(),
         ClusterSnapshot.getFailureDomain(node),
-        state.map(Versions::getRelease).orElse(null),
-        state.map(Versions::getSupportedFeatureVersion).orElse(null),
+        state.map(NodeStateResponse::getRelease).orElse(null),
+        state.map(NodeStateResponse::getSupportedFeatureVersion).orElse(null),
         node.getRolesList().stream().map(role -> Ascii.toLowerCase(stripPrefix(role))).toList(),
         stripPrefix(node.getState()),
         (state.isPresent() ? Liveness.ALIVE : withoutAnswer).name(),

@@ -125,7 +125,7 @@ public final class StatusGauges {
         "group.has.lost.commits",
         "1 if the group resumed without a witnessed commit, until an operator accepts that",
         tags,
-        Objects.equals(group.hasLostCommits(), true));
+        group.hasLostCommits());
     add(
         "group.unavailable.voters",
         "Voters of the group that are unreachable or catching up",

@@ -15,18 +15,7 @@ final class Versions {
   /** The release of this build. */
   static final String OWN_RELEASE = readOwnRelease();
 
-  /** The only release that does not report itself. */
-  private static final String FIRST_RELEASE = "0.1.0";
-
   private Versions() {}
-
-  static String getRelease(NodeStateResponse state) {
-    return state.getRelease().isEmpty() ? FIRST_RELEASE : state.getRelease();
-  }
-
-  static int getSupportedFeatureVersion(NodeStateResponse state) {
-    return Math.max(FeatureVersion.V1, state.getSupportedFeatureVersion());
-  }
 
   static List<String> listWarnings(NodeReports reports) {
     ClusterSnapshot snapshot = reports.snapshot();
@@ -37,7 +26,7 @@ final class Versions {
                   node ->
                       reports
                               .findState(node.getId())
-                              .map(Versions::getSupportedFeatureVersion)
+                              .map(NodeStateResponse::getSupportedFeatureVersion)
                               .orElse(0)
                           < FeatureVersion.LATEST)
               .map(Node::getName)

@@ -59,7 +59,7 @@ final class Warnings {
         .map(Warnings::describeUnfinishedRestart)
         .ifPresent(warnings::add);
     for (GroupStatus group : groups) {
-      if (Objects.equals(group.hasLostCommits(), true)) {
+      if (group.hasLostCommits()) {
         warnings.add(describeLostCommits(group));
       }
       List<String> divergedNodeNames = reports.listDivergedNodeNames(group.id());
@@ -162,7 +162,7 @@ final class Warnings {
   private static String describeTcpFallback(LinkStatus link) {
     return """
         Commits from %s to %s use TCP on %d of %d paths, where a lost packet delays them. Open \
-        the index nodes' RPC port for UDP; release 0.1.0 does not listen on it.\
+        the index nodes' RPC port for UDP.\
         """
         .formatted(
             link.from(),

@@ -11,7 +11,6 @@ import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.operations.NodeStateResponse;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingRestartTest {
   private final InMemoryClusterHealth health = new InMemoryClusterHealth();
-  private List<String> storageFaults = List.of();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -40,17 +38,6 @@ class RollingRestartTest {
         .hasValueSatisfying(obstacle -> assertThat(obstacle).contains("storage disk", "sin-2"));
   }
 
-  /** Below feature version 3, heartbeats do not report failed storage. */
-  @Test
-  @KnownBug(failureMessage = "obstacle during an upgrade")
-  void waitsForANodeWithoutStorageDuringAnUpgrade() {
-    storageFaults = List.of("Nothing is mounted at /data");
-
-    assertThat(findNodeObstacle(/* isInventoryPending= */ false))
-        .as("obstacle during an upgrade")
-        .isPresent();
-  }
-
   private Optional<String> findNodeObstacle(boolean isInventoryPending) {
     var snapshot = new ClusterSnapshot(TestMaps.createMap(5, 1, "sin"));
     Map<Integer, NodeStateResponse> states = new TreeMap<>();
@@ -65,7 +52,6 @@ class RollingRestartTest {
             .addAllVoterNodeIds(
                 snapshot.findPlacement(groupId).orElseThrow().getVoterNodeIdsList());
       }
-      state.addAllStorageFaults(nodeId == 2 ? storageFaults : List.of());
       states.put(nodeId, state.build());
     }
 

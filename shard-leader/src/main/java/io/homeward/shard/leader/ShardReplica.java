@@ -65,7 +65,7 @@ final class ShardReplica {
         () ->
             new WitnessCollector(loop.router(), shard, stateMachine::excludesCommit)
                 .askWitnesses());
-    newKeys = new NewKeyMarker(group, loop.router().getClusterView());
+    newKeys = new NewKeyMarker(group);
     relay =
         new LeaderRelay(
             nodeId, loop.router().getRpcClient(), group::getLeadership, this::serveLocally);
