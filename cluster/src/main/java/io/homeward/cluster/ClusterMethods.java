@@ -70,7 +70,7 @@ public final class ClusterMethods {
           FeatureRequest.parser(),
           FeatureResponse.parser());
 
-  /** Since feature version 3. Delivers a newer map to a node that does not know the caller. */
+  /** Delivers a newer map to a node that does not know the caller. */
   public static final RpcMethod<ClusterMap, Empty> OFFER_MAP =
       new RpcMethod<>(
           205,
@@ -110,8 +110,8 @@ public final class ClusterMethods {
           230, "cluster.readSystemClock", Callers.INDEX_NODES, Empty.parser(), Int64Value.parser());
 
   /**
-   * Since feature version 3. If the request is true, the receiver calls the caller back with false.
-   * The response is false if that callback got no response.
+   * If the request is true, the receiver calls the caller back with false. The response is false if
+   * that callback got no response.
    */
   public static final RpcMethod<BoolValue, BoolValue> PROBE_REACHABILITY =
       new RpcMethod<>(

@@ -26,7 +26,7 @@ public final class OperationsMethods {
           ForceResumeRequest.parser(),
           ForceResumeResponse.parser());
 
-  /** Ends a witness's report that a shard has lost commits. From feature version 3. */
+  /** Ends a witness's report that a shard has lost commits. */
   public static final RpcMethod<ForceResumeRequest, ForceResumeResponse> ACCEPT_LOSS =
       new RpcMethod<>(
           802,

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * @param surplusBytes what the nodes hold above their share of the region's home extents
  * @param movingExtentCount extents with a replica that is being moved
  * @param isScanning a shard has not examined every replica that might move, or every live node
- * @param shareRatiosByNodeId each node's bytes over its share; empty before feature version 3
+ * @param shareRatiosByNodeId each node's bytes over its share
  */
 public record RebalanceProgress(
     long surplusBytes,

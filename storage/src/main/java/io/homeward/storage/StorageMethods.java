@@ -64,7 +64,6 @@ public final class StorageMethods {
           InspectReplicasRequest.parser(),
           InspectReplicasResponse.parser());
 
-  /** Since feature version 2. */
   public static final RpcMethod<ReconstructRequest, ReadResponse> RECONSTRUCT =
       new RpcMethod<>(
           320,
@@ -73,7 +72,6 @@ public final class StorageMethods {
           ReconstructRequest.parser(),
           ReadResponse.parser());
 
-  /** Since feature version 3. */
   public static final RpcMethod<CheckBacklogRequest, CheckBacklogResponse> CHECK_BACKLOG =
       new RpcMethod<>(
           330,
@@ -82,7 +80,6 @@ public final class StorageMethods {
           CheckBacklogRequest.parser(),
           CheckBacklogResponse.parser());
 
-  /** Since feature version 3. */
   public static final RpcMethod<CancelReadsRequest, CancelReadsResponse> CANCEL_READS =
       new RpcMethod<>(
           331,

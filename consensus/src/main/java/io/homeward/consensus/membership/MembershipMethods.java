@@ -42,7 +42,6 @@ public final class MembershipMethods {
       new RpcMethod<>(
           104, "consensus.join", Callers.INDEX_NODES, JoinRequest.parser(), JoinResponse.parser());
 
-  /** From feature version 3. */
   public static final RpcMethod<DepartureRequest, DepartureResponse> CONFIRM_DEPARTURE =
       new RpcMethod<>(
           105,

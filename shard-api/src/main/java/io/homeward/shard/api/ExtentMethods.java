@@ -20,7 +20,6 @@ public final class ExtentMethods {
           TaskHint.parser(),
           TaskHintResponse.parser());
 
-  /** Since feature version 3. */
   public static final RpcMethod<PlacementRecord, RecordPlacementResponse> RECORD_PLACEMENT =
       new RpcMethod<>(
           470,
@@ -29,7 +28,7 @@ public final class ExtentMethods {
           PlacementRecord.parser(),
           RecordPlacementResponse.parser());
 
-  /** Answers with the receiver's records that differ afterwards. Since feature version 3. */
+  /** Answers with the receiver's records that differ afterwards. */
   public static final RpcMethod<PlacementRecordList, PlacementRecordList> EXCHANGE_PLACEMENTS =
       new RpcMethod<>(
           471,
@@ -38,7 +37,6 @@ public final class ExtentMethods {
           PlacementRecordList.parser(),
           PlacementRecordList.parser());
 
-  /** Since feature version 3. */
   public static final RpcMethod<CreateInterimReplicaRequest, CreateInterimReplicaResponse>
       CREATE_INTERIM_REPLICA =
           new RpcMethod<>(

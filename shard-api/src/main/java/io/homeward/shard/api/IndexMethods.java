@@ -39,7 +39,7 @@ public final class IndexMethods {
               GetWitnessedCommitsRequest.parser(),
               WitnessedCommits.parser());
 
-  /** Only the shard's leader answers. From feature version 3. */
+  /** Only the shard's leader answers. */
   public static final RpcMethod<ShardCommit, VerifyCommitResponse> VERIFY_COMMIT =
       new RpcMethod<>(
           511,

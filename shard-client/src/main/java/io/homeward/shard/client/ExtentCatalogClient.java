@@ -123,7 +123,7 @@ public final class ExtentCatalogClient {
     return callSessionShard(homeRegion, update.getSessionId(), request).thenApply(_ -> null);
   }
 
-  /** Lets the catalog start to copy these extents home. It may be lost. Needs feature version 2. */
+  /** Lets the catalog start to copy these extents home. It may be lost. */
   public CompletableFuture<Void> reportOpenExtents(List<OpenExtentReport> reports) {
     return callPerShard(
             reports,

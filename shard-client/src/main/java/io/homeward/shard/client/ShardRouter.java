@@ -21,8 +21,8 @@ public interface ShardRouter {
   CompletableFuture<Void> fenceSession(int shardId, long sessionId);
 
   /**
-   * Scans the shard's next objects for those that refer to a missing extent or a released range. It
-   * needs feature version 2. {@code cursor} is empty at the start.
+   * Scans the shard's next objects for those that refer to a missing extent or a released range.
+   * {@code cursor} is empty at the start.
    */
   CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor);
 
