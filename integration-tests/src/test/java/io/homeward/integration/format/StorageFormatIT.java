@@ -153,13 +153,18 @@ class StorageFormatIT {
   }
 
   /** A fixture has no certificates, which would expire. */
-  private static void unpackFixture(String archivePath, Path directory)
+  static void unpackFixture(String archivePath, Path directory)
       throws IOException, InterruptedException {
-    Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + archivePath).assertSuccess();
+    extractArchive(archivePath, directory);
     relocateStorageDirectories(directory);
     PemCredentials authority = CertificateAuthority.create().getCredentials();
     Files.writeString(directory.resolve("ca.crt"), authority.certificate());
     Files.writeString(directory.resolve("ca.key"), authority.privateKey());
+  }
+
+  static void extractArchive(String archivePath, Path directory)
+      throws IOException, InterruptedException {
+    Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + archivePath).assertSuccess();
   }
 
   /** A node records its storage directories by their absolute paths. */
@@ -193,7 +198,7 @@ class StorageFormatIT {
     assertThat(recordCount).as("records in %s", directoryName).isPositive();
   }
 
-  private static void assertAllObjects(S3Client client, Map<String, Integer> sizes) {
+  static void assertAllObjects(S3Client client, Map<String, Integer> sizes) {
     assertThat(client.listObjectsV2(request -> request.bucket(BUCKET)).contents())
         .extracting(S3Object::key)
         .containsExactlyInAnyOrderElementsOf(sizes.keySet());

@@ -31,7 +31,7 @@ public record Release(Path checkout) {
    * Builds the previous release from the git history into {@code target/releases} once, unless
    * {@code -Drelease.directory} names a built checkout of it.
    */
-  static Release buildPrevious() throws IOException, InterruptedException {
+  public static Release buildPrevious() throws IOException, InterruptedException {
     String directory = System.getProperty("release.directory");
     if (directory == null) {
       Shell.run(TestFiles.PROJECT_DIRECTORY, BUILD_SCRIPT).assertSuccess();
