@@ -41,7 +41,7 @@ class StorageFaultIT {
           "--set",
           "storage.scrub_pause=3s",
           "--set",
-          "log.debug_loggers=io.homeward.replication.worker");
+          "log.debug_loggers=io.homeward.relocation.worker");
 
   private static final int CLIP_SIZE = 4_000_000;
 
