@@ -9,11 +9,6 @@
   </parent>
   <artifactId>homeward-integration-tests</artifactId>
   <description>Tests against the multi-process cluster</description>
-  <properties>
-    <!-- How many test classes run at a time. bin/test scales it to the machine. -->
-    <integration.forkCount>1</integration.forkCount>
-    <integration.timeout>10m</integration.timeout>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.homeward</groupId>
@@ -47,17 +42,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <forkCount>${integration.forkCount}</forkCount>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <environmentVariables>
-            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
-            <!-- The nodes live too briefly to gain from C2, which took a third of their CPU time. -->
-            <HOMEWARD_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Dio.netty.leakDetection.level=simple -Dio.netty.leakDetection.samplingInterval=8</HOMEWARD_NODE_JAVA_OPTIONS>
-          </environmentVariables>
-          <systemPropertyVariables>
-            <junit.jupiter.execution.timeout.default>${integration.timeout}</junit.jupiter.execution.timeout.default>
-          </systemPropertyVariables>
         </configuration>
         <executions>
           <execution>

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * Injects random faults under load and checks the recorded history. By default each kind of fault
  * occurs once. For a longer run with another schedule:
  *
- * <pre>bin/test RandomFaultsIT -Dfaults.count=100 -Dfaults.seed=$RANDOM -Dintegration.timeout=2h
- * </pre>
+ * <pre>bin/test RandomFaultsIT -Dfaults.count=100 -Dfaults.seed=$RANDOM \
+ *     -Djunit.jupiter.execution.timeout.default=2h</pre>
  */
 class RandomFaultsIT {
   private static final long SEED = Long.getLong("faults.seed", 1);

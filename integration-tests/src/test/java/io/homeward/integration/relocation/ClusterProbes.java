@@ -14,7 +14,7 @@ import java.util.List;
 /** Observes the movement of extents between usw and the home region sin. */
 final class ClusterProbes {
   /** The setting that {@link #waitForCopyWorker} needs. */
-  static final String LOG_COPIES = "log.debug_loggers=io.homeward.replication.worker";
+  static final String LOG_COPIES = "log.debug_loggers=io.homeward.relocation.worker";
 
   /** At this rate, {@link #LARGE_SIZE} bytes outlast every timeout of a test. */
   static final String SLOW_LINK = "4Mbps";
