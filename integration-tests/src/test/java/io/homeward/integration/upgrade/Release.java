@@ -11,21 +11,6 @@ import java.util.List;
 /** A built checkout of a release. */
 public record Release(Path checkout) {
   static final String PREVIOUS_VERSION = "0.3.0";
-  private static final String PREVIOUS_COMMIT = "8915219a";
-
-  /** The marker file keeps an interrupted extraction from counting. */
-  private static final String BUILD_SCRIPT =
-      """
-      directory=target/releases/%1$s
-      if [[ ! -f $directory/.extracted ]]; then
-        rm -rf "$directory"
-        mkdir -p "$directory"
-        git archive %1$s | tar -x -C "$directory"
-        touch "$directory/.extracted"
-      fi
-      HOMEWARD_SKIP_BUILD= "$directory/bin/homeward" --version
-      """
-          .formatted(PREVIOUS_COMMIT);
 
   /**
    * Builds the previous release from the git history into {@code target/releases} once, unless
@@ -34,8 +19,11 @@ public record Release(Path checkout) {
   public static Release buildPrevious() throws IOException, InterruptedException {
     String directory = System.getProperty("release.directory");
     if (directory == null) {
-      Shell.run(TestFiles.PROJECT_DIRECTORY, BUILD_SCRIPT).assertSuccess();
-      directory = "target/releases/" + PREVIOUS_COMMIT;
+      directory =
+          Shell.run(TestFiles.PROJECT_DIRECTORY, "bin/lib/build-previous-release")
+              .assertSuccess()
+              .output()
+              .strip();
     }
     return new Release(TestFiles.PROJECT_DIRECTORY.resolve(directory));
   }
