@@ -219,6 +219,11 @@ public final class BenchCommand implements Callable<Integer> {
               converter = UnitConverters.ToDuration.class,
               description = "How long the load runs.")
           Duration loadDuration,
+      @Option(
+              names = "--versions",
+              description =
+                  "Also reads, lists and deletes versions. The bucket's versioning must be enabled.")
+          boolean usesVersions,
       @Parameters(paramLabel = "HISTORY_FILE") Path historyFile)
       throws IOException {
     if (!(stepRate > 0)) {
@@ -226,7 +231,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
     try (var workload =
         CheckedWorkload.start(
-            options.resolveTarget(), WorkloadOptions.DEFAULTS.withRate(stepRate))) {
+            options.resolveTarget(),
+            WorkloadOptions.DEFAULTS.withRate(stepRate).withVersions(usesVersions))) {
       Uninterruptibles.sleepUninterruptibly(loadDuration);
       workload.stopLoad();
       var result = new WorkloadResult(workload.getHistory(), List.of());

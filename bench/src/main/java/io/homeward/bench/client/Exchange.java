@@ -28,6 +28,7 @@ final class Exchange {
   private long sentBytes;
   private int status;
   private String etag = "";
+  private String versionId = "";
   private long lastByteSentNanos;
   private long firstByteNanos;
 
@@ -76,6 +77,7 @@ final class Exchange {
       status = head.status().code();
       isKeepAlive = HttpUtil.isKeepAlive(head);
       etag = head.headers().get(HttpHeaderNames.ETAG, "").replace("\"", "");
+      versionId = head.headers().get("x-amz-version-id", "");
       firstByteNanos = System.nanoTime();
       channel.config().setAutoRead(status != 200 || !request.isResponseIgnored);
       isSending = status == 100 && !isSent;
@@ -105,6 +107,7 @@ final class Exchange {
         new S3Response(
             finalStatus,
             etag,
+            versionId,
             text,
             isSent ? lastByteSentNanos : nowNanos,
             firstByteNanos,

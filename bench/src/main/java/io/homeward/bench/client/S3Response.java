@@ -12,12 +12,14 @@ import javax.xml.stream.XMLStreamReader;
  *
  * @param status the HTTP status, {@link #NOT_SENT} or {@link #NO_RESPONSE}
  * @param etag without quotes, or empty
+ * @param versionId the header x-amz-version-id, or empty
  * @param body the text of a body that no verifier consumed, or the cause of a failure
  * @param lastByteSentNanos when the socket accepted the request's last byte
  */
 public record S3Response(
     int status,
     String etag,
+    String versionId,
     String body,
     long lastByteSentNanos,
     long firstByteNanos,

@@ -1,16 +1,18 @@
 package io.homeward.bench.history;
 
+import com.google.common.base.Strings;
 import java.util.List;
 
 /**
  * One request as its client saw it. Times are on one monotonic clock. Unused fields are empty.
  *
  * @param key the object's key, or a listing's prefix
- * @param etag the ETag that a PUT writes or a read returned
+ * @param etag the ETag that a PUT writes, a read returned or a DELETE_VERSION makes current
  * @param contentId identifies the bytes that a PUT writes or a GET returned; otherwise 0
  * @param condition of a PUT: the ETag in If-Match, or {@link #IF_ABSENT}
  * @param entries what a listing returned, in its order
  * @param detail the HTTP status and error code, or the cause of a failure
+ * @param versionId the version that the request names, or else the one in its answer
  */
 public record Operation(
     Type type,
@@ -24,7 +26,8 @@ public record Operation(
     long contentId,
     String condition,
     List<Entry> entries,
-    String detail) {
+    String detail,
+    String versionId) {
   /** The condition {@code If-None-Match: *}. */
   public static final String IF_ABSENT = "*";
 
@@ -34,7 +37,12 @@ public record Operation(
     DELETE,
     GET,
     HEAD,
-    LIST
+    LIST,
+    GET_VERSION,
+    /** Without an ETag, the version is known to be noncurrent. */
+    DELETE_VERSION,
+    /** All pages of a ListObjectVersions. */
+    LIST_VERSIONS
   }
 
   /** How a request ended. */
@@ -52,8 +60,21 @@ public record Operation(
     CORRUPT
   }
 
-  /** One object in a listing. */
-  public record Entry(String key, String etag) {}
+  /** One object or version in a listing. A delete marker has no ETag. */
+  public record Entry(String key, String etag, String versionId) {
+    public Entry {
+      versionId = Strings.nullToEmpty(versionId);
+    }
+
+    public Entry(String key, String etag) {
+      this(key, etag, "");
+    }
+  }
+
+  /** The history files of earlier releases lack {@code versionId}. */
+  public Operation {
+    versionId = Strings.nullToEmpty(versionId);
+  }
 
   public boolean hasFailed() {
     return outcome == Outcome.NOT_SENT || outcome == Outcome.ERROR || outcome == Outcome.UNKNOWN;
@@ -71,7 +92,8 @@ public record Operation(
             endNanos / 1e9,
             type,
             key,
-            condition.isEmpty() ? "" : " if " + condition,
+            (versionId.isEmpty() ? "" : " version " + versionId)
+                + (condition.isEmpty() ? "" : " if " + condition),
             endpoint,
             outcome,
             etag,

@@ -23,12 +23,14 @@ import java.util.stream.IntStream;
 /**
  * An open-loop mix of requests from all regions whose history can be checked: overwrites,
  * conditional writes, deletes, reads and listings of a few shared keys, and uploads of new keys
- * that are read at once. Each workload has its own key prefix.
+ * that are read at once. Each workload has its own key prefix. With versions, it also reads, lists
+ * and deletes those.
  */
 public final class CheckedWorkload implements AutoCloseable {
   private static final int SHARED_KEY_COUNT = 24;
   private static final int NEW_KEYS_PER_PREFIX = 16;
   private static final int MAX_CONCURRENT_STEPS = 4000;
+  private static final int VERSION_STEP_PERCENT = 20;
   private static final Duration AWAIT_TIMEOUT = Duration.ofMinutes(3);
 
   /** The checker's time is exponential in this number. */
@@ -148,7 +150,13 @@ public final class CheckedWorkload implements AutoCloseable {
     // Squaring makes the first keys far busier than the last.
     SharedKey key = sharedKeys.get((int) (Math.pow(random.nextDouble(), 2) * SHARED_KEY_COUNT));
     int percentile = random.nextInt(100);
-    if (percentile < 30) {
+    if (options.usesVersions() && random.nextInt(100) < VERSION_STEP_PERCENT) {
+      if (percentile < 30) {
+        rollBackNewKey();
+      } else {
+        useVersions(key.name);
+      }
+    } else if (percentile < 30) {
       uploadNewKey();
     } else if (percentile < 50) {
       writeSharedKey(key, region -> upload(region, key.name).ifPresent(put -> observe(key, put)));
@@ -176,6 +184,43 @@ public final class CheckedWorkload implements AutoCloseable {
       client.listObjects(pickRandom(regions), keyPrefix);
     } else {
       client.getObject(pickRandom(regions), keyPrefix + number);
+    }
+  }
+
+  /** Deletes the newest version or marker of a key that has no other writer. */
+  private void rollBackNewKey() {
+    long number = newKeyCount.getAndIncrement();
+    String key = prefix + "new/" + number / NEW_KEYS_PER_PREFIX + "/" + number;
+    Operation first = client.putObject(pickWriteRegion(), key, createContent(), "");
+    if (first.outcome() != Outcome.OK) {
+      return;
+    }
+    Operation second =
+        number % 2 == 0
+            ? client.putObject(pickWriteRegion(), key, createContent(), "")
+            : client.deleteObject(pickWriteRegion(), key);
+    if (second.outcome() == Outcome.OK && !second.versionId().isEmpty()) {
+      client.getObject(pickRandom(regions), key);
+      client.deleteVersion(pickWriteRegion(), key, second.versionId(), first.etag());
+      client.getObject(pickRandom(regions), key);
+    }
+  }
+
+  /** A shared key's newest version is never deleted, so a noncurrent one stays noncurrent. */
+  private void useVersions(String key) {
+    List<Operation.Entry> versions =
+        client.listVersions(pickRandom(regions), key).entries().stream()
+            .filter(entry -> entry.key().equals(key))
+            .toList();
+    if (versions.size() < 2) {
+      return;
+    }
+    Operation.Entry noncurrent = pickRandom(versions.subList(1, versions.size()));
+    if (ThreadLocalRandom.current().nextBoolean()) {
+      client.deleteVersion(pickWriteRegion(), key, noncurrent.versionId(), "");
+    }
+    if (!noncurrent.etag().isEmpty()) {
+      client.getVersion(pickRandom(regions), key, noncurrent.versionId());
     }
   }
 

@@ -11,7 +11,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** Reads and lists every key of a finished history from every region, and checks the whole. */
+/**
+ * Reads and lists every key and version of a finished history from every region, and checks the
+ * whole.
+ */
 public final class ReadBack {
   private static final int CONCURRENT_READ_COUNT = 128;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -25,6 +28,13 @@ public final class ReadBack {
         history.stream().filter(Operation::isWrite).map(Operation::key).distinct().toList();
     List<String> prefixes =
         keys.stream().map(key -> key.substring(0, key.lastIndexOf('/') + 1)).distinct().toList();
+    boolean usesVersions =
+        history.stream().anyMatch(each -> each.type() == Operation.Type.LIST_VERSIONS);
+    List<Operation> acknowledgedPuts =
+        history.stream()
+            .filter(
+                each -> each.type() == Operation.Type.PUT && each.outcome() == Operation.Outcome.OK)
+            .toList();
     long endNanos = history.stream().mapToLong(Operation::endNanos).max().orElse(0);
     var unreadable = new ConcurrentLinkedQueue<String>();
     List<Operation> wholeHistory = new ArrayList<>(history);
@@ -33,6 +43,12 @@ public final class ReadBack {
       for (String region : target.regions().keySet()) {
         keys.forEach(key -> reads.add(() -> client.getObject(region, key)));
         prefixes.forEach(prefix -> reads.add(() -> client.listObjects(region, prefix)));
+        if (usesVersions) {
+          prefixes.forEach(prefix -> reads.add(() -> client.listVersions(region, prefix)));
+          for (Operation put : acknowledgedPuts) {
+            reads.add(() -> client.getVersion(region, put.key(), put.versionId()));
+          }
+        }
       }
       try (var executor =
           Executors.newFixedThreadPool(CONCURRENT_READ_COUNT, Thread.ofVirtual().factory())) {

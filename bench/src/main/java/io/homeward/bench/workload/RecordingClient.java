@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class RecordingClient implements AutoCloseable {
   static final long FIRST_PART_BYTES = 5 << 20;
 
+  /** Small, so that pages often end within the versions of a key. */
+  private static final int VERSION_PAGE_SIZE = 40;
+
   private final BenchTarget target;
   private final EventLoops eventLoops = new EventLoops("workload", 1);
   private final S3Client client;
@@ -102,9 +105,30 @@ final class RecordingClient implements AutoCloseable {
         .record("", 0, "", List.of());
   }
 
+  /**
+   * {@code nextEtag} becomes current. It is empty if {@code versionId} is not the newest version.
+   */
+  Operation deleteVersion(String region, String key, String versionId, String nextEtag) {
+    var request = new S3Request(HttpMethod.DELETE, key).withQuery("versionId", versionId);
+    var attempt = new Attempt(Operation.Type.DELETE_VERSION, key, region, request);
+    attempt.namedVersionId = versionId;
+    return attempt.record(nextEtag, 0, "", List.of());
+  }
+
   Operation getObject(String region, String key) {
+    return getVersion(region, key, "");
+  }
+
+  /** An empty {@code versionId} selects the current version. */
+  Operation getVersion(String region, String key, String versionId) {
     var verifier = new ContentVerifier();
-    var attempt = new Attempt(Operation.Type.GET, key, region, S3Request.createGet(key, verifier));
+    S3Request request = S3Request.createGet(key, verifier);
+    var attempt =
+        versionId.isEmpty()
+            ? new Attempt(Operation.Type.GET, key, region, request)
+            : new Attempt(
+                Operation.Type.GET_VERSION, key, region, request.withQuery("versionId", versionId));
+    attempt.namedVersionId = versionId;
     Optional<Content> content = verifier.getVerifiedContent();
     attempt.isCorrupt =
         verifier.hasWrongBytes() || (attempt.response.isSuccess() && content.isEmpty());
@@ -134,6 +158,35 @@ final class RecordingClient implements AutoCloseable {
     return attempt.record("", 0, "", entries);
   }
 
+  /** Records all pages as one operation, which fails if any page does. */
+  Operation listVersions(String region, String prefix) {
+    var request =
+        new S3Request(HttpMethod.GET, "")
+            .withQuery("versions", "")
+            .withQuery("prefix", prefix)
+            .withQuery("max-keys", Integer.toString(VERSION_PAGE_SIZE));
+    var attempt = new Attempt(Operation.Type.LIST_VERSIONS, prefix, region, request);
+    List<Entry> entries = new ArrayList<>();
+    String keyMarker = "";
+    while (attempt.response.isSuccess()) {
+      VersionPage page = VersionPage.parseDocument(attempt.response.body()).orElse(null);
+      if (page == null || !page.hasValidLatestFlags(keyMarker)) {
+        attempt.isCorrupt = true;
+        break;
+      }
+      entries.addAll(page.entries());
+      if (!page.isTruncated()) {
+        break;
+      }
+      keyMarker = page.nextKeyMarker();
+      request
+          .withQuery("key-marker", keyMarker)
+          .withQuery("version-id-marker", page.nextVersionMarker());
+      attempt.response = send(region, request);
+    }
+    return attempt.record("", 0, "", entries);
+  }
+
   @Override
   public void close() {
     eventLoops.close();
@@ -154,8 +207,9 @@ final class RecordingClient implements AutoCloseable {
     final String region;
     final URI endpoint;
     final long startNanos = getNanoTime();
-    final S3Response response;
+    S3Response response;
     boolean isCorrupt;
+    String namedVersionId = "";
 
     Attempt(Operation.Type type, String key, String region, S3Request request) {
       this.type = type;
@@ -183,7 +237,8 @@ final class RecordingClient implements AutoCloseable {
               contentId,
               condition,
               entries,
-              response.isSuccess() ? "" : response.describe());
+              response.isSuccess() ? "" : response.describe(),
+              namedVersionId.isEmpty() ? response.versionId() : namedVersionId);
       history.add(operation);
       if (operation.isWrite() && operation.outcome() == Outcome.OK) {
         acknowledgedWriteCount.incrementAndGet();
@@ -197,6 +252,7 @@ final class RecordingClient implements AutoCloseable {
       }
       boolean needsObject =
           type == Operation.Type.GET
+              || type == Operation.Type.GET_VERSION
               || type == Operation.Type.HEAD
               || !(condition.isEmpty() || condition.equals(Operation.IF_ABSENT));
       return switch (response.status()) {

@@ -12,6 +12,8 @@ import java.util.List;
  * @param multipartFraction the share of uploads that have two parts, of a little over 5 MiB in all
  * @param requestTimeout how long a request may make no progress
  * @param readBackTimeout how long the final read-back retries a failing read
+ * @param usesVersions adds reads, deletions and listings of versions; the bucket's versioning must
+ *     be enabled
  */
 public record WorkloadOptions(
     double rate,
@@ -19,23 +21,53 @@ public record WorkloadOptions(
     long maxSizeBytes,
     double multipartFraction,
     Duration requestTimeout,
-    Duration readBackTimeout) {
+    Duration readBackTimeout,
+    boolean usesVersions) {
   public static final WorkloadOptions DEFAULTS =
       new WorkloadOptions(
-          30, List.of(), 2_000_000, 0.01, Duration.ofSeconds(20), Duration.ofMinutes(3));
+          30, List.of(), 2_000_000, 0.01, Duration.ofSeconds(20), Duration.ofMinutes(3), false);
 
   public WorkloadOptions withRate(double newRate) {
     return new WorkloadOptions(
-        newRate, writeRegions, maxSizeBytes, multipartFraction, requestTimeout, readBackTimeout);
+        newRate,
+        writeRegions,
+        maxSizeBytes,
+        multipartFraction,
+        requestTimeout,
+        readBackTimeout,
+        usesVersions);
   }
 
   public WorkloadOptions withWriteRegions(String... regions) {
     return new WorkloadOptions(
-        rate, List.of(regions), maxSizeBytes, multipartFraction, requestTimeout, readBackTimeout);
+        rate,
+        List.of(regions),
+        maxSizeBytes,
+        multipartFraction,
+        requestTimeout,
+        readBackTimeout,
+        usesVersions);
   }
 
   public WorkloadOptions withSizes(long newMaxSizeBytes, double newMultipartFraction) {
     return new WorkloadOptions(
-        rate, writeRegions, newMaxSizeBytes, newMultipartFraction, requestTimeout, readBackTimeout);
+        rate,
+        writeRegions,
+        newMaxSizeBytes,
+        newMultipartFraction,
+        requestTimeout,
+        readBackTimeout,
+        usesVersions);
+  }
+
+  public WorkloadOptions withVersions(boolean newUsesVersions) {
+    return new WorkloadOptions(
+        rate,
+        writeRegions,
+        maxSizeBytes,
+        multipartFraction,
+        requestTimeout,
+        readBackTimeout,
+        newUsesVersions);
   }
 }

@@ -81,7 +81,7 @@ class HistoryCheckerTest {
     assertRejected(put(0, 1, "a", OK), create(Operation.Type.GET, 2, 3, CORRUPT, "a", ""));
     assertRejected(
         put(0, 1, "a", OK),
-        new Operation(Operation.Type.GET, KEY, "", "", 2, 3, OK, "a", 5, "", List.of(), ""));
+        new Operation(Operation.Type.GET, KEY, "", "", 2, 3, OK, "a", 5, "", List.of(), "", ""));
   }
 
   @Test
@@ -136,12 +136,24 @@ class HistoryCheckerTest {
 
   private static Operation list(long start, long end, Entry... entries) {
     return new Operation(
-        Operation.Type.LIST, "p/", "", "", start, end, OK, "", 0, "", List.of(entries), "");
+        Operation.Type.LIST, "p/", "", "", start, end, OK, "", 0, "", List.of(entries), "", "");
   }
 
   private static Operation create(
       Operation.Type type, long start, long end, Outcome outcome, String etag, String condition) {
     return new Operation(
-        type, KEY, "", "", start, end, outcome, etag, etag.hashCode(), condition, List.of(), "");
+        type,
+        KEY,
+        "",
+        "",
+        start,
+        end,
+        outcome,
+        etag,
+        etag.hashCode(),
+        condition,
+        List.of(),
+        "",
+        "");
   }
 }
