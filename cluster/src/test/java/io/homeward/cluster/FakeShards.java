@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class FakeShards implements ShardControl {
   final Map<Integer, RecentRevocations> recentRevocations = new HashMap<>();
   final Set<Integer> unreachableShardIds = new HashSet<>();
   double timeoutProbability;
+  private final Map<ShardBucket, BucketSettings> loggedSettings = new HashMap<>();
   private final Map<ShardBucket, Attempt> attempts = new HashMap<>();
   private final Set<ShardBucket> occupied = new HashSet<>();
   private final Map<ShardBucket, Long> deletedDates = new HashMap<>();
@@ -93,6 +95,23 @@ final class FakeShards implements ShardControl {
             recentRevocations.put(shardId, recent);
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> setBucketSettings(
+      int shardId, long bucketId, BucketSettings settings) {
+    return run(
+        shardId,
+        () -> {
+          if (settings.getGeneration() > getSettings(shardId, bucketId).getGeneration()) {
+            loggedSettings.put(new ShardBucket(shardId, bucketId), settings);
+          }
+        });
+  }
+
+  public BucketSettings getSettings(int shardId, long bucketId) {
+    return loggedSettings.getOrDefault(
+        new ShardBucket(shardId, bucketId), BucketSettings.getDefaultInstance());
   }
 
   private Attempt getAttempt(int shardId, long bucketId) {

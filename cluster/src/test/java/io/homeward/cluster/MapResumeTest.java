@@ -8,6 +8,7 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.VersioningState;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +62,22 @@ class MapResumeTest {
     var report = cluster.scheduler.await(cluster.witnessCollectorsByNodeId.get(1).get());
 
     assertThat(report.isSufficient()).isEqualTo(!isPartitioned);
+  }
+
+  @ParameterizedTest(name = "isForced={0}")
+  @ValueSource(booleans = {true, false})
+  void shardsAgreeWithTheMapThatLostASettingAndWithTheCopyThatReturnsIt(boolean isForced) {
+    runGossip();
+    setVersioning(VersioningState.VERSIONING_STATE_SUSPENDED);
+    Backup backup = createBackup();
+    setVersioning(VersioningState.VERSIONING_STATE_ENABLED);
+    isolateEdge();
+
+    resumeFrom(backup, isForced);
+    assertVersioning(VersioningState.VERSIONING_STATE_SUSPENDED);
+
+    healNetwork();
+    assertVersioning(VersioningState.VERSIONING_STATE_ENABLED);
   }
 
   @Test
@@ -288,6 +305,20 @@ class MapResumeTest {
 
   private void revokeKey(String keyId) {
     cluster.scheduler.await(cluster.getAccessKeys(1).revokeKey(keyId));
+  }
+
+  private void setVersioning(VersioningState state) {
+    cluster.scheduler.await(
+        cluster
+            .getBuckets(1)
+            .changeSettings(TestMaps.BUCKET_NAME, settings -> settings.setVersioning(state)));
+  }
+
+  private void assertVersioning(VersioningState expected) {
+    var settings =
+        cluster.getSnapshot(1).findBucket(TestMaps.BUCKET_ID).orElseThrow().getSettings();
+    assertThat(settings.getVersioning()).isEqualTo(expected);
+    assertThat(cluster.shards.getSettings(2, TestMaps.BUCKET_ID)).isEqualTo(settings);
   }
 
   private void setPolicy(String policyJson) {

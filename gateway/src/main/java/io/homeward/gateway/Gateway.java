@@ -13,10 +13,12 @@ import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.common.VersionAccess;
 import io.homeward.gateway.multipart.MultipartService;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.ReadService;
 import io.homeward.gateway.read.SourceReader;
+import io.homeward.gateway.read.VersionLister;
 import io.homeward.gateway.read.VersionReader;
 import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.CopyService;
@@ -26,6 +28,7 @@ import io.homeward.gateway.upload.UploadService;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.Deletion;
+import io.homeward.objectapi.DeletionResult;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
@@ -38,6 +41,7 @@ import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
@@ -74,6 +78,7 @@ public final class Gateway implements ObjectStore {
   private final RegionSelector regions;
   private final UploadService uploads;
   private final ReadService reads;
+  private final VersionAccess versions;
   private final CopyService copies;
   private final DeleteService deletes;
   private final MultipartService multipart;
@@ -95,6 +100,7 @@ public final class Gateway implements ObjectStore {
     this.buckets = buckets;
     this.index = index;
     indexAccess = new IndexAccess(context);
+    versions = new VersionAccess(context);
     regions = new RegionSelector(context);
     uploads = new UploadService(settings, context, index, indexAccess, catalog, regions);
     var sources = new SourceReader(reader, catalog);
@@ -238,6 +244,19 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public boolean allowsVersioning() {
+    return versions.isSupported();
+  }
+
+  @Override
+  public CompletableFuture<Void> setBucketVersioning(
+      Bucket bucket, VersioningState state, RequestDeadline deadline) {
+    return adoptMapChange(
+        getBucketClient(deadline)
+            .changeSettings(bucket.getName(), settings -> settings.setVersioning(state)));
+  }
+
+  @Override
   public CompletableFuture<UploadSink<ObjectInfo>> beginObject(
       BucketAccess access,
       String key,
@@ -260,24 +279,22 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<ObjectReader> openObject(
-      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
-    return reads.openObject(access, key, selection, intent);
+      BucketAccess access,
+      String key,
+      String versionName,
+      ByteSelection selection,
+      ReadIntent intent) {
+    return reads.openObject(access, key, versionName, selection, intent);
   }
 
   @Override
   public CompletableFuture<ObjectParts> findObjectParts(
-      BucketAccess access, String key, int afterPartNumber, int maxPartCount) {
-    return reads.findObjectParts(access, key, afterPartNumber, maxPartCount);
+      BucketAccess access, String key, String versionName, int afterPartNumber, int maxPartCount) {
+    return reads.findObjectParts(access, key, versionName, afterPartNumber, maxPartCount);
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(
-      BucketAccess access, String key, WriteCondition condition) {
-    return deleteObjects(access, List.of(new Deletion(key, condition))).getFirst();
-  }
-
-  @Override
-  public List<CompletableFuture<Void>> deleteObjects(
+  public List<CompletableFuture<DeletionResult>> deleteObjects(
       BucketAccess access, List<Deletion> deletions) {
     return deletes.deleteObjects(access, deletions);
   }
@@ -317,6 +334,13 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query) {
     return indexAccess.call(access, bucket -> index.listObjects(bucket, query));
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listVersions(
+      BucketAccess access, ListQuery query, String versionMarker) {
+    return new VersionLister(index, indexAccess, versions)
+        .listVersions(access, query, versionMarker);
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.homeward.rpc.Envelope;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.IndexQueue;
+import io.homeward.shard.client.DeleteOutcome;
 import io.homeward.shard.client.IndexClient;
 import io.homeward.shard.client.PendingWrite;
 import io.homeward.shard.client.PendingWrite.Resolution;
@@ -165,10 +166,11 @@ final class FakeIndex implements IndexClient {
   public void endSession(String homeRegion, long sessionId) {}
 
   @Override
-  public CompletableFuture<List<IndexStatus>> deleteObjects(
+  public CompletableFuture<List<DeleteOutcome>> submitDeletes(
       long sessionId, BucketRef bucket, List<DeleteObject> deletes) {
     return waitForAnswer(bucket)
-        .thenApply(_ -> deletes.stream().map(_ -> nextStatuses.remove()).toList());
+        .thenApply(
+            _ -> deletes.stream().map(_ -> new DeleteOutcome(nextStatuses.remove())).toList());
   }
 
   @Override
@@ -206,6 +208,11 @@ final class FakeIndex implements IndexClient {
 
   @Override
   public CompletableFuture<ListPage> listObjects(BucketRef bucket, ListQuery query) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listVersions(BucketRef bucket, ListQuery query) {
     throw new UnsupportedOperationException();
   }
 

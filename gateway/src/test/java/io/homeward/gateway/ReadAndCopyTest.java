@@ -223,13 +223,13 @@ class ReadAndCopyTest {
     assertThat(
             fixture
                 .scheduler
-                .await(fixture.gateway.findObjectParts(access, "key", 0, 0))
+                .await(fixture.gateway.findObjectParts(access, "key", "", 0, 0))
                 .info()
                 .getSize())
         .isEqualTo(1000);
 
     fixture.view.update(map -> map.getBucketsBuilder(0).setPolicyJson("other"));
-    assertThat(fixture.awaitFailure(fixture.gateway.findObjectParts(access, "key", 0, 0)))
+    assertThat(fixture.awaitFailure(fixture.gateway.findObjectParts(access, "key", "", 0, 0)))
         .isEqualTo(Reason.ACCESS_WITHDRAWN);
   }
 

@@ -2,6 +2,7 @@ package io.homeward.objectapi;
 
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
@@ -53,7 +54,7 @@ public interface ObjectStore {
 
   /**
    * Returns the bucket from this node's copy of the cluster map, once the shards of its home refuse
-   * every map in which it has an older CORS document or policy.
+   * every map in which it has an older CORS document, policy or settings, and have those settings.
    */
   CompletableFuture<Bucket> confirmBucketDocuments(String name);
 
@@ -75,6 +76,13 @@ public interface ObjectStore {
   CompletableFuture<Void> setBucketPolicy(
       Bucket bucket, String policyJson, RequestDeadline deadline);
 
+  /** Returns whether every node of the cluster supports versioned buckets. */
+  boolean allowsVersioning();
+
+  /** Enables or suspends versioning. Completes once that applies to every write. */
+  CompletableFuture<Void> setBucketVersioning(
+      Bucket bucket, VersioningState state, RequestDeadline deadline);
+
   /**
    * Admits the upload of an object before its body is read. The future may be delayed to pace
    * uploads, or fail with {@code SLOW_DOWN}.
@@ -93,23 +101,38 @@ public interface ObjectStore {
   CompletableFuture<UploadSink<PartInfo>> beginPart(
       BucketAccess access, String key, String uploadId, int partNumber, long size);
 
-  /** Looks up the current version. The caller must close the reader. */
+  /**
+   * Looks up the version {@code versionName}; see {@link VersionNames}. A public read is denied any
+   * id, and any noncurrent version. The caller must close the reader.
+   */
   CompletableFuture<ObjectReader> openObject(
-      BucketAccess access, String key, ByteSelection selection, ReadIntent intent);
+      BucketAccess access,
+      String key,
+      String versionName,
+      ByteSelection selection,
+      ReadIntent intent);
 
-  /** Looks up the current version, with at most {@code maxPartCount} parts after a number. */
+  default CompletableFuture<ObjectReader> openObject(
+      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+    return openObject(access, key, VersionNames.CURRENT, selection, intent);
+  }
+
+  /**
+   * Like {@link #openObject}, for the info and at most {@code maxPartCount} parts after a number.
+   */
   CompletableFuture<ObjectParts> findObjectParts(
-      BucketAccess access, String key, int afterPartNumber, int maxPartCount);
+      BucketAccess access, String key, String versionName, int afterPartNumber, int maxPartCount);
 
-  /** Deletes the key. A missing key is a success, unless {@code condition} names an ETag. */
-  CompletableFuture<Void> deleteObject(BucketAccess access, String key, WriteCondition condition);
+  /**
+   * Returns the outcomes of {@code deletions} in order. A missing key or version is a success,
+   * unless the condition names an ETag.
+   */
+  List<CompletableFuture<DeletionResult>> deleteObjects(
+      BucketAccess access, List<Deletion> deletions);
 
-  /** Like {@link #deleteObject} for each of {@code deletions}. Returns their outcomes in order. */
-  default List<CompletableFuture<Void>> deleteObjects(
-      BucketAccess access, List<Deletion> deletions) {
-    return deletions.stream()
-        .map(each -> deleteObject(access, each.key(), each.condition()))
-        .toList();
+  default CompletableFuture<DeletionResult> deleteObject(
+      BucketAccess access, String key, WriteCondition condition) {
+    return deleteObjects(access, List.of(new Deletion(key, condition))).getFirst();
   }
 
   /**
@@ -135,6 +158,13 @@ public interface ObjectStore {
 
   /** Lists objects. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listObjects(BucketAccess access, ListQuery query);
+
+  /**
+   * Lists versions and delete markers, each key's newest first. Unless {@code versionMarker} is
+   * empty, the page begins with the older versions of the key {@code start_after}.
+   */
+  CompletableFuture<ListPage> listVersions(
+      BucketAccess access, ListQuery query, String versionMarker);
 
   /** Lists multipart uploads. {@code max_entry_count} is at least 1. */
   CompletableFuture<ListPage> listUploads(BucketAccess access, ListQuery query);

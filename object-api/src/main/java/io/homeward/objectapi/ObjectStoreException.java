@@ -1,5 +1,7 @@
 package io.homeward.objectapi;
 
+import io.homeward.protocol.object.ObjectInfo;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A failed operation. The message reaches the client. It has no stack trace. */
@@ -10,6 +12,10 @@ public final class ObjectStoreException extends RuntimeException {
   public enum Reason {
     NO_SUCH_BUCKET,
     NO_SUCH_KEY,
+    NO_SUCH_VERSION,
+    /** A read has named a delete marker. */
+    VERSION_IS_DELETE_MARKER,
+    INVALID_VERSION_ID,
     NO_SUCH_UPLOAD,
     BUCKET_EXISTS,
     BUCKET_NOT_EMPTY,
@@ -21,6 +27,8 @@ public final class ObjectStoreException extends RuntimeException {
     PART_TOO_SMALL,
     CHECKSUM_MISMATCH,
     INVALID_REQUEST,
+    /** The caller has no right to the version that it named. */
+    ACCESS_DENIED,
     /** The access key was revoked, or the policy changed, after the request was authorized. */
     ACCESS_WITHDRAWN,
     /** The client closed its connection before the write was sent to the index. */
@@ -32,6 +40,7 @@ public final class ObjectStoreException extends RuntimeException {
   }
 
   private final Reason reason;
+  private transient @Nullable ObjectInfo deleteMarker;
 
   public ObjectStoreException(Reason reason, String message) {
     this(reason, message, null);
@@ -40,6 +49,18 @@ public final class ObjectStoreException extends RuntimeException {
   public ObjectStoreException(Reason reason, String message, @Nullable Throwable cause) {
     super(message, cause, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.reason = reason;
+  }
+
+  /** Returns the failure of a read that has found {@code marker}. */
+  public static ObjectStoreException createForDeleteMarker(
+      Reason reason, String message, ObjectInfo marker) {
+    var exception = new ObjectStoreException(reason, message);
+    exception.deleteMarker = marker;
+    return exception;
+  }
+
+  public Optional<ObjectInfo> findDeleteMarker() {
+    return Optional.ofNullable(deleteMarker);
   }
 
   public Reason getReason() {

@@ -20,6 +20,7 @@ import io.homeward.operations.http.AdminRouter;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Grant;
+import io.homeward.s3.auth.ActionNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -150,18 +151,17 @@ final class AccessAdmin {
 
   private static Action parseAction(String name) {
     return ACTIONS.stream()
-        .filter(action -> Ascii.equalsIgnoreCase(formatAction(action), name.strip()))
+        .filter(
+            action ->
+                Ascii.equalsIgnoreCase(
+                    ActionNames.formatAction(action), name.strip().replace('_', '-')))
         .findFirst()
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
                     "action=%s must be one of %s"
                         .formatted(
-                            name, ACTIONS.stream().map(AccessAdmin::formatAction).toList())));
-  }
-
-  private static String formatAction(Action action) {
-    return Ascii.toLowerCase(action.name().substring("ACTION_".length()));
+                            name, ACTIONS.stream().map(ActionNames::formatAction).toList())));
   }
 
   private static KeyInfo describeKey(
@@ -180,7 +180,7 @@ final class AccessAdmin {
                     new Scope(
                         grant.getBucket(),
                         grant.getPrefix(),
-                        grant.getActionsList().stream().map(AccessAdmin::formatAction).toList()))
+                        grant.getActionsList().stream().map(ActionNames::formatAction).toList()))
             .toList(),
         key.getDescription(),
         Instant.ofEpochMilli(key.getCreatedAtMillis()).toString(),

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ContentDigester;
+import io.homeward.objectapi.Deletion;
+import io.homeward.objectapi.DeletionResult;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
@@ -16,8 +18,10 @@ import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.CompletedPart;
@@ -196,7 +200,11 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ObjectReader> openObject(
-      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+      BucketAccess access,
+      String key,
+      String versionName,
+      ByteSelection selection,
+      ReadIntent intent) {
     if (isAccessWithdrawnInShards) {
       return fail(Reason.ACCESS_WITHDRAWN);
     }
@@ -208,7 +216,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ObjectParts> findObjectParts(
-      BucketAccess access, String key, int afterPartNumber, int maxPartCount) {
+      BucketAccess access, String key, String versionName, int afterPartNumber, int maxPartCount) {
     StoredObject object = objects.get(key);
     return object == null
         ? fail(Reason.NO_SUCH_KEY)
@@ -216,8 +224,17 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(
-      BucketAccess access, String key, WriteCondition condition) {
+  public List<CompletableFuture<DeletionResult>> deleteObjects(
+      BucketAccess access, List<Deletion> deletions) {
+    return deletions.stream()
+        .map(
+            each ->
+                deleteKey(access, each.key())
+                    .thenApply(_ -> new DeletionResult(each.versionName(), false)))
+        .toList();
+  }
+
+  private CompletableFuture<Void> deleteKey(BucketAccess access, String key) {
     access.deadline().checkClientConnected();
     if (deleteFailuresByKey.containsKey(key)) {
       return fail(deleteFailuresByKey.get(key));
@@ -281,6 +298,24 @@ final class InMemoryObjectStore implements ObjectStore {
           ListedObject.newBuilder().setKey(entry.getKey()).setInfo(entry.getValue().info()));
     }
     return completedFuture(page.build());
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listVersions(
+      BucketAccess access, ListQuery query, String versionMarker) {
+    return listObjects(access, query)
+        .thenApply(page -> page.toBuilder().setNextVersionMarker(VersionNames.NULL).build());
+  }
+
+  @Override
+  public boolean allowsVersioning() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> setBucketVersioning(
+      Bucket bucket, VersioningState state, RequestDeadline deadline) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -78,7 +78,8 @@ public final class KeyCommands {
         names = "--actions",
         paramLabel = "ACTION",
         split = ",",
-        description = "Of read, write, delete, list and manage (default: all but manage).")
+        description =
+            "Of read, write, delete, list, delete-version and manage (default: the first four).")
     private List<String> actions = List.of();
 
     @Option(names = "--description", paramLabel = "TEXT", description = "What the key is for.")

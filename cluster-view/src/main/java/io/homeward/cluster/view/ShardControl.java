@@ -1,5 +1,6 @@
 package io.homeward.cluster.view;
 
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,4 +32,7 @@ public interface ShardControl {
    */
   CompletableFuture<Void> raiseMinimumMapVersion(
       int shardId, long version, RecentRevocations recent);
+
+  /** Logs {@code settings}, unless the shard has a later generation. Needs feature version 4. */
+  CompletableFuture<Void> setBucketSettings(int shardId, long bucketId, BucketSettings settings);
 }

@@ -10,10 +10,12 @@ import io.homeward.cluster.view.Revocations;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -85,22 +87,52 @@ public final class AccessEnforcer {
                 .toList());
   }
 
-  /** Logs the required version of {@code map}, and returns the shards that did not answer. */
+  /**
+   * Waits until a majority of {@code nodes} have saved the map's required version. Returns the
+   * other nodes if that does not happen in time, and otherwise none.
+   */
+  public CompletableFuture<List<Node>> confirmSavedByMajority(List<Node> nodes) {
+    long version = view.getSnapshot().getMap().getRequiredVersion();
+    return retryUntilEmpty(
+        nodes,
+        remaining ->
+            survey
+                .listLaggingNodes(remaining, version)
+                .thenApply(
+                    lagging -> 2 * lagging.size() < nodes.size() ? List.<Node>of() : lagging),
+        scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos());
+  }
+
+  /**
+   * Logs the required version of {@code map} and the bucket settings that are newer than its
+   * enforced version. Returns the shards that did not answer.
+   */
   public CompletableFuture<List<Shard>> raiseShards(List<Shard> shards, ClusterMap map) {
     return Futures.collectAll(
             shards.stream()
                 .map(
                     shard ->
-                        shardControl
-                            .raiseMinimumMapVersion(
-                                shard.getId(),
-                                map.getRequiredVersion(),
-                                Revocations.getRecentRevocations(map))
+                        raiseShard(shard, map)
                             .handle(
                                 (_, failure) ->
                                     failure == null ? List.<Shard>of() : List.of(shard)))
                 .toList())
         .thenApply(failed -> failed.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<?> raiseShard(Shard shard, ClusterMap map) {
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    calls.add(
+        shardControl.raiseMinimumMapVersion(
+            shard.getId(), map.getRequiredVersion(), Revocations.getRecentRevocations(map)));
+    for (Bucket bucket : map.getBucketsList()) {
+      if (bucket.getSettings().getGeneration() > map.getEnforcedVersion()
+          && bucket.getHomeRegion().equals(shard.getHomeRegion())) {
+        calls.add(
+            shardControl.setBucketSettings(shard.getId(), bucket.getId(), bucket.getSettings()));
+      }
+    }
+    return Futures.collectAll(calls);
   }
 
   private CompletableFuture<ClusterMap.Builder> recordEnforcement(long version) {

@@ -9,10 +9,12 @@ import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.ClusterMap;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -172,6 +174,13 @@ public final class AccessKeys {
         template.getIsAdmin() || template.getIsMonitoring() || template.getGrantsCount() > 0,
         Reason.INVALID_ARGUMENT,
         "A key needs admin rights, monitoring rights or at least one grant");
+
+    require(
+        map.getFeatureVersion() >= FeatureVersion.V4
+            || template.getGrantsList().stream()
+                .noneMatch(grant -> grant.getActionsList().contains(Action.ACTION_DELETE_VERSION)),
+        Reason.INVALID_ARGUMENT,
+        "action=delete-version needs feature version 4; upgrade every node first");
     require(
         map.getAccessKeysCount() < MAX_KEY_COUNT,
         Reason.LIMIT_EXCEEDED,

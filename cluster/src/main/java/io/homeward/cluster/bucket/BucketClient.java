@@ -2,7 +2,9 @@ package io.homeward.cluster.bucket;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Changes the buckets in the cluster map. After a success, this node's {@link ClusterView} has the
@@ -31,7 +33,7 @@ public interface BucketClient {
 
   /**
    * Returns the bucket from this node's map, once the shards of its home refuse every map in which
-   * it has an older CORS document or policy.
+   * it has an older CORS document, policy or settings, and have those settings.
    */
   CompletableFuture<Bucket> confirmDocuments(String name);
 
@@ -44,4 +46,11 @@ public interface BucketClient {
    * not answer.
    */
   CompletableFuture<Void> setPolicy(String name, String policyJson);
+
+  /**
+   * Applies {@code change} to the settings that the bucket's shards evaluate, and completes once
+   * all of them have logged the result. After {@code UNAVAILABLE} it may still take effect, because
+   * the map's leader finishes it. Needs feature version 4.
+   */
+  CompletableFuture<Void> changeSettings(String name, Consumer<BucketSettings.Builder> change);
 }

@@ -15,13 +15,16 @@ import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Shard;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -190,6 +193,52 @@ public final class BucketService implements BucketClient {
               return withdrawDocuments(map, name);
             })
         .thenCompose(shards -> confirmChange(shards, "policy", name));
+  }
+
+  @Override
+  public CompletableFuture<Void> changeSettings(
+      String name, Consumer<BucketSettings.Builder> change) {
+    return updateMap(
+            map -> {
+              require(
+                  map.getFeatureVersion() >= FeatureVersion.V4,
+                  Reason.INVALID_ARGUMENT,
+                  "The settings of a bucket need feature version 4; upgrade every node first");
+              changeBucket(
+                  map,
+                  name,
+                  bucket -> {
+                    change.accept(bucket.getSettingsBuilder());
+                    bucket.getSettingsBuilder().setGeneration(map.getVersion());
+                    return bucket;
+                  });
+              return withdrawDocuments(map, name);
+            })
+        .thenCompose(
+            shards ->
+                confirmChange(shards, "configuration", name)
+                    .thenCompose(
+                        _ -> confirmSavedSettings(shards.getFirst().getHomeRegion(), name)));
+  }
+
+  /**
+   * A home that resumes while the map's leader is unreachable logs the settings from its own
+   * copies.
+   */
+  private CompletableFuture<Void> confirmSavedSettings(String homeRegion, String name) {
+    List<Node> indexNodes =
+        view.getSnapshot().getIndexNodes().stream()
+            .filter(node -> node.getRegion().equals(homeRegion))
+            .toList();
+    return enforcer
+        .confirmSavedByMajority(indexNodes)
+        .thenAccept(
+            laggingNodes ->
+                require(
+                    laggingNodes.isEmpty(),
+                    Reason.UNAVAILABLE,
+                    "%s did not save the new configuration of bucket=%s; repeat the request"
+                        .formatted(laggingNodes.stream().map(Node::getName).toList(), name)));
   }
 
   /** Returns the shards that must confirm the change. */

@@ -61,6 +61,13 @@ final class MapResumes {
     map.getBucketsBuilderList().stream()
         .filter(bucket -> bucket.getPolicyResumeVersion() == 0)
         .forEach(bucket -> bucket.setPolicyResumeVersion(version));
+    // Shards may have settings that the map has lost. A new generation makes both agree again.
+    for (Bucket.Builder bucket : map.getBucketsBuilderList()) {
+      if (bucket.hasSettings()) {
+        bucket.getSettingsBuilder().setGeneration(version);
+        map.setRequiredVersion(version);
+      }
+    }
     return map.build();
   }
 
@@ -81,8 +88,8 @@ final class MapResumes {
   }
 
   /**
-   * Returns the successor of {@code current} that has the revocations, expiries and policies of
-   * {@code abandoned}. Keys and policies from after the resume stay as they are.
+   * Returns the successor of {@code current} that has the revocations, expiries, policies and
+   * bucket settings of {@code abandoned}. Those from after the resume stay as they are.
    */
   static ClusterMap repeatRevocations(ClusterMap current, MapResume resume, ClusterMap abandoned) {
     var lost = new ClusterSnapshot(abandoned);
@@ -93,6 +100,12 @@ final class MapResumes {
     for (Bucket.Builder bucket : map.getBucketsBuilderList()) {
       if (predates(bucket.getPolicyResumeVersion(), resume)) {
         lost.findBucket(bucket.getId()).map(Bucket::getPolicyJson).ifPresent(bucket::setPolicyJson);
+      }
+      if (bucket.getSettings().getGeneration() <= resume.getFirstVersion()) {
+        lost.findBucket(bucket.getId())
+            .filter(Bucket::hasSettings)
+            .ifPresent(
+                old -> bucket.setSettings(old.getSettings().toBuilder().setGeneration(version)));
       }
     }
     List<AccessKey> keys = new ArrayList<>();

@@ -98,6 +98,8 @@ public final class Failures {
     return switch (status) {
       case INDEX_STATUS_OVERLOADED -> Reason.SLOW_DOWN;
       case INDEX_STATUS_NO_SUCH_KEY -> Reason.NO_SUCH_KEY;
+      case INDEX_STATUS_NO_SUCH_VERSION -> Reason.NO_SUCH_VERSION;
+      case INDEX_STATUS_BUCKET_VERSIONED -> Reason.ACCESS_DENIED;
       case INDEX_STATUS_PRECONDITION_FAILED -> Reason.PRECONDITION_FAILED;
       case INDEX_STATUS_NO_SUCH_UPLOAD -> Reason.NO_SUCH_UPLOAD;
       case INDEX_STATUS_INVALID_PART -> Reason.INVALID_PART;

@@ -62,14 +62,15 @@ public final class IndexAccess {
       long repairDeadlineNanos,
       int attemptNumber,
       boolean isMapRefreshed) {
-    BucketRef bucket;
+    CompletableFuture<T> response;
     try {
-      bucket = authorizeAccess(access, context.clusterView().getSnapshot(), isMapRefreshed);
+      response =
+          request.apply(
+              authorizeAccess(access, context.clusterView().getSnapshot(), isMapRefreshed));
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return request
-        .apply(bucket)
+    return response
         .whenComplete((_, _) -> access.deadline().endWait())
         .exceptionallyCompose(
             failure -> {

@@ -8,6 +8,7 @@ import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.gateway.AddPartExtentsRequest;
@@ -73,8 +74,10 @@ public final class MultipartService {
                     access,
                     (sessionId, bucket) -> {
                       boolean isRecent = context.getNanoTime() - expiryNanos <= 0;
-                      return index.completeUpload(
-                          sessionId, bucket, key, completion, isRecent ? replicas : List.of());
+                      return index
+                          .completeUpload(
+                              sessionId, bucket, key, completion, isRecent ? replicas : List.of())
+                          .thenApply(info -> VersionNames.addName(bucket.bucketId(), info));
                     }));
   }
 

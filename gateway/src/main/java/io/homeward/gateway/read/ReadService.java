@@ -8,6 +8,7 @@ import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.common.VersionAccess;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
@@ -58,7 +59,7 @@ public final class ReadService {
   /** After this long a read starts, and its remaining pages are prefetched in the background. */
   private static final Duration PREFETCH_TIMEOUT = Duration.ofSeconds(20);
 
-  private record CacheKey(long bucketId, String key, ByteSelection selection) {}
+  private record CacheKey(long bucketId, String key, String versionName, ByteSelection selection) {}
 
   /** The bytes at the start of a fragment never change (I5), so the fragment validates them. */
   private record FirstBytes(long version, Fragment firstFragment, byte[] bytes) {
@@ -72,6 +73,7 @@ public final class ReadService {
   private final GatewayContext context;
   private final IndexClient index;
   private final IndexAccess indexAccess;
+  private final VersionLookup versions;
   private final SourceReader sources;
   private final DownloadAdmission admission;
   private final Cache<CacheKey, FirstBytes> cache;
@@ -89,6 +91,7 @@ public final class ReadService {
     this.index = index;
     this.indexAccess = indexAccess;
     this.sources = sources;
+    versions = new VersionLookup(index, new VersionAccess(context));
     admission = new DownloadAdmission(context, sources.reader());
     cache =
         CacheBuilder.newBuilder()
@@ -102,8 +105,12 @@ public final class ReadService {
   }
 
   public CompletableFuture<ObjectReader> openObject(
-      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
-    return attemptOpen(access, () -> lookUpVersion(access, key, selection, intent), 1);
+      BucketAccess access,
+      String key,
+      String versionName,
+      ByteSelection selection,
+      ReadIntent intent) {
+    return attemptOpen(access, () -> lookUpVersion(access, key, versionName, selection, intent), 1);
   }
 
   /** Starts again with the new version if the key is overwritten during the prefetch. */
@@ -141,11 +148,15 @@ public final class ReadService {
   }
 
   private CompletableFuture<VersionReader> lookUpVersion(
-      BucketAccess access, String key, ByteSelection selection, ReadIntent intent) {
+      BucketAccess access,
+      String key,
+      String versionName,
+      ByteSelection selection,
+      ReadIntent intent) {
     return indexAccess.call(
-        access,
+        versions.restrictAccess(access, versionName),
         bucket -> {
-          var cacheKey = new CacheKey(bucket.bucketId(), key, selection);
+          var cacheKey = new CacheKey(bucket.bucketId(), key, versionName, selection);
           boolean isDistant = !bucket.homeRegion().equals(context.region());
           boolean allowsInlineBytes = admission.allowsInlineBytes(bucket.homeRegion());
           boolean isInlined = intent == ReadIntent.PREFETCH && isDistant;
@@ -157,17 +168,16 @@ public final class ReadService {
               isInlined && allowsInlineBytes && cached == null && fetchedKeys.add(cacheKey);
           int firstByteCount =
               isFetcher || (cached != null && allowsInlineBytes) ? MAX_INLINE_BYTES : 0;
-          LookupRequest request =
+          LookupRequest.Builder request =
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
                   .setMaxInlineBytes(isWholeInlined ? MAX_INLINE_SOURCE_BYTES : firstByteCount)
                   .setMaxPartialInlineBytes(isWholeInlined ? 0 : MAX_PARTIAL_INLINE_BYTES)
                   .setReaderRegion(context.region())
-                  .setCachedVersion(cached == null ? 0 : cached.version())
-                  .build();
+                  .setCachedVersion(cached == null ? 0 : cached.version());
           long startNanos = context.getNanoTime();
-          return index
-              .lookUpObject(bucket, request)
+          return versions
+              .lookUpVersion(access, bucket, versionName, request)
               .whenComplete(
                   (response, failure) -> {
                     if (failure == null && response.payload().isReadable()) {
@@ -190,7 +200,7 @@ public final class ReadService {
   }
 
   public CompletableFuture<ObjectParts> findObjectParts(
-      BucketAccess access, String key, int afterPartNumber, int maxPartCount) {
+      BucketAccess access, String key, String versionName, int afterPartNumber, int maxPartCount) {
     LookupRequest request =
         LookupRequest.newBuilder()
             .setKey(key)
@@ -198,7 +208,9 @@ public final class ReadService {
             .setMaxPartCount(maxPartCount)
             .build();
     return indexAccess
-        .call(access, bucket -> index.lookUpObject(bucket, request))
+        .call(
+            versions.restrictAccess(access, versionName),
+            bucket -> versions.lookUpVersion(access, bucket, versionName, request.toBuilder()))
         .thenApply(Envelope::message)
         .thenApply(
             lookup ->

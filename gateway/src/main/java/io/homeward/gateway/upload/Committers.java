@@ -1,6 +1,7 @@
 package io.homeward.gateway.upload;
 
 import io.homeward.gateway.upload.Upload.Committer;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.object.Checksum;
@@ -9,6 +10,7 @@ import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.client.IndexClient;
+import io.homeward.shard.client.PendingWrite;
 
 /** The index writes that make an upload's content an object or a part. */
 public final class Committers {
@@ -25,18 +27,22 @@ public final class Committers {
       if (isPresent(content.checksum())) {
         info.setChecksum(content.checksum());
       }
-      return index.putObject(
-          sessionId,
-          bucket,
-          PutObject.newBuilder()
-              .setKey(key)
-              .setInfo(info)
-              .addAllFragments(content.fragments())
-              .setCondition(condition)
-              .setVerifyDurability(content.isOld())
-              .addAllInspectedReplicas(content.inspectedReplicas())
-              .build(),
-          content.sinceLastByte());
+      PendingWrite<ObjectInfo> write =
+          index.putObject(
+              sessionId,
+              bucket,
+              PutObject.newBuilder()
+                  .setKey(key)
+                  .setInfo(info)
+                  .addAllFragments(content.fragments())
+                  .setCondition(condition)
+                  .setVerifyDurability(content.isOld())
+                  .addAllInspectedReplicas(content.inspectedReplicas())
+                  .build(),
+              content.sinceLastByte());
+      return new PendingWrite<>(
+          write.answer().thenApply(stored -> VersionNames.addName(bucket.bucketId(), stored)),
+          write.resolution());
     };
   }
 

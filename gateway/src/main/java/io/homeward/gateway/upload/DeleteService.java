@@ -4,13 +4,18 @@ import com.google.common.collect.Lists;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.common.VersionAccess;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.Deletion;
+import io.homeward.objectapi.DeletionResult;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.DeleteResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.KeyHash;
+import io.homeward.shard.client.DeleteOutcome;
 import io.homeward.shard.client.IndexClient;
 import java.util.Collections;
 import java.util.List;
@@ -20,13 +25,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Deletes keys, with one index write for many keys of a shard. */
+/** Deletes keys and versions, with one index write for many keys of a shard. */
 public record DeleteService(GatewayContext context, IndexClient index, UploadService uploads) {
   /** A shard applies a write without interruption, so commits wait for at most this many keys. */
   private static final int MAX_KEYS_PER_WRITE = 128;
 
+  private record WriteOutcome(long bucketId, List<DeleteOutcome> keyOutcomes) {}
+
   /** Returns the outcomes in the order of {@code deletions}. */
-  public List<CompletableFuture<Void>> deleteObjects(
+  public List<CompletableFuture<DeletionResult>> deleteObjects(
       BucketAccess access, List<Deletion> deletions) {
     ClusterSnapshot snapshot = context.clusterView().getSnapshot();
     var bucket =
@@ -43,47 +50,78 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
             .collect(
                 Collectors.groupingBy(
                     i -> KeyHash.getShardId(snapshot, bucket, deletions.get(i).key())));
-    Map<Integer, CompletableFuture<Void>> outcomesByIndex = new TreeMap<>();
+    Map<Integer, CompletableFuture<DeletionResult>> outcomesByIndex = new TreeMap<>();
     for (List<Integer> shardIndexes : indexesByShardId.values()) {
       for (List<Integer> indexes : Lists.partition(shardIndexes, MAX_KEYS_PER_WRITE)) {
-        CompletableFuture<List<IndexStatus>> statuses =
+        CompletableFuture<WriteOutcome> write =
             submitWrite(access, Lists.transform(indexes, deletions::get));
         for (int i = 0; i < indexes.size(); i++) {
           int position = i;
+          Deletion deletion = deletions.get(indexes.get(i));
           outcomesByIndex.put(
               indexes.get(i),
-              Failures.translate(statuses.thenAccept(all -> checkStatus(all.get(position)))));
+              Failures.translate(
+                  write.thenApply(
+                      outcome ->
+                          describeOutcome(
+                              outcome.bucketId(), deletion, outcome.keyOutcomes().get(position)))));
         }
       }
     }
     return List.copyOf(outcomesByIndex.values());
   }
 
-  private CompletableFuture<List<IndexStatus>> submitWrite(
+  private CompletableFuture<WriteOutcome> submitWrite(
       BucketAccess access, List<Deletion> deletions) {
-    List<DeleteObject> objects =
-        deletions.stream()
-            .map(
-                each ->
-                    DeleteObject.newBuilder()
-                        .setKey(each.key())
-                        .setCondition(each.condition())
-                        .build())
-            .toList();
+    var versions = new VersionAccess(context);
+    boolean namesVersion = deletions.stream().anyMatch(each -> !each.versionName().isEmpty());
     return uploads.callInSession(
-        access,
+        namesVersion ? versions.restrictAccess(access) : access,
         (sessionId, bucket) ->
             index
-                .deleteObjects(sessionId, bucket, objects)
-                .thenApply(DeleteService::checkWriteStatus));
+                .submitDeletes(
+                    sessionId,
+                    bucket,
+                    deletions.stream().map(each -> createDelete(versions, bucket, each)).toList())
+                .thenApply(
+                    outcomes -> new WriteOutcome(bucket.bucketId(), checkWriteStatus(outcomes))));
+  }
+
+  private static DeleteObject createDelete(
+      VersionAccess versions, BucketRef bucket, Deletion deletion) {
+    DeleteObject.Builder delete =
+        DeleteObject.newBuilder().setKey(deletion.key()).setCondition(deletion.condition());
+    versions
+        .resolveName(bucket, deletion.versionName())
+        .ifPresent(
+            versionId ->
+                delete
+                    .setVersionId(versionId)
+                    .setRequiresUnversionedBucket(deletion.requiresUnversionedBucket()));
+    return delete.build();
+  }
+
+  private static DeletionResult describeOutcome(
+      long bucketId, Deletion deletion, DeleteOutcome outcome) {
+    checkStatus(outcome.status());
+    DeleteResult result = outcome.result();
+    if (!deletion.versionName().isEmpty() || !result.getIsDeleteMarker()) {
+      return new DeletionResult(deletion.versionName(), result.getIsDeleteMarker());
+    }
+    return new DeletionResult(
+        result.getHasVersionId()
+            ? VersionNames.formatNumber(bucketId, result.getVersion())
+            : VersionNames.NULL,
+        /* isDeleteMarker= */ true);
   }
 
   /** Throws the refusal of a whole write, so that a stale map or an expired session is noticed. */
-  private static List<IndexStatus> checkWriteStatus(List<IndexStatus> statuses) {
-    if (statuses.stream().allMatch(statuses.getFirst()::equals)) {
-      checkStatus(statuses.getFirst());
+  private static List<DeleteOutcome> checkWriteStatus(List<DeleteOutcome> outcomes) {
+    IndexStatus firstStatus = outcomes.getFirst().status();
+    if (outcomes.stream().allMatch(outcome -> outcome.status() == firstStatus)) {
+      checkStatus(firstStatus);
     }
-    return statuses;
+    return outcomes;
   }
 
   /** The index gives only a status for each key, but the client needs a message. */
@@ -92,6 +130,9 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
         switch (status) {
           case INDEX_STATUS_OK -> "";
           case INDEX_STATUS_NO_SUCH_KEY -> "The key does not exist";
+          case INDEX_STATUS_NO_SUCH_VERSION -> "The version does not exist";
+          case INDEX_STATUS_BUCKET_VERSIONED ->
+              "Deleting a version of a versioned bucket needs action=delete-version";
           case INDEX_STATUS_PRECONDITION_FAILED -> "The object's ETag does not match the condition";
           case INDEX_STATUS_OVERLOADED -> "The key's index shard is overloaded";
           default -> "The key's index shard did not confirm the deletion: status=" + status;

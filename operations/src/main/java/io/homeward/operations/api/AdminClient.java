@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Calls the admin API of the first node that answers. Any thread may call. */
@@ -188,12 +187,13 @@ public final class AdminClient {
     connection.setReadTimeout((int) timeout.toMillis());
     connection.setInstanceFollowRedirects(false);
     if (connection instanceof HttpsURLConnection https && caCertificateFile.isPresent()) {
-      https.setSSLSocketFactory(createSocketFactory(caCertificateFile.get()));
+      https.setSSLSocketFactory(createTlsContext(caCertificateFile.get()).getSocketFactory());
     }
     return connection;
   }
 
-  private static SSLSocketFactory createSocketFactory(Path certificateFile) {
+  /** Returns a context that trusts only the PEM certificate in {@code certificateFile}. */
+  public static SSLContext createTlsContext(Path certificateFile) {
     try (InputStream certificate = Files.newInputStream(certificateFile)) {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
@@ -203,7 +203,7 @@ public final class AdminClient {
       trust.init(trusted);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
+      return context;
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "Cannot read a PEM certificate from file=%s: %s".formatted(certificateFile, e), e);

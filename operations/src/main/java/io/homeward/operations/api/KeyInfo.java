@@ -29,7 +29,7 @@ public record KeyInfo(
    * Permits {@code actions} on the keys that start with {@code prefix}.
    *
    * @param bucket a name, or "*" for every bucket
-   * @param actions of read, write, delete, list and manage
+   * @param actions of read, write, delete, list, manage and delete-version
    */
   public record Scope(String bucket, String prefix, List<String> actions) {}
 

@@ -1,6 +1,5 @@
 package io.homeward.s3.auth;
 
-import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.homeward.objectapi.BucketAccess;
@@ -31,9 +30,9 @@ public final class AccessControl {
 
   public static S3Exception createDenial(
       Caller caller, Action action, String bucketName, String keyOrPrefix) {
-    String verb = Ascii.toLowerCase(action.name().substring("ACTION_".length()));
+
     return S3Error.ACCESS_DENIED.createException(
-        "%s may not %s %s/%s", caller, verb, bucketName, keyOrPrefix);
+        "%s may not %s %s/%s", caller, ActionNames.formatAction(action), bucketName, keyOrPrefix);
   }
 
   /** Returns the bucket if {@code caller} may apply {@code action} to the key or prefix. */
@@ -79,8 +78,9 @@ public final class AccessControl {
   }
 
   /**
-   * Like {@link #confirmVisibleBucket}, and a linearizable read of the bucket's CORS document and
-   * policy. The shard refuses a map that lacks a change which was acknowledged or read before.
+   * Like {@link #confirmVisibleBucket}, and a linearizable read of the bucket's CORS document,
+   * policy and settings. The shard refuses a map that lacks a change which was acknowledged or read
+   * before.
    */
   public CompletableFuture<Bucket> readBucketDocuments(
       Caller caller, String bucketName, RequestDeadline deadline) {

@@ -27,7 +27,7 @@ public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chun
     for (Grant grant : accessKey.getGrantsList()) {
       if (coversBucket(grant, bucketName)
           && keyOrPrefix.startsWith(grant.getPrefix())
-          && grant.getActionsList().contains(action)) {
+          && grantsAction(grant, action)) {
         return true;
       }
     }
@@ -51,6 +51,14 @@ public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chun
   @Override
   public String toString() {
     return accessKey == null ? "An anonymous request" : "The access key " + accessKey.getId();
+  }
+
+  /** {@code manage} applies only to whole buckets, so under a prefix it implies nothing. */
+  private static boolean grantsAction(Grant grant, Action action) {
+    return grant.getActionsList().contains(action)
+        || (action == Action.ACTION_DELETE_VERSION
+            && grant.getPrefix().isEmpty()
+            && grant.getActionsList().contains(Action.ACTION_MANAGE));
   }
 
   private static boolean coversBucket(Grant grant, String bucketName) {

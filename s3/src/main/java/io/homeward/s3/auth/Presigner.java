@@ -11,21 +11,37 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Creates SigV4 presigned URLs that are valid from {@code time} for {@code lifetime}. */
 public record Presigner(AccessKey accessKey, Instant time, Duration lifetime) {
   /** Returns a path-style URL. */
   public String createUrl(HttpMethod method, URI endpoint, String bucketName, String key) {
+    return createUrl(method, endpoint, bucketName, key, Map.of());
+  }
+
+  /** Returns a path-style URL with the parameters of {@code query}, which are signed too. */
+  public String createUrl(
+      HttpMethod method, URI endpoint, String bucketName, String key, Map<String, String> query) {
     String timestamp = SignatureV4.formatTimestamp(time);
     String scope = timestamp.substring(0, CredentialScope.DATE_LENGTH) + "/auto/s3/aws4_request";
     String target =
         "/%s?X-Amz-Algorithm=%s&X-Amz-Credential=%s&X-Amz-Date=%s&X-Amz-Expires=%d&X-Amz-SignedHeaders=host"
-            .formatted(
-                UriEncoding.encodePath(bucketName + "/" + key),
-                SignatureV4.ALGORITHM,
-                UriEncoding.encodeComponent(accessKey.getId() + "/" + scope),
-                timestamp,
-                lifetime.toSeconds());
+                .formatted(
+                    UriEncoding.encodePath(bucketName + "/" + key),
+                    SignatureV4.ALGORITHM,
+                    UriEncoding.encodeComponent(accessKey.getId() + "/" + scope),
+                    timestamp,
+                    lifetime.toSeconds())
+            + query.entrySet().stream()
+                .map(
+                    entry ->
+                        "&"
+                            + UriEncoding.encodeComponent(entry.getKey())
+                            + "="
+                            + UriEncoding.encodeComponent(entry.getValue()))
+                .collect(Collectors.joining());
     // Clients omit a default port from the Host header.
     int defaultPort = endpoint.getScheme().equals("https") ? 443 : 80;
     String host = endpoint.getPort() == defaultPort ? endpoint.getHost() : endpoint.getAuthority();

@@ -16,6 +16,7 @@ import io.homeward.s3.operation.UnsupportedHeaders;
 import io.homeward.s3.operation.bucket.AclOperations;
 import io.homeward.s3.operation.bucket.BucketConfigurationOperations;
 import io.homeward.s3.operation.bucket.BucketOperations;
+import io.homeward.s3.operation.bucket.VersioningOperations;
 import io.homeward.s3.operation.listing.Listing;
 import io.homeward.s3.operation.multipart.MultipartOperations;
 import io.homeward.s3.operation.object.CopyOperations;
@@ -25,6 +26,7 @@ import io.homeward.s3.operation.object.ObjectAttributes;
 import io.homeward.s3.operation.object.ReadOperations;
 import io.homeward.s3.operation.object.UploadOperations;
 import io.homeward.s3.wire.Account;
+import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Request;
@@ -113,6 +115,9 @@ public final class RequestDispatcher implements RequestHandler {
           }
           UnsupportedHeaders.check(operation, request.headers());
           Account.checkExpectedOwner(request.headers());
+          if (request.headers().contains(Extensions.IF_NEWEST_SEQUENCE)) {
+            VersioningOperations.checkSupported(store, Extensions.IF_NEWEST_SEQUENCE);
+          }
           AmbiguousHosts.checkHost(request, body, domains);
           var context =
               new RequestContext(
@@ -157,7 +162,8 @@ public final class RequestDispatcher implements RequestHandler {
       case DELETE_BUCKET -> BucketOperations.deleteBucket(context);
       case HEAD_BUCKET -> BucketOperations.headBucket(context);
       case GET_BUCKET_LOCATION -> BucketOperations.getLocation(context);
-      case GET_BUCKET_VERSIONING -> BucketConfigurationOperations.getVersioning(context);
+      case GET_BUCKET_VERSIONING -> VersioningOperations.getVersioning(context);
+      case PUT_BUCKET_VERSIONING -> VersioningOperations.putVersioning(context);
       case GET_OBJECT_LOCK_CONFIGURATION -> BucketConfigurationOperations.getObjectLock(context);
       case GET_BUCKET_CORS -> BucketConfigurationOperations.getCors(context);
       case PUT_BUCKET_CORS -> BucketConfigurationOperations.putCors(context);

@@ -5,9 +5,11 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.HttpDates;
 import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Request;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
@@ -25,7 +27,8 @@ public final class Conditions {
   public static WriteCondition parseWriteCondition(HttpHeaders headers) {
     String ifMatch = HeaderValues.findJoined(headers, HttpHeaderNames.IF_MATCH);
     String ifNoneMatch = HeaderValues.findJoined(headers, HttpHeaderNames.IF_NONE_MATCH);
-    if (ifMatch == null && ifNoneMatch == null) {
+    String newestSequence = headers.get(Extensions.IF_NEWEST_SEQUENCE);
+    if (ifMatch == null && ifNoneMatch == null && newestSequence == null) {
       return WriteCondition.getDefaultInstance();
     }
     if (ifNoneMatch != null && !EntityTags.unquote(ifNoneMatch).equals("*")) {
@@ -33,6 +36,11 @@ public final class Conditions {
     }
     return WriteCondition.newBuilder()
         .setIfAbsent(ifNoneMatch != null)
+        .setRequiredNewestVersion(
+            newestSequence == null
+                ? 0
+                : S3Request.parseNumber(
+                    Extensions.IF_NEWEST_SEQUENCE, newestSequence, 1, Long.MAX_VALUE))
         .addAllIfMatchEtags(parseRequiredTags("If-Match", ifMatch))
         .build();
   }
@@ -52,7 +60,10 @@ public final class Conditions {
    */
   public static WriteCondition requireVersion(WriteCondition condition, ObjectInfo info) {
     List<String> entityTags = condition.getIfMatchEtagsList();
-    if (condition.getIfAbsent() || !(entityTags.isEmpty() || matches(entityTags, info))) {
+    long newestVersion = condition.getRequiredNewestVersion();
+    if (condition.getIfAbsent()
+        || (newestVersion != 0 && newestVersion != info.getVersion())
+        || !(entityTags.isEmpty() || matches(entityTags, info))) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "The key's current version does not meet If-Match or If-None-Match");
     }
@@ -118,6 +129,10 @@ public final class Conditions {
     Bucket bucket =
         context.store().findCachedBucket(access.bucket().getName()).orElse(access.bucket());
     long modifiedSeconds = info.getLastModifiedMillis() / 1000;
+    // While a later version was current, the client may have received that one's date.
+    if (sinceSeconds > modifiedSeconds && sinceSeconds <= info.getRestoredMillis() / 1000) {
+      return true;
+    }
     return modifiedSeconds > sinceSeconds
         || (modifiedSeconds == sinceSeconds && info.getIsDateAmbiguous())
         || sinceSeconds <= bucket.getPredecessorDateMillis() / 1000;

@@ -1,6 +1,7 @@
 package io.homeward.s3.operation;
 
 import com.google.common.base.CaseFormat;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
@@ -27,8 +28,8 @@ enum Operation {
   GET_OBJECT_ACL(Target.OBJECT, HttpMethod.GET, "acl", "versionId"),
   GET_OBJECT_ATTRIBUTES(Target.OBJECT, HttpMethod.GET, "attributes", "versionId"),
   GET_OBJECT_TAGGING(Target.OBJECT, HttpMethod.GET, "tagging", "versionId"),
-  GET_OBJECT(Target.OBJECT, HttpMethod.GET, ""),
-  HEAD_OBJECT(Target.OBJECT, HttpMethod.HEAD, ""),
+  GET_OBJECT(Target.OBJECT, HttpMethod.GET, "", "versionId"),
+  HEAD_OBJECT(Target.OBJECT, HttpMethod.HEAD, "", "versionId"),
   ABORT_MULTIPART_UPLOAD(Target.OBJECT, HttpMethod.DELETE, "uploadId"),
   DELETE_OBJECT(Target.OBJECT, HttpMethod.DELETE, "", "versionId"),
   CREATE_MULTIPART_UPLOAD(Target.OBJECT, HttpMethod.POST, "uploads"),
@@ -60,6 +61,7 @@ enum Operation {
   PUT_BUCKET_ACL(Target.BUCKET, HttpMethod.PUT, "acl"),
   PUT_BUCKET_CORS(Target.BUCKET, HttpMethod.PUT, "cors"),
   PUT_BUCKET_POLICY(Target.BUCKET, HttpMethod.PUT, "policy"),
+  PUT_BUCKET_VERSIONING(Target.BUCKET, HttpMethod.PUT, "versioning"),
   CREATE_BUCKET(Target.BUCKET, HttpMethod.PUT, ""),
   DELETE_BUCKET_CORS(Target.BUCKET, HttpMethod.DELETE, "cors"),
   DELETE_BUCKET_POLICY(Target.BUCKET, HttpMethod.DELETE, "policy"),
@@ -169,14 +171,6 @@ enum Operation {
     };
   }
 
-  /** Throws unless {@code versionId} is absent or names an unversioned object's only version. */
-  public static void checkVersionId(String versionId) {
-    if (!versionId.isEmpty() && !versionId.equals("null")) {
-      throw S3Error.INVALID_ARGUMENT.createException(
-          "versionId=%s must be null, because buckets are not versioned", versionId);
-    }
-  }
-
   private void checkParameter(S3Request request, Parameter parameter) {
     String name = parameter.name();
     boolean isSupported =
@@ -195,7 +189,7 @@ enum Operation {
       throw S3Error.INVALID_ARGUMENT.createException("The parameter %s has several values", name);
     }
     if (name.equals("versionId")) {
-      checkVersionId(parameter.value());
+      VersionNames.checkSyntax(parameter.value());
     }
   }
 

@@ -37,6 +37,11 @@ public record RequestContext(
     return request.headers();
   }
 
+  /** Returns the parameter versionId, or an empty string for the current version. */
+  public String getVersionName() {
+    return request.getParameter("versionId");
+  }
+
   public String getKey() {
     return request.key();
   }

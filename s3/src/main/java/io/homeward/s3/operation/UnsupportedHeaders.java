@@ -12,10 +12,12 @@ import static io.homeward.s3.operation.Operation.UPLOAD_PART;
 import static io.homeward.s3.operation.Operation.UPLOAD_PART_COPY;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.bucket.AclOperations;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
+import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
@@ -46,6 +48,7 @@ public final class UnsupportedHeaders {
           new Restriction("copy-source-server-side-encryption"),
           new Restriction("grant-"),
           new Restriction("if-match-"),
+          new Restriction("mfa"),
           new Restriction("object-lock-"),
           new Restriction("object-ownership", "bucketownerenforced"),
           new Restriction("rename-source"),
@@ -70,17 +73,19 @@ public final class UnsupportedHeaders {
 
   /** The writes that apply each header. A read that does not apply one changes nothing. */
   private static final Map<String, Set<Operation>> WRITES_BY_HEADER =
-      Map.of(
-          "if-match", CONDITIONAL_WRITES,
-          "if-none-match", CONDITIONAL_WRITES,
-          "if-modified-since", Set.of(),
-          "if-unmodified-since", Set.of(),
-          "range", Set.of(),
-          "x-amz-copy-source-if-match", COPIES,
-          "x-amz-copy-source-if-none-match", COPIES,
-          "x-amz-copy-source-if-modified-since", COPIES,
-          "x-amz-copy-source-if-unmodified-since", COPIES,
-          "x-amz-copy-source-range", Set.of(UPLOAD_PART_COPY));
+      ImmutableMap.<String, Set<Operation>>builder()
+          .put(Extensions.IF_NEWEST_SEQUENCE, Set.of(COPY_OBJECT, COMPLETE_MULTIPART_UPLOAD))
+          .put("if-match", CONDITIONAL_WRITES)
+          .put("if-none-match", CONDITIONAL_WRITES)
+          .put("if-modified-since", Set.of())
+          .put("if-unmodified-since", Set.of())
+          .put("range", Set.of())
+          .put("x-amz-copy-source-if-match", COPIES)
+          .put("x-amz-copy-source-if-none-match", COPIES)
+          .put("x-amz-copy-source-if-modified-since", COPIES)
+          .put("x-amz-copy-source-if-unmodified-since", COPIES)
+          .put("x-amz-copy-source-range", Set.of(UPLOAD_PART_COPY))
+          .buildOrThrow();
 
   private UnsupportedHeaders() {}
 

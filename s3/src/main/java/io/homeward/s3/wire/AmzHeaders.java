@@ -17,11 +17,13 @@ public final class AmzHeaders {
   public static final AsciiString DATE = AsciiString.cached("x-amz-date");
   public static final AsciiString DECODED_CONTENT_LENGTH =
       AsciiString.cached("x-amz-decoded-content-length");
+  public static final AsciiString DELETE_MARKER = AsciiString.cached("x-amz-delete-marker");
   public static final AsciiString OBJECT_ATTRIBUTES = AsciiString.cached("x-amz-object-attributes");
   public static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
   public static final AsciiString SDK_CHECKSUM_ALGORITHM =
       AsciiString.cached("x-amz-sdk-checksum-algorithm");
   public static final AsciiString TRAILER = AsciiString.cached("x-amz-trailer");
+  public static final AsciiString VERSION_ID = AsciiString.cached("x-amz-version-id");
 
   /** In the case that S3 sends, because some clients compare names exactly. */
   public static final AsciiString ETAG = AsciiString.cached("ETag");

@@ -44,11 +44,17 @@ public interface IndexClient {
   }
 
   /**
-   * Deletes up to 1,000 keys and returns a status for each, in order. A missing key is OK, unless
-   * its delete has a condition. A shard's failure is the status of that shard's keys.
+   * Deletes up to 1,000 keys or versions, and returns an outcome for each, in order. A missing key
+   * is OK, unless its delete has a condition. A shard's failure is the status of that shard's keys.
    */
-  CompletableFuture<List<IndexStatus>> deleteObjects(
+  CompletableFuture<List<DeleteOutcome>> submitDeletes(
       long sessionId, BucketRef bucket, List<DeleteObject> objects);
+
+  default CompletableFuture<List<IndexStatus>> deleteObjects(
+      long sessionId, BucketRef bucket, List<DeleteObject> objects) {
+    return submitDeletes(sessionId, bucket, objects)
+        .thenApply(outcomes -> outcomes.stream().map(DeleteOutcome::status).toList());
+  }
 
   /** Returns {@code upload} with its id and its time of creation. */
   CompletableFuture<UploadInfo> createUpload(long sessionId, BucketRef bucket, UploadInfo upload);
@@ -103,6 +109,9 @@ public interface IndexClient {
   CompletableFuture<PartPage> listParts(BucketRef bucket, ListPartsRequest request);
 
   CompletableFuture<ListPage> listObjects(BucketRef bucket, ListQuery query);
+
+  /** Needs feature version 4. */
+  CompletableFuture<ListPage> listVersions(BucketRef bucket, ListQuery query);
 
   CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query);
 

@@ -48,6 +48,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Turns a gateway's operations into the writes and queries of shards. */
 public final class ShardedIndexClient implements IndexClient {
@@ -78,21 +79,24 @@ public final class ShardedIndexClient implements IndexClient {
         result ->
             put.getInfo().toBuilder()
                 .setVersion(result.getVersion())
+                .setHasVersionId(result.getHasVersionId())
                 .setIsDateAmbiguous(result.getIsDateAmbiguous())
                 .setLastModifiedMillis(result.getModifiedMillis())
                 .build());
   }
 
   @Override
-  public CompletableFuture<List<IndexStatus>> deleteObjects(
+  public CompletableFuture<List<DeleteOutcome>> submitDeletes(
       long sessionId, BucketRef bucket, List<DeleteObject> objects) {
     Map<Integer, List<Integer>> indexesByShardId = new TreeMap<>();
     for (int index = 0; index < objects.size(); index++) {
       int shardId = KeyHash.getShardId(getSnapshot(), bucket, objects.get(index).getKey());
       indexesByShardId.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(index);
     }
-    List<IndexStatus> statuses =
-        new ArrayList<>(Collections.nCopies(objects.size(), IndexStatus.INDEX_STATUS_UNAVAILABLE));
+    List<DeleteOutcome> outcomes =
+        new ArrayList<>(
+            Collections.nCopies(
+                objects.size(), new DeleteOutcome(IndexStatus.INDEX_STATUS_UNAVAILABLE)));
     List<CompletableFuture<Void>> deletions = new ArrayList<>();
     for (List<Integer> indexes : indexesByShardId.values()) {
       Write.Builder write = createWrite(sessionId, bucket);
@@ -100,16 +104,18 @@ public final class ShardedIndexClient implements IndexClient {
       deletions.add(
           submitWrite(bucket, objects.get(indexes.getFirst()).getKey(), write)
               .answer()
-              .thenApply(CommandResult::getDeleteStatusesList)
-              .exceptionally(failure -> Collections.nCopies(indexes.size(), getStatus(failure)))
+              .thenApply(ShardedIndexClient::getDeleteOutcomes)
+              .exceptionally(
+                  failure ->
+                      Collections.nCopies(indexes.size(), new DeleteOutcome(getStatus(failure))))
               .thenAccept(
-                  shardStatuses -> {
+                  shardOutcomes -> {
                     for (int i = 0; i < indexes.size(); i++) {
-                      statuses.set(indexes.get(i), shardStatuses.get(i));
+                      outcomes.set(indexes.get(i), shardOutcomes.get(i));
                     }
                   }));
     }
-    return Futures.collectAll(deletions).thenApply(_ -> statuses);
+    return Futures.collectAll(deletions).thenApply(_ -> outcomes);
   }
 
   @Override
@@ -205,6 +211,11 @@ public final class ShardedIndexClient implements IndexClient {
   @Override
   public CompletableFuture<ListPage> listObjects(BucketRef bucket, ListQuery query) {
     return listPage(bucket, ScanRequest.newBuilder().setQuery(query));
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listVersions(BucketRef bucket, ListQuery query) {
+    return listPage(bucket, ScanRequest.newBuilder().setQuery(query).setListsVersions(true));
   }
 
   @Override
@@ -322,6 +333,17 @@ public final class ShardedIndexClient implements IndexClient {
       throw new IllegalArgumentException(
           "The fragments have totalLength=%d, but size=%d".formatted(totalLength, size));
     }
+  }
+
+  private static List<DeleteOutcome> getDeleteOutcomes(CommandResult result) {
+    return IntStream.range(0, result.getDeleteStatusesCount())
+        .mapToObj(
+            index ->
+                result.getDeleteResultsCount() == 0
+                    ? new DeleteOutcome(result.getDeleteStatuses(index))
+                    : new DeleteOutcome(
+                        result.getDeleteStatuses(index), result.getDeleteResults(index)))
+        .toList();
   }
 
   private static IndexStatus getStatus(Throwable failure) {

@@ -8,7 +8,6 @@ import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Response;
-import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
@@ -75,13 +74,6 @@ public final class BucketConfigurationOperations {
                 context.changeMap(
                     () -> context.store().setBucketPolicy(access.bucket(), "", context.deadline())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
-  }
-
-  /** Answers as S3 does for a bucket that was never versioned. */
-  public static CompletableFuture<S3Response> getVersioning(RequestContext context) {
-    return context
-        .findVisibleBucket()
-        .thenApply(_ -> S3Response.createXml(new XmlWriter("VersioningConfiguration")));
   }
 
   /** Answers as S3 does for a bucket without object lock. mc asks before it copies. */

@@ -5,16 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ListedObject;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.UploadInfo;
-import io.homeward.s3.operation.Operation;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.ChecksumFormat;
 import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
@@ -27,7 +28,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** One request for a page of a bucket's objects or multipart uploads. */
+/** One request for a page of a bucket's objects, versions or multipart uploads. */
 public final class Listing {
   /** Includes the exponents and radix prefixes that clients' XML parsers convert to a number. */
   private static final Pattern NUMBER = Pattern.compile("(?i)[0-9][-0-9a-fox]*");
@@ -103,13 +104,17 @@ public final class Listing {
         });
   }
 
-  /** Lists each object as its only version, whose id is "null". */
   public CompletableFuture<S3Response> listVersions() {
     String marker = getMarker("key-marker");
     String versionMarker = request.getParameter("version-id-marker");
-    Operation.checkVersionId(versionMarker);
-    return listObjectsAfter(
-        marker,
+    if (VersionNames.isNumbered(VersionNames.checkSyntax(versionMarker)) && marker.isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.createException("version-id-marker needs a key-marker");
+    }
+    boolean isExact = request.hasParameter(Extensions.EXACT_VERSIONS);
+    return list(
+        startQuery(marker, "max-keys").build(),
+        (access, query) ->
+            context.store().listVersions(access, query, marker.isEmpty() ? "" : versionMarker),
         page -> {
           XmlWriter document = startObjectDocument("ListVersionsResult", page);
           document.add("KeyMarker", encode(marker)).add("VersionIdMarker", versionMarker);
@@ -121,15 +126,12 @@ public final class Listing {
                 usesOpaqueMarkers && nextMarker.contains("/")
                     ? OpaqueMarkers.encodeKey(nextMarker)
                     : encodeMarker(nextMarker));
-            document.add("NextVersionIdMarker", "null");
+            document.add("NextVersionIdMarker", page.getNextVersionMarker());
           }
-          for (ListedObject object : page.getObjectsList()) {
-            describeObject(document.open("Version"), object)
-                .add("VersionId", "null")
-                .add("IsLatest", true)
-                .addAccount("Owner")
-                .close();
+          if (isExact) {
+            document.add(Extensions.NOW_MILLIS_ELEMENT, context.startMillis());
           }
+          page.getObjectsList().forEach(object -> describeVersion(document, object, isExact));
           return document;
         });
   }
@@ -219,6 +221,25 @@ public final class Listing {
     ChecksumFormat.writeAlgorithmElements(
         document, info.getChecksum().getAlgorithm(), info.getChecksum().getType());
     return document.add("Size", info.getSize()).add("StorageClass", "STANDARD");
+  }
+
+  private void describeVersion(XmlWriter document, ListedObject object, boolean isExact) {
+    ObjectInfo info = object.getInfo();
+    if (info.getIsDeleteMarker()) {
+      document
+          .open("DeleteMarker")
+          .add("Key", encode(object.getKey()))
+          .addTime("LastModified", info.getLastModifiedMillis());
+    } else {
+      describeObject(document.open("Version"), object);
+    }
+    document.add("VersionId", VersionNames.getName(info)).add("IsLatest", !info.getIsNoncurrent());
+    if (isExact) {
+      document
+          .add(Extensions.SEQUENCE_ELEMENT, info.getVersion())
+          .add(Extensions.MODIFIED_MILLIS_ELEMENT, info.getLastModifiedMillis());
+    }
+    document.addAccount("Owner").close();
   }
 
   private void describeUpload(XmlWriter document, UploadInfo upload) {

@@ -14,6 +14,7 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.VersionHeaders;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -77,7 +78,7 @@ public final class MultipartOperations {
                       .add("Location", context.getObjectUrl(context.getKey()))
                       .add("ETag", EntityTags.format(info));
               ChecksumFormat.writeObjectElements(document, info);
-              return S3Response.createXml(document);
+              return VersionHeaders.addWrittenVersion(S3Response.createXml(document), info);
             });
   }
 

@@ -6,6 +6,7 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectInfo;
@@ -15,7 +16,6 @@ import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.Conditions;
 import io.homeward.s3.operation.MetadataHeaders;
-import io.homeward.s3.operation.Operation;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.multipart.UploadIds;
 import io.homeward.s3.wire.AmzHeaders;
@@ -26,9 +26,11 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.UriEncoding;
+import io.homeward.s3.wire.VersionHeaders;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,7 @@ public final class CopyOperations {
   private static final String VERSION_QUERY = "?versionId=";
   private static final int MAX_SELF_COPY_ATTEMPT_COUNT = 3;
 
-  private record Source(String bucketName, String key) {}
+  private record Source(String bucketName, String key, String versionName) {}
 
   private CopyOperations() {}
 
@@ -46,32 +48,25 @@ public final class CopyOperations {
     Source source = parseSource(headers);
     ObjectMetadata newMetadata = parseReplacementMetadata(headers);
     WriteCondition condition = Conditions.parseWriteCondition(headers);
-    boolean isSelfCopy =
-        source.equals(new Source(context.request().bucketName(), context.getKey()));
-    if (newMetadata == null && isSelfCopy) {
-      throw S3Error.INVALID_REQUEST.createException(
-          "A copy of an object to itself needs x-amz-metadata-directive: REPLACE");
+    // A copy of a numbered version onto its own key restores it, and so may replace any other.
+    boolean mayBeSelfCopy =
+        source.bucketName().equals(context.request().bucketName())
+            && source.key().equals(context.getKey())
+            && !VersionNames.isNumbered(source.versionName());
+    if (mayBeSelfCopy && source.versionName().isEmpty()) {
+      checkSelfCopy(newMetadata);
     }
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(
             access ->
-                isSelfCopy
+                mayBeSelfCopy
                     ? copyOntoSource(context, access, source, newMetadata, condition, 1)
                     : useSource(
                         context,
                         source,
                         new ByteSelection.All(),
-                        reader -> copyToObject(context, access, reader, newMetadata, condition)))
-        .thenApply(
-            info -> {
-              XmlWriter document =
-                  new XmlWriter("CopyObjectResult")
-                      .addTime("LastModified", info.getLastModifiedMillis())
-                      .add("ETag", EntityTags.format(info));
-              ChecksumFormat.writeObjectElements(document, info);
-              return S3Response.createXml(document);
-            });
+                        reader -> copyToObject(context, access, reader, newMetadata, condition)));
   }
 
   public static CompletableFuture<S3Response> copyPart(RequestContext context) {
@@ -87,42 +82,40 @@ public final class CopyOperations {
                     context,
                     source,
                     selection,
-                    reader -> copyToPart(context, access, reader, uploadId, partNumber)))
-        .thenApply(
-            part -> {
-              XmlWriter document =
-                  new XmlWriter("CopyPartResult")
-                      .addTime("LastModified", part.getLastModifiedMillis())
-                      .add("ETag", EntityTags.format(part.getMd5()));
-              ChecksumFormat.writeElement(document, part.getChecksum(), 0);
-              return S3Response.createXml(document);
-            });
+                    reader -> copyToPart(context, access, reader, uploadId, partNumber)));
   }
 
   /**
    * Commits only while the version that was read is current, since the copy would otherwise undo a
    * concurrent write. After a conflict it evaluates all conditions again, on the new version.
    */
-  private static CompletableFuture<ObjectInfo> copyOntoSource(
+  private static CompletableFuture<S3Response> copyOntoSource(
       RequestContext context,
       BucketAccess access,
       Source source,
       @Nullable ObjectMetadata newMetadata,
       WriteCondition condition,
       int attemptNumber) {
-    Function<ObjectReader, CompletableFuture<ObjectInfo>> copy =
-        reader ->
-            copyToObject(
-                context,
-                access,
-                reader,
-                newMetadata,
-                Conditions.requireVersion(condition, reader.getInfo()));
+    var isSourceCurrent = new AtomicBoolean();
+    Function<ObjectReader, CompletableFuture<S3Response>> copy =
+        reader -> {
+          if (reader.getInfo().getIsNoncurrent()) {
+            return copyToObject(context, access, reader, newMetadata, condition);
+          }
+          checkSelfCopy(newMetadata);
+          isSourceCurrent.set(true);
+          return copyToObject(
+              context,
+              access,
+              reader,
+              newMetadata,
+              Conditions.requireVersion(condition, reader.getInfo()));
+        };
     return useSource(context, source, new ByteSelection.All(), copy)
         .exceptionallyCompose(
             failure -> {
-              if (!(Futures.unwrap(failure) instanceof ObjectStoreException e)
-                  || e.getReason() != ObjectStoreException.Reason.PRECONDITION_FAILED) {
+              if (!isSourceCurrent.get()
+                  || !hasReason(failure, ObjectStoreException.Reason.PRECONDITION_FAILED)) {
                 return CompletableFuture.failedFuture(failure);
               }
               if (attemptNumber == MAX_SELF_COPY_ATTEMPT_COUNT) {
@@ -136,7 +129,14 @@ public final class CopyOperations {
             });
   }
 
-  private static CompletableFuture<ObjectInfo> copyToObject(
+  private static void checkSelfCopy(@Nullable ObjectMetadata newMetadata) {
+    if (newMetadata == null) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "A copy of an object to itself needs x-amz-metadata-directive: REPLACE");
+    }
+  }
+
+  private static CompletableFuture<S3Response> copyToObject(
       RequestContext context,
       BucketAccess access,
       ObjectReader reader,
@@ -150,11 +150,21 @@ public final class CopyOperations {
     ObjectMetadata metadata = newMetadata == null ? reader.getInfo().getMetadata() : newMetadata;
     return context
         .store()
-        .copyObject(reader, access, context.getKey(), metadata, algorithm, condition);
+        .copyObject(reader, access, context.getKey(), metadata, algorithm, condition)
+        .thenApply(CopyOperations::describeObject);
+  }
+
+  private static S3Response describeObject(ObjectInfo info) {
+    XmlWriter document =
+        new XmlWriter("CopyObjectResult")
+            .addTime("LastModified", info.getLastModifiedMillis())
+            .add("ETag", EntityTags.format(info));
+    ChecksumFormat.writeObjectElements(document, info);
+    return VersionHeaders.addWrittenVersion(S3Response.createXml(document), info);
   }
 
   /** The request names no checksum algorithm, so the part takes that of its upload. */
-  private static CompletableFuture<PartInfo> copyToPart(
+  private static CompletableFuture<S3Response> copyToPart(
       RequestContext context,
       BucketAccess access,
       ObjectReader reader,
@@ -164,14 +174,24 @@ public final class CopyOperations {
     return UploadIds.findChecksumAlgorithm(context, access, uploadId)
         .thenCompose(
             algorithm ->
-                context.store().copyPart(reader, access, key, uploadId, partNumber, algorithm));
+                context.store().copyPart(reader, access, key, uploadId, partNumber, algorithm))
+        .thenApply(CopyOperations::describePart);
   }
 
-  private static <T> CompletableFuture<T> useSource(
+  private static S3Response describePart(PartInfo part) {
+    XmlWriter document =
+        new XmlWriter("CopyPartResult")
+            .addTime("LastModified", part.getLastModifiedMillis())
+            .add("ETag", EntityTags.format(part.getMd5()));
+    ChecksumFormat.writeElement(document, part.getChecksum(), 0);
+    return S3Response.createXml(document);
+  }
+
+  private static CompletableFuture<S3Response> useSource(
       RequestContext context,
       Source source,
       ByteSelection selection,
-      Function<ObjectReader, CompletableFuture<T>> copy) {
+      Function<ObjectReader, CompletableFuture<S3Response>> copy) {
     return context
         .accessControl()
         .authorize(
@@ -182,15 +202,36 @@ public final class CopyOperations {
             context.deadline())
         .thenCompose(
             access ->
-                context
-                    .store()
-                    .openObject(access, source.key(), selection, ReadIntent.LOCATE)
+                openSource(context, access, source, selection)
                     .thenCompose(
                         reader ->
                             CompletableFuture.completedFuture(reader)
                                 .thenRun(() -> checkSource(context, access, selection, reader))
                                 .thenCompose(_ -> copy.apply(reader))
+                                .thenApply(
+                                    response ->
+                                        VersionHeaders.addCopiedVersion(
+                                            response, access.bucket(), reader.getInfo()))
                                 .whenComplete((_, _) -> reader.close())));
+  }
+
+  private static CompletableFuture<ObjectReader> openSource(
+      RequestContext context, BucketAccess access, Source source, ByteSelection selection) {
+    return context
+        .store()
+        .openObject(access, source.key(), source.versionName(), selection, ReadIntent.LOCATE)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    hasReason(failure, ObjectStoreException.Reason.VERSION_IS_DELETE_MARKER)
+                        ? S3Error.INVALID_REQUEST.createException(
+                            "The copy's source versionId=%s is a delete marker",
+                            source.versionName())
+                        : failure));
+  }
+
+  private static boolean hasReason(Throwable failure, ObjectStoreException.Reason reason) {
+    return Futures.unwrap(failure) instanceof ObjectStoreException e && e.getReason() == reason;
   }
 
   private static void checkSource(
@@ -217,9 +258,10 @@ public final class CopyOperations {
   private static Source parseSource(HttpHeaders headers) {
     String header = headers.get(AmzHeaders.COPY_SOURCE, "");
     int versionIndex = header.indexOf(VERSION_QUERY);
-    if (versionIndex >= 0) {
-      Operation.checkVersionId(header.substring(versionIndex + VERSION_QUERY.length()));
-    }
+    String versionName =
+        versionIndex < 0
+            ? VersionNames.CURRENT
+            : header.substring(versionIndex + VERSION_QUERY.length());
     String path = UriEncoding.decode(versionIndex < 0 ? header : header.substring(0, versionIndex));
     int bucketIndex = path.startsWith("/") ? 1 : 0;
     int slashIndex = path.indexOf('/', bucketIndex);
@@ -229,7 +271,8 @@ public final class CopyOperations {
     }
     return new Source(
         path.substring(bucketIndex, slashIndex),
-        S3Request.checkKeyLength(path.substring(slashIndex + 1)));
+        S3Request.checkKeyLength(path.substring(slashIndex + 1)),
+        VersionNames.checkSyntax(versionName));
   }
 
   private static ByteSelection parseSourceRange(HttpHeaders headers) {

@@ -3,13 +3,16 @@ package io.homeward.s3.operation.object;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.Deletion;
+import io.homeward.objectapi.DeletionResult;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.auth.AccessControl;
+import io.homeward.s3.auth.Caller;
 import io.homeward.s3.operation.Conditions;
-import io.homeward.s3.operation.Operation;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.ResponseFinisher;
+import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Limits;
@@ -44,16 +47,29 @@ public final class DeleteOperations {
 
   private record NamedObject(String key, String versionId, @Nullable String entityTag) {}
 
-  private record Outcome(NamedObject object, @Nullable S3Exception failure) {}
+  private record Outcome(
+      NamedObject object, @Nullable DeletionResult result, @Nullable S3Exception failure) {}
 
   private DeleteOperations() {}
 
   public static CompletableFuture<S3Response> deleteObject(RequestContext context) {
     WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
+    Deletion deletion =
+        authorizeDeletion(context, context.getKey(), context.getVersionName(), condition);
     return context
-        .authorize(Action.ACTION_DELETE)
-        .thenCompose(access -> context.store().deleteObject(access, context.getKey(), condition))
-        .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
+        .accessControl()
+        .findVisibleBucket(context.caller(), context.request().bucketName(), context.deadline())
+        .thenCompose(access -> context.store().deleteObjects(access, List.of(deletion)).getFirst())
+        .thenApply(
+            result -> {
+              S3Response response = S3Response.createEmpty(HttpResponseStatus.NO_CONTENT);
+              if (!result.versionName().isEmpty()) {
+                response.setHeader(AmzHeaders.VERSION_ID, result.versionName());
+              }
+              return result.isDeleteMarker()
+                  ? response.setHeader(AmzHeaders.DELETE_MARKER, true)
+                  : response;
+            });
   }
 
   public static CompletableFuture<S3Response> deleteObjects(RequestContext context) {
@@ -86,14 +102,14 @@ public final class DeleteOperations {
             .map(
                 object ->
                     CompletableFuture.completedFuture(object)
-                        .thenApply(each -> createDeletion(context, access, each)))
+                        .thenApply(each -> createDeletion(context, each)))
             .toList();
     List<Deletion> deletions =
         checks.stream()
             .filter(check -> !check.isCompletedExceptionally())
             .map(CompletableFuture::join)
             .toList();
-    Iterator<CompletableFuture<Void>> results =
+    Iterator<CompletableFuture<DeletionResult>> results =
         context.store().deleteObjects(access, deletions).iterator();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (int index = 0; index < objects.size(); index++) {
@@ -103,8 +119,9 @@ public final class DeleteOperations {
               .get(index)
               .thenCompose(_ -> results.next())
               .handle(
-                  (_, failure) ->
-                      new Outcome(object, failure == null ? null : S3Exception.from(failure))));
+                  (result, failure) ->
+                      new Outcome(
+                          object, result, failure == null ? null : S3Exception.from(failure))));
     }
     return Futures.collectAll(outcomes)
         .thenApply(
@@ -150,19 +167,37 @@ public final class DeleteOperations {
     return identifier;
   }
 
-  private static Deletion createDeletion(
-      RequestContext context, BucketAccess access, NamedObject object) {
-    String bucketName = access.bucket().getName();
+  private static Deletion createDeletion(RequestContext context, NamedObject object) {
     String key = S3Request.checkKeyLength(object.key());
     if (key.isEmpty()) {
       throw S3Error.INVALID_ARGUMENT.createException("The key is empty");
     }
-    if (!context.caller().isAllowed(Action.ACTION_DELETE, bucketName, key)) {
-      throw AccessControl.createDenial(context.caller(), Action.ACTION_DELETE, bucketName, key);
-    }
-    Operation.checkVersionId(object.versionId());
+
     List<String> entityTags = Conditions.parseRequiredTags("The element ETag", object.entityTag());
-    return new Deletion(key, WriteCondition.newBuilder().addAllIfMatchEtags(entityTags).build());
+    return authorizeDeletion(
+        context,
+        key,
+        VersionNames.checkSyntax(object.versionId().strip()),
+        WriteCondition.newBuilder().addAllIfMatchEtags(entityTags).build());
+  }
+
+  /**
+   * {@code delete} suffices for the null version of a bucket that was never versioned. The shard
+   * checks that, because this node's map may be outdated.
+   */
+  private static Deletion authorizeDeletion(
+      RequestContext context, String key, String versionName, WriteCondition condition) {
+    Caller caller = context.caller();
+    String bucketName = context.request().bucketName();
+    Action action = versionName.isEmpty() ? Action.ACTION_DELETE : Action.ACTION_DELETE_VERSION;
+    if (caller.isAllowed(action, bucketName, key)) {
+      return new Deletion(key, versionName, /* requiresUnversionedBucket= */ false, condition);
+    }
+    if (versionName.equals(VersionNames.NULL)
+        && caller.isAllowed(Action.ACTION_DELETE, bucketName, key)) {
+      return new Deletion(key, versionName, /* requiresUnversionedBucket= */ true, condition);
+    }
+    throw AccessControl.createDenial(caller, action, bucketName, key);
   }
 
   private static XmlWriter describeOutcomes(List<Outcome> outcomes, boolean isQuiet) {
@@ -176,6 +211,10 @@ public final class DeleteOperations {
           .open(failure == null ? "Deleted" : "Error")
           .add("Key", outcome.object().key())
           .addIfNotEmpty("VersionId", outcome.object().versionId());
+      DeletionResult result = outcome.result();
+      if (result != null && result.isDeleteMarker()) {
+        document.add("DeleteMarker", true).add("DeleteMarkerVersionId", result.versionName());
+      }
       if (failure != null) {
         document.add("Code", failure.getError().getCode());
         document.add("Message", ResponseFinisher.describe(failure));

@@ -29,6 +29,7 @@ import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.UriEncoding;
+import io.homeward.s3.wire.VersionHeaders;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -239,7 +240,7 @@ public final class FormUpload {
             default -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT);
           };
     }
-    return response
+    return VersionHeaders.addWrittenVersion(response, info)
         .setHeader(AmzHeaders.ETAG, entityTag)
         .setHeader(HttpHeaderNames.LOCATION, location);
   }

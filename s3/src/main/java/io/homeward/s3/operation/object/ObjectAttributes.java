@@ -16,6 +16,7 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.VersionHeaders;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -55,7 +56,12 @@ public final class ObjectAttributes {
             access ->
                 context
                     .store()
-                    .findObjectParts(access, context.getKey(), partNumberMarker, pageSize)
+                    .findObjectParts(
+                        access,
+                        context.getKey(),
+                        context.getVersionName(),
+                        partNumberMarker,
+                        pageSize)
                     .thenApply(object -> createResponse(access, object)));
   }
 
@@ -88,7 +94,7 @@ public final class ObjectAttributes {
     if (names.contains("ObjectSize")) {
       document.add("ObjectSize", info.getSize());
     }
-    return S3Response.createXml(document)
+    return VersionHeaders.addReadVersion(S3Response.createXml(document), access.bucket(), info)
         .setHeader(HttpHeaderNames.LAST_MODIFIED, HttpDates.format(info.getLastModifiedMillis()));
   }
 

@@ -23,6 +23,7 @@ import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Request.Parameter;
 import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.VersionHeaders;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -60,15 +61,22 @@ public final class ReadOperations {
   public static CompletableFuture<S3Response> getTagging(RequestContext context) {
     return context
         .authorize(Action.ACTION_READ)
-        .thenCompose(access -> findInfo(context, access))
-        .thenApply(_ -> S3Response.createXml(new XmlWriter("Tagging").add("TagSet", "")));
+        .thenCompose(
+            access ->
+                findInfo(context, access)
+                    .thenApply(
+                        info ->
+                            VersionHeaders.addReadVersion(
+                                S3Response.createXml(new XmlWriter("Tagging").add("TagSet", "")),
+                                access.bucket(),
+                                info)));
   }
 
   public static CompletableFuture<ObjectInfo> findInfo(
       RequestContext context, BucketAccess access) {
     return context
         .store()
-        .findObjectParts(access, context.getKey(), 0, 0)
+        .findObjectParts(access, context.getKey(), context.getVersionName(), 0, 0)
         .thenApply(ObjectParts::info);
   }
 
@@ -91,6 +99,7 @@ public final class ReadOperations {
         .openObject(
             access,
             context.getKey(),
+            context.getVersionName(),
             selection,
             isHead ? ReadIntent.INFO_ONLY : ReadIntent.PREFETCH)
         .thenCompose(
@@ -192,7 +201,7 @@ public final class ReadOperations {
       // Even without an Origin, or a cache would serve this response to a cross-origin request.
       response.setHeader(HttpHeaderNames.VARY, CorsRules.VARY_VALUE);
     }
-    return response;
+    return VersionHeaders.addReadVersion(response, access.bucket(), info);
   }
 
   private static void overrideHeaders(S3Request request, BucketAccess access, HttpHeaders headers) {

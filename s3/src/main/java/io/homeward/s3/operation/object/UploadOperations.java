@@ -20,6 +20,7 @@ import io.homeward.s3.wire.EntityTags;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.VersionHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,7 @@ public final class UploadOperations {
               S3Response response = S3Response.createEmpty(HttpResponseStatus.OK);
               response.setHeader(AmzHeaders.ETAG, EntityTags.format(info));
               writeChecksumHeaders(response.headers(), info);
-              return response;
+              return VersionHeaders.addWrittenVersion(response, info);
             });
   }
 

@@ -2,12 +2,14 @@ package io.homeward.shard.client.routing;
 
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.SetBucketSettings;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of the map's leader through a router. */
@@ -38,6 +40,16 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
     Command.Builder command = Command.newBuilder().setMinimumMapVersion(version);
     return submit(
         shardId, recent.getEntriesCount() == 0 ? command : command.setRecentRevocations(recent));
+  }
+
+  @Override
+  public CompletableFuture<Void> setBucketSettings(
+      int shardId, long bucketId, BucketSettings settings) {
+    return submit(
+        shardId,
+        Command.newBuilder()
+            .setSetBucketSettings(
+                SetBucketSettings.newBuilder().setBucketId(bucketId).setSettings(settings)));
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

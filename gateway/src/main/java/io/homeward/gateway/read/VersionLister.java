@@ -1,0 +1,44 @@
+package io.homeward.gateway.read;
+
+import io.homeward.gateway.common.IndexAccess;
+import io.homeward.gateway.common.VersionAccess;
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.VersionNames;
+import io.homeward.protocol.object.ListPage;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.ListedObject;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.client.IndexClient;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists versions and delete markers, and names them. */
+public record VersionLister(IndexClient index, IndexAccess indexAccess, VersionAccess versions) {
+  public CompletableFuture<ListPage> listVersions(
+      BucketAccess access, ListQuery query, String versionMarker) {
+    return indexAccess.call(
+        versions.restrictAccess(access),
+        bucket -> {
+          ListQuery.Builder continued = query.toBuilder();
+          versions.resolveName(bucket, versionMarker).ifPresent(continued::setStartAfterVersion);
+          return (versions.isSupported()
+                  ? index.listVersions(bucket, continued.build())
+                  : index.listObjects(bucket, query))
+              .thenApply(page -> addNames(bucket, page));
+        });
+  }
+
+  /** The marker is a position even after a null version, so that paging survives its deletion. */
+  private static ListPage addNames(BucketRef bucket, ListPage page) {
+    ListPage.Builder named = page.toBuilder();
+    for (ListedObject.Builder object : named.getObjectsBuilderList()) {
+      object.setInfo(VersionNames.addName(bucket.bucketId(), object.getInfo()));
+    }
+    return named
+        .setNextVersionMarker(
+            page.hasNextStartAfterVersion()
+                ? VersionNames.formatNumber(
+                    bucket.bucketId(), page.getNextStartAfterVersion().getNumber())
+                : VersionNames.NULL)
+        .build();
+  }
+}

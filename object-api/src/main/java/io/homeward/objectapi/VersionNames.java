@@ -1,0 +1,71 @@
+package io.homeward.objectapi;
+
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.VersionId;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/**
+ * Converts between the index's version numbers and the version ids that clients see. Each shard
+ * counts from 1, so the bucket's id is mixed in: a name from a deleted bucket must not select a
+ * version in its successor.
+ */
+public final class VersionNames {
+  /** Selects the current version. */
+  public static final String CURRENT = "";
+
+  /** The version that was written while versioning was not enabled. */
+  public static final String NULL = "null";
+
+  /** The letter keeps clients' XML parsers from converting a name to a number. */
+  private static final Pattern NUMBERED_NAME = Pattern.compile("v[0-7][0-9a-f]{15}");
+
+  private VersionNames() {}
+
+  /** Returns {@code name} if it is {@link #CURRENT}, {@link #NULL} or has the form of an id. */
+  public static String checkSyntax(String name) {
+    if (isNumbered(name) && !NUMBERED_NAME.matcher(name).matches()) {
+      throw createInvalid(name);
+    }
+    return name;
+  }
+
+  public static boolean isNumbered(String name) {
+    return !name.equals(CURRENT) && !name.equals(NULL);
+  }
+
+  /** {@code name} must not be {@link #CURRENT}. */
+  public static VersionId parseName(long bucketId, String name) {
+    if (name.equals(NULL)) {
+      return VersionId.getDefaultInstance();
+    }
+    long number = HexFormat.fromHexDigitsToLong(checkSyntax(name), 1, name.length()) ^ bucketId;
+    if (number == 0) {
+      throw createInvalid(name);
+    }
+    return VersionId.newBuilder().setNumber(number).build();
+  }
+
+  public static String formatNumber(long bucketId, long number) {
+    return 'v' + HexFormat.of().toHexDigits(number ^ bucketId);
+  }
+
+  /** Returns {@code info} with its version_name, which stays empty for the null version. */
+  public static ObjectInfo addName(long bucketId, ObjectInfo info) {
+    return info.getHasVersionId()
+        ? info.toBuilder().setVersionName(formatNumber(bucketId, info.getVersion())).build()
+        : info;
+  }
+
+  /** Returns the name of a version that an {@link ObjectStore} has returned. */
+  public static String getName(ObjectInfo info) {
+    return info.getHasVersionId() ? info.getVersionName() : NULL;
+  }
+
+  private static ObjectStoreException createInvalid(String name) {
+    return new ObjectStoreException(
+        Reason.INVALID_VERSION_ID,
+        "versionId=%s is neither null nor an id from this store".formatted(name));
+  }
+}

@@ -1,0 +1,26 @@
+package io.homeward.s3.wire;
+
+/**
+ * What {@code homeward undelete} needs beyond S3's API. Every signature covers names with "x-amz-".
+ */
+public final class Extensions {
+  /** A parameter of ListObjectVersions that adds the three elements below. */
+  public static final String EXACT_VERSIONS = "x-amz-homeward-exact-versions";
+
+  /** The gateway's time, once per page. */
+  public static final String NOW_MILLIS_ELEMENT = "NowMillis";
+
+  /** LastModified has only whole seconds. */
+  public static final String MODIFIED_MILLIS_ELEMENT = "LastModifiedMillis";
+
+  /** Identifies a version within its key, even if its id is "null". */
+  public static final String SEQUENCE_ELEMENT = "Sequence";
+
+  /**
+   * A header that makes a copy or a completion fail with 412 unless the key's newest version or
+   * delete marker has this sequence. An ETag would not show a write of the same bytes.
+   */
+  public static final String IF_NEWEST_SEQUENCE = "x-amz-homeward-if-newest-sequence";
+
+  private Extensions() {}
+}
