@@ -16,6 +16,7 @@ import io.homeward.cli.admin.StatusCommand;
 import io.homeward.cli.dev.DevCommand;
 import io.homeward.cli.topology.GenerateCommand;
 import io.homeward.cli.topology.InitCommand;
+import io.homeward.cli.undelete.UndeleteCommand;
 import io.homeward.common.Futures;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       RebalanceCommand.class,
       RollingRestartCommand.class,
       LostKeysCommand.class,
+      UndeleteCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HomewardCommand {
