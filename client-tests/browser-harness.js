@@ -14,9 +14,14 @@ export const clipFile = path.join(directory, "clip.mp4");
 export const cluster = JSON.parse(readFileSync(path.join(directory, "cluster.json"), "utf8"));
 export const writer = new S3Client({ endpoint: process.env.UPLOAD_ENDPOINT });
 
-export function runDevCommand(...commandArguments) {
+/** Returns the command's standard output. */
+export function runCommand(...commandArguments) {
   const homeward = path.join(import.meta.dirname, "../bin/homeward");
-  execFileSync(homeward, ["dev", ...commandArguments, "--dir", directory]);
+  return execFileSync(homeward, [...commandArguments, "--dir", directory], { encoding: "utf8" });
+}
+
+export function runDevCommand(...commandArguments) {
+  runCommand("dev", ...commandArguments);
 }
 
 export function launchBrowser() {

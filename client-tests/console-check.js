@@ -7,6 +7,7 @@ import {
   cluster,
   launchBrowser,
   openPage,
+  runCommand,
   runDevCommand,
   takeScreenshot,
   writer,
@@ -45,6 +46,18 @@ async function checkLocate(page) {
   await waitForRefresh(page);
   assert.match(await result.innerText(), /two {2}spaces/);
 
+  const repeatedRoute = new Promise((resolve) => page.route(/api\/locate/, resolve));
+  await locateObject(page, Bucket, "two  spaces");
+  const heldRepetition = await repeatedRoute;
+  assert.equal(await result.innerText(), "Locating…");
+  await heldRepetition.continue();
+  await page.unrouteAll();
+
+  await locateObject(page, Bucket, "é".repeat(9000));
+  await result.getByText("18000 bytes, but the limit is 1024").waitFor();
+  await locateObject(page, "b".repeat(20_000), "key");
+  await result.getByText("Malformed request").waitFor();
+
   await writer.send(new CreateBucketCommand({ Bucket: "temporary" }));
   const option = page.locator('#buckets option[value="temporary"]');
   await option.waitFor({ state: "attached" });
@@ -65,6 +78,54 @@ async function checkLayout(page) {
   }
   await takeScreenshot(page, "narrow.png");
   await page.setViewportSize({ width: 1280, height: 900 });
+}
+
+async function checkUploadBeforeStatus(page, url) {
+  const heldRoute = new Promise((resolve) => page.route(/\/api\/status/, resolve, { times: 1 }));
+  await page.goto(url);
+  const route = await heldRoute;
+  assert.ok(await page.getByRole("button", { name: "Upload" }).isDisabled());
+  await route.continue();
+}
+
+async function checkDoubleClickAtPhoneWidth(page) {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.getByLabel("Video").setInputFiles(clipFile);
+  const heldRoute = new Promise((resolve) => page.route(/\/api\/demo/, resolve, { times: 1 }));
+  await page.getByRole("button", { name: "Upload" }).click();
+  const route = await heldRoute;
+  await page.getByRole("button", { name: "Cancel" }).dispatchEvent("click", { detail: 2 });
+  await route.continue();
+  const status = page.locator("#demo-status");
+  await status.getByText(/Saved in|cancelled/).waitFor();
+  assert.match(await status.innerText(), /^Saved in usw/);
+  assert.ok((await page.locator("video").boundingBox()).width >= 300);
+  await takeScreenshot(page, "narrow-demo.png");
+  await page.setViewportSize({ width: 1280, height: 900 });
+}
+
+async function checkReloadInPartition(browser, page, url) {
+  const key = JSON.parse(runCommand("key", "create", "--monitoring", "--json"));
+  const monitoringPage = await openPage(browser, {
+    httpCredentials: { username: key.access_key, password: key.secret_key },
+  });
+  await monitoringPage.goto(url);
+  const signInLink = page.getByRole("link", { name: "Sign in with a monitoring key" });
+  runDevCommand("partition", "usw", "sin");
+  runDevCommand("partition", "usw", "fra");
+  try {
+    await signInLink.waitFor();
+    assert.equal((await page.reload()).status(), 503);
+    const signInUrl = new URL(await signInLink.getAttribute("href"), url).href;
+    // A browser asks for another key after this answer.
+    assert.equal((await page.request.get(signInUrl)).status(), 401);
+    await monitoringPage.goto(signInUrl);
+    await monitoringPage.getByText("nodes alive").waitFor();
+  } finally {
+    runDevCommand("heal");
+  }
+  await monitoringPage.close();
+  await page.getByText("15 of 15 nodes alive").waitFor();
 }
 
 async function checkCutLink(page, first, second) {
@@ -115,6 +176,8 @@ async function checkPausedNode(page) {
     assert.equal(status.links.find((link) => link.from === "usw").transferred_bytes, null);
     const groupsLed = page.locator("#nodes tr", { hasText: "usw-2" }).locator("td").nth(3);
     assert.doesNotMatch(await groupsLed.innerText(), /\d/);
+    const linkRate = page.locator("#links tr", { hasText: "usw → sin" }).locator("td").nth(2);
+    await linkRate.getByText("bps").waitFor();
   } finally {
     runDevCommand("resume", "usw-2");
   }
@@ -139,6 +202,7 @@ async function checkUnreachableHolder(page) {
     await waitForExtent((extent) => extent.unreachable_nodes.includes(holder));
     await locateObject(page, Bucket, "late");
     await page.locator("#location").getByText(`${holder} (unreachable)`).waitFor();
+    await page.getByText(/(\d+) of \1 consensus groups available, \d+ of them short/).waitFor();
   } finally {
     runDevCommand("resume", holder);
   }
@@ -154,8 +218,10 @@ async function checkDrainTime(page) {
   await page.route(/\/api\/status/, async (route) => {
     const status = await (await route.fetch()).json();
     const seconds = performance.now() / 1000;
-    Object.assign(status.regions.usw, backlog, { uploaded_bytes: seconds * uploadRate });
-    for (const link of status.links) link.transferred_bytes = seconds * 1e5;
+    Object.assign(status.regions.usw, backlog, {
+      uploaded_bytes_by_node: { "usw-1": seconds * uploadRate },
+    });
+    for (const link of status.links) link.transferred_bytes_by_node = { "usw-1": seconds * 1e5 };
     await route.fulfill({ json: status });
   });
   await page.reload();
@@ -201,17 +267,20 @@ try {
   });
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
-  await page.goto(cluster.nodes.find((node) => node.name === SERVING_NODE).admin_endpoint);
+  const url = cluster.nodes.find((node) => node.name === SERVING_NODE).admin_endpoint;
+  await checkUploadBeforeStatus(page, url);
   await page.getByLabel("Upload in").selectOption("usw");
   await page.getByLabel("Play from").selectOption("fra");
   await checkLocate(page);
   await checkLayout(page);
+  await checkDoubleClickAtPhoneWidth(page);
   await checkCutLink(page, "fra", "sin");
   await checkCutLink(page, "fra", "usw");
   await checkDemoFailures(page);
   await checkPausedNode(page);
   await checkUnreachableHolder(page);
   await checkServingNodeDown(page);
+  await checkReloadInPartition(browser, page, url);
   await checkCopyProgress(page);
   await checkDrainTime(page);
   assert.deepEqual(problems, []);

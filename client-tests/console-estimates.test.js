@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 import {
+  CounterSum,
   estimateDrainSeconds,
   estimateSecondsToZero,
   History,
@@ -31,6 +32,15 @@ test("gives no estimate from one sample or an unknown value", () => {
 
 test("takes the rate from recent samples only", () => {
   assert.equal(createHistory([0, 0], [100, 5000], [110, 4000]).getRate(), -100);
+});
+
+test("sums counters without a jump when a node stops, returns or restarts", () => {
+  const sum = new CounterSum();
+  const samples = [{ a: 100, b: 900 }, { a: 110 }, { a: 120, b: 950 }, { a: 5, b: 960 }, {}];
+  assert.deepEqual(
+    samples.map((counts) => sum.addCounts(counts)),
+    [0, 10, 20, 30, null],
+  );
 });
 
 /** Samples every 2 s a burst of 220 MB in 10 s, which leaves at 2.5 MB/s as two extents. */

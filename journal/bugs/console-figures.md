@@ -23,3 +23,6 @@ whose bytes arrive home within 20 s shows as "keeping up".
 taken from the page's samples, `console-estimates.test.js` gets 82 s instead of 52 s after a reload.
 
 **Cost.** One field in the status. Below feature version 3 the time to drain is unknown.
+
+**That fix went too far.** One dead node then removed its region's link rate and time to drain. `status` now also gives the
+counters by node, and the page adds the growth of those that two refreshes share.

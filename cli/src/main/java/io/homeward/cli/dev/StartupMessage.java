@@ -50,6 +50,7 @@ final class StartupMessage {
           aws --endpoint-url %8$s s3 cp s3://%7$s/hello.md -
           bin/homeward locate %7$s hello.md%9$s
           bin/homeward status%9$s
+          bin/homeward key create --monitoring%9$s    # opens the console in a partition too
 
         %10$s stops every process.
         """

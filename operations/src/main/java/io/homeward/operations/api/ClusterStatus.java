@@ -32,6 +32,7 @@ public record ClusterStatus(
    * @param copiedBytes the part of those that unfinished copies have already taken home
    * @param storedBytes written extent bytes on the region's disks, with all copies
    * @param uploadedBytes accepted by the gateways since their start
+   * @param uploadedBytesByNode the terms of that sum, of the nodes that have answered
    */
   public record RegionStatus(
       String state,
@@ -43,7 +44,8 @@ public record ClusterStatus(
       @Nullable Long capacityBytes,
       @Nullable Long freeBytes,
       @Nullable Double oldestPendingSeconds,
-      @Nullable Long uploadedBytes) {}
+      @Nullable Long uploadedBytes,
+      @Nullable Map<String, Long> uploadedBytesByNode) {}
 
   /**
    * One node that is not removed.
@@ -104,6 +106,7 @@ public record ClusterStatus(
    *
    * @param isUp whether the two regions exchange messages; null if neither of them answered
    * @param transferredBytes background copies and remote reads, since the senders' start
+   * @param transferredBytesByNode the terms of that sum, of the senders that have answered
    * @param quicPathCount the pairs of a node and an index node whose commits take QUIC
    * @param tcpPathCount the pairs whose commits take TCP, because QUIC gets no answer
    */
@@ -113,6 +116,7 @@ public record ClusterStatus(
       @Nullable Boolean isUp,
       @Nullable Double roundTripMillis,
       @Nullable Long transferredBytes,
+      @Nullable Map<String, Long> transferredBytesByNode,
       @Nullable Double queueMillis,
       int quicPathCount,
       int tcpPathCount) {}

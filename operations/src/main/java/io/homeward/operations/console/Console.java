@@ -3,6 +3,7 @@ package io.homeward.operations.console;
 import com.google.common.io.Files;
 import com.google.common.io.Resources;
 import io.homeward.operations.OperationsContext;
+import io.homeward.operations.api.AdminException;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.http.HttpReply;
 import java.io.IOException;
@@ -30,7 +31,11 @@ public final class Console {
    * monitoring key.
    */
   public static void registerRoutes(AdminRouter router, OperationsContext context) {
-    router.addPage("/", () -> loadAsset("index.html"));
+    router.addPage(
+        "/",
+        () -> loadAsset("index.html"),
+        () -> loadAsset("unconfirmed.html").withStatusCode(AdminException.UNAVAILABLE));
+    router.addMonitoringPage("/monitoring", () -> loadAsset("index.html"));
     ASSET_NAMES.forEach(name -> router.addPage("/console/" + name, () -> loadAsset(name)));
     router.addMethod(
         UploadActivityCollector.METHOD, _ -> UploadActivityCollector.collectReport(context));

@@ -92,6 +92,37 @@ public final class AdminRouter {
         });
   }
 
+  /** Like {@link #addPage}, but answers {@code refusal} while the key cannot be confirmed. */
+  public void addPage(String path, Supplier<HttpReply> page, Supplier<HttpReply> refusal) {
+    routes.put(
+        path,
+        request -> {
+          try {
+            authenticator.authenticate(request, /* needsLatestMap= */ false);
+          } catch (AdminException e) {
+            if (e.isKeyUnconfirmed()) {
+              return refusal.get();
+            }
+            throw e;
+          }
+          return page.get();
+        });
+  }
+
+  /** Serves {@code path} to monitoring keys. It makes a browser that has another key ask again. */
+  public void addMonitoringPage(String path, Supplier<HttpReply> page) {
+    routes.put(
+        path,
+        request -> {
+          if (!authenticator.hasMonitoringKey(request)) {
+            throw new AdminException(
+                AdminException.UNAUTHORIZED,
+                "Send a monitoring key and its secret as HTTP Basic credentials");
+          }
+          return page.get();
+        });
+  }
+
   public <Q, R> void addMethod(AdminMethod<Q, R> method, Function<Q, R> handler) {
     addMethodWithCaller(method, (_, request) -> handler.apply(request));
   }

@@ -14,6 +14,10 @@ public record HttpReply(int statusCode, String contentType, byte[] body) {
     return new HttpReply(statusCode, "text/plain; charset=utf-8", text.getBytes(UTF_8));
   }
 
+  public HttpReply withStatusCode(int newStatusCode) {
+    return new HttpReply(newStatusCode, contentType, body);
+  }
+
   public static HttpReply createJson(int statusCode, Object value) {
     try {
       return new HttpReply(

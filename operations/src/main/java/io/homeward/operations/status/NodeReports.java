@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The answers of all reachable nodes at one time, by node id. */
@@ -201,7 +202,7 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
   public LinkStatus describeLink(String source, String target) {
     List<NodeStateResponse> senders = getStates(source);
     if (senders.isEmpty() && getStates(target).isEmpty()) {
-      return new LinkStatus(source, target, null, null, null, null, 0, 0);
+      return new LinkStatus(source, target, null, null, null, Map.of(), null, 0, 0);
     }
     Double roundTripMillis =
         findRoundTripMillis(source, target)
@@ -209,7 +210,7 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
             .orElse(null);
     if (senders.isEmpty() || roundTripMillis == null) {
       return new LinkStatus(
-          source, target, roundTripMillis != null, roundTripMillis, null, null, 0, 0);
+          source, target, roundTripMillis != null, roundTripMillis, null, Map.of(), null, 0, 0);
     }
     List<LinkActivity> activities =
         senders.stream()
@@ -224,6 +225,13 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         haveAllAnswered(source, Role.ROLE_STORAGE, Role.ROLE_GATEWAY, Role.ROLE_INDEX)
             ? activities.stream().mapToLong(LinkActivity::getSentBytes).sum()
             : null,
+        collectByNodeName(
+            snapshot.getNodes(source),
+            state ->
+                state.getLinksList().stream()
+                    .filter(link -> link.getTargetRegion().equals(target))
+                    .mapToLong(LinkActivity::getSentBytes)
+                    .sum()),
         activities.stream().mapToDouble(LinkActivity::getQueueSeconds).max().orElse(0) * 1000,
         senders.stream()
             .mapToInt(state -> state.getQuicPathCountsByRegionOrDefault(target, 0))
@@ -231,6 +239,17 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         senders.stream()
             .mapToInt(state -> state.getTcpPathCountsByRegionOrDefault(target, 0))
             .sum());
+  }
+
+  /** Returns a value for each of {@code nodes} that has answered. */
+  Map<String, Long> collectByNodeName(
+      List<Node> nodes, ToLongFunction<NodeStateResponse> getValue) {
+    Map<String, Long> values = new TreeMap<>();
+    for (Node node : nodes) {
+      findState(node.getId())
+          .ifPresent(state -> values.put(node.getName(), getValue.applyAsLong(state)));
+    }
+    return values;
   }
 
   /** Returns whether each node of {@code region} that has any of {@code roles} has answered. */

@@ -122,7 +122,8 @@ public final class StatusCollector {
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getCapacityBytes),
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getFreeBytes),
         backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null),
-        sumOverRegion(name, Role.ROLE_GATEWAY, NodeStateResponse::getUploadedBytes));
+        sumOverRegion(name, Role.ROLE_GATEWAY, NodeStateResponse::getUploadedBytes),
+        reports.collectByNodeName(snapshot.getNodes(name), NodeStateResponse::getUploadedBytes));
   }
 
   /** The copies of a node that does not answer start again elsewhere, so they count for nothing. */

@@ -6,11 +6,12 @@ async function callApi(path, options, cancellation = new AbortController().signa
     signal: AbortSignal.any([cancellation, AbortSignal.timeout(TIMEOUT_MILLIS)]),
     ...options,
   });
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.error);
+  if (response.ok) {
+    return response.json();
   }
-  return body;
+  const isJson = response.headers.get("Content-Type") === "application/json";
+  const failure = isJson ? await response.json() : { error: await response.text() };
+  throw Object.assign(new Error(failure.error), { isKeyUnconfirmed: failure.is_key_unconfirmed });
 }
 
 export function getJson(path, parameters = {}) {

@@ -1,7 +1,7 @@
 import { postJson, sleep } from "./api.js";
 import { createElement, replaceContent, setOptions } from "./elements.js";
 import { formatBytes, formatNumber } from "./format.js";
-import { showLocation } from "./location.js";
+import { refreshLocation, showLocation } from "./location.js";
 
 const POLL_MILLIS = 1000;
 const MAX_UPLOAD_ATTEMPT_COUNT = 5;
@@ -19,6 +19,12 @@ export function updateDemoRegions(status) {
   const distantRegions = regions.filter((region) => !status.regions[region].is_home);
   setOptions(form.elements.uploadRegion, regions, distantRegions[0]);
   setOptions(form.elements.playRegion, regions, distantRegions[1]);
+  enableUpload();
+}
+
+/** The Cancel button shows exactly while an upload runs. */
+function enableUpload() {
+  form.elements.upload.disabled = gateways.length === 0 || !form.elements.cancel.hidden;
 }
 
 function selectGateway(region) {
@@ -69,7 +75,7 @@ async function uploadFile(url, file, signal, onProgress) {
     } catch (error) {
       signal.throwIfAborted();
       if (attempt === MAX_UPLOAD_ATTEMPT_COUNT || error.name === "TimeoutError") {
-        throw new Error(`The upload to ${new URL(url).origin} failed: ${error.message}`);
+        throw new Error(`The upload to ${new URL(url).origin} failed: ${error.message}.`);
       }
       await sleep(attempt * POLL_MILLIS);
     }
@@ -77,8 +83,13 @@ async function uploadFile(url, file, signal, onProgress) {
 }
 
 async function followObject(bucket, key, signal) {
-  while (!signal.aborted && (await showLocation("demo-location", bucket, key)) !== "HOME") {
+  let state = await showLocation("demo-location", bucket, key);
+  while (state !== "HOME") {
     await sleep(POLL_MILLIS);
+    if (signal.aborted) {
+      return;
+    }
+    state = await refreshLocation("demo-location", bucket, key);
   }
 }
 
@@ -108,32 +119,37 @@ async function runDemo(file, uploadRegion, playRegion, signal) {
     { key, upload_node: selectGateway(uploadRegion), play_node: selectGateway(playRegion) },
     signal,
   );
-  const millis = await uploadFile(demo.upload_url, file, signal, showProgress);
+  const millis = await uploadFile(demo.upload_url, file, signal, showProgress).catch((error) => {
+    throw new Error(`${error.message} If its last byte had left, the video may still be stored.`);
+  });
   document.getElementById("demo-result").hidden = false;
   const prefix = `Saved in ${uploadRegion} after ${formatNumber(millis, " ms")}.`;
   playVideo(demo.play_url, playRegion, prefix, signal);
   followObject(demo.bucket, key, signal);
 }
 
-form.elements.cancel.addEventListener("click", () =>
-  currentDemo.abort(new Error("The upload was cancelled.")),
-);
+form.elements.cancel.addEventListener("click", (event) => {
+  // The second click of a double click on Upload can land on this button, which appears there.
+  if (event.detail <= 1) {
+    currentDemo.abort(new Error("The upload was cancelled."));
+  }
+});
 
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const { file, uploadRegion, playRegion, upload, cancel } = form.elements;
+  const { file, uploadRegion, playRegion, cancel } = form.elements;
   currentDemo.abort();
   currentDemo = new AbortController();
   document.getElementById("demo-result").hidden = true;
   video.pause();
-  upload.disabled = true;
   cancel.hidden = false;
+  enableUpload();
   try {
     await runDemo(file.files[0], uploadRegion.value, playRegion.value, currentDemo.signal);
   } catch (error) {
     showStatus(error.message, "bad");
   } finally {
-    upload.disabled = false;
     cancel.hidden = true;
+    enableUpload();
   }
 });

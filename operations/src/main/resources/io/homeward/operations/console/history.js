@@ -28,6 +28,25 @@ export class History {
   }
 }
 
+/**
+ * The growth of the sum of several nodes' counters. A node counts between two samples that both
+ * have it, so one that stops, returns or restarts causes no jump.
+ */
+export class CounterSum {
+  #total = 0;
+  #previousCounts = new Map();
+
+  /** Takes the counters by node name, and returns the total so far, or null if there are none. */
+  addCounts(countsByNode) {
+    const counts = new Map(Object.entries(countsByNode));
+    for (const [name, count] of counts) {
+      this.#total += Math.max(0, count - (this.#previousCounts.get(name) ?? count));
+    }
+    this.#previousCounts = counts;
+    return counts.size === 0 ? null : this.#total;
+  }
+}
+
 /** Returns Infinity if the figure is not falling, and null if that is unknown. */
 export function estimateSecondsToZero(history) {
   const value = history.samples.at(-1)?.value;
@@ -53,7 +72,6 @@ export function estimateDrainSeconds(region, sent, uploaded) {
   const [sendRate, uploadRate] = [sent, uploaded].map((counter) =>
     counter.getRate(COUNTER_WINDOW_SECONDS),
   );
-  // A node that restarts resets its share of a counter.
   if (
     [region.pending_bytes, region.copied_bytes, sendRate, uploadRate].some((x) => (x ?? -1) < 0)
   ) {

@@ -3,6 +3,7 @@ import { createBadge, createElement, createTable, replaceContent } from "./eleme
 import { formatBytes } from "./format.js";
 
 const MAX_EXTENT_ROW_COUNT = 50;
+const MAX_KEY_BYTES = 1024;
 
 /** The latest query of each element, so that a late answer to an older one is dropped. */
 const latestQueries = new Map();
@@ -31,15 +32,25 @@ function describeLocation(key, { state, size, extents }) {
   ];
 }
 
-/** Shows where an object's bytes are in the element `id`, and returns its state, or null. */
-export async function showLocation(id, bucket, key) {
-  const query = { bucket, key };
-  const previous = latestQueries.get(id);
-  latestQueries.set(id, query);
-  if (previous?.bucket !== bucket || previous.key !== key) {
-    replaceContent(id, createElement("p", "muted", "Locating…"));
+async function fetchLocation(query) {
+  const keyByteCount = new TextEncoder().encode(query.key).length;
+  if (keyByteCount > MAX_KEY_BYTES) {
+    throw new Error(`The key has ${keyByteCount} bytes, but the limit is ${MAX_KEY_BYTES}.`);
   }
-  const { state, content } = await getJson("/api/locate", query).then(
+  return getJson("/api/locate", query);
+}
+
+/** Shows where an object's bytes are in the element `id`, and returns its state, or null. */
+export function showLocation(id, bucket, key) {
+  replaceContent(id, createElement("p", "muted", "Locating…"));
+  return refreshLocation(id, bucket, key);
+}
+
+/** Like showLocation, but keeps the previous answer until the new one arrives. */
+export async function refreshLocation(id, bucket, key) {
+  const query = { bucket, key };
+  latestQueries.set(id, query);
+  const { state, content } = await fetchLocation(query).then(
     (answer) => ({ state: answer.state, content: describeLocation(key, answer) }),
     (error) => ({ state: null, content: [createElement("p", "bad", error.message)] }),
   );

@@ -9,6 +9,7 @@ import {
 import { formatBandwidth, formatBytes, formatDuration, formatNumber } from "./format.js";
 import {
   COUNTER_WINDOW_SECONDS,
+  CounterSum,
   estimateDrainSeconds,
   estimateSecondsToZero,
   History,
@@ -19,6 +20,7 @@ const URGENT_FILL_SECONDS = 3600;
 const HEALTH_CLASSES = { ALIVE: "good", DOWN: "bad", UNKNOWN: "warning" };
 
 const histories = new Map();
+const counterSums = new Map();
 let lastStatus = null;
 
 function recordSample(name, value) {
@@ -28,6 +30,13 @@ function recordSample(name, value) {
   const history = histories.get(name);
   history.add(performance.now() / 1000, value);
   return history;
+}
+
+function recordCounters(name, countsByNode) {
+  if (!counterSums.has(name)) {
+    counterSums.set(name, new CounterSum());
+  }
+  return recordSample(name, counterSums.get(name).addCounts(countsByNode));
 }
 
 function describeDiskUse(usage) {
@@ -43,13 +52,18 @@ function describeDiskUse(usage) {
   return createElement("span", "", `${formatBytes(usage.free_bytes)} free`, meter);
 }
 
-/** Returns the bytes that a region has sent to the home regions, or null if no such link is up. */
-function sumBytesSentHome(name, status) {
-  const counts = status.links
-    .filter((link) => link.from === name && status.regions[link.to].is_home)
-    .map((link) => link.transferred_bytes)
-    .filter((count) => count !== null);
-  return counts.length === 0 ? null : counts.reduce((sum, count) => sum + count);
+/** Returns the bytes that each node of a region has sent to each home region. */
+function collectBytesSentHome(name, status) {
+  return Object.fromEntries(
+    status.links
+      .filter((link) => link.from === name && status.regions[link.to].is_home)
+      .flatMap((link) =>
+        Object.entries(link.transferred_bytes_by_node).map(([node, count]) => [
+          `${node} ${link.to}`,
+          count,
+        ]),
+      ),
+  );
 }
 
 function formatDrainTime(seconds) {
@@ -65,8 +79,8 @@ function describeRegion(name, status, uploads) {
   const freeSpace = recordSample(`free ${name}`, region.free_bytes);
   const drainSeconds = estimateDrainSeconds(
     region,
-    recordSample(`sent ${name}`, sumBytesSentHome(name, status)),
-    recordSample(`uploaded ${name}`, region.uploaded_bytes),
+    recordCounters(`sent ${name}`, collectBytesSentHome(name, status)),
+    recordCounters(`uploaded ${name}`, region.uploaded_bytes_by_node),
   );
   const fillSeconds = estimateSecondsToZero(freeSpace);
   const badges = [
@@ -108,14 +122,14 @@ function describeRegion(name, status, uploads) {
 }
 
 function describeLink(link) {
-  const rate = recordSample(`link ${link.from} ${link.to}`, link.transferred_bytes).getRate(
-    COUNTER_WINDOW_SECONDS,
-  );
+  const rate = recordCounters(
+    `link ${link.from} ${link.to}`,
+    link.transferred_bytes_by_node,
+  ).getRate(COUNTER_WINDOW_SECONDS);
   return [
     `${link.from} → ${link.to}`,
     link.is_up === false ? createBadge("bad", "down") : formatNumber(link.round_trip_millis, " ms"),
-    // A node that restarts resets its share of the counter.
-    formatBandwidth(rate < 0 ? null : rate),
+    formatBandwidth(rate),
     formatNumber(link.queue_millis, " ms"),
   ];
 }
@@ -152,13 +166,19 @@ function createRanking(heading, rates) {
   return createTable([heading, "Uploads", "Bandwidth"], 1, rows);
 }
 
+function describeGroups(groups) {
+  const availableCount = groups.filter((group) => group.leader !== null).length;
+  const degradedCount = groups.filter((group) => group.state === "DEGRADED").length;
+  const suffix = degradedCount > 0 ? `, ${degradedCount} of them short of a voter` : "";
+  return `${availableCount} of ${groups.length} consensus groups available${suffix}`;
+}
+
 /** Shows the answers of /api/status and /api/uploads. */
 export function showOverview(status, uploads) {
   const aliveCount = status.nodes.filter((node) => node.health === "ALIVE").length;
-  const healthyCount = status.groups.filter((group) => group.state === "HEALTHY").length;
   replaceContent(
     "summary",
-    `${aliveCount} of ${status.nodes.length} nodes alive · ${healthyCount} of ${status.groups.length} consensus groups healthy · ` +
+    `${aliveCount} of ${status.nodes.length} nodes alive · ${describeGroups(status.groups)} · ` +
       `${formatNumber(status.under_replicated_extent_count)} under-replicated extents`,
   );
   replaceContent("warnings", ...status.warnings.map((text) => createElement("li", "", text)));
@@ -180,6 +200,7 @@ export function showOverview(status, uploads) {
   replaceContent("prefixes", createRanking("Prefix", uploads.prefixes));
   showNodes(status.nodes, status.groups);
   document.body.classList.remove("outdated");
+  document.getElementById("sign-in").hidden = true;
   lastStatus = status;
 }
 
@@ -196,6 +217,7 @@ export function showOutage(error) {
     );
   }
   document.body.classList.add("outdated");
+  document.getElementById("sign-in").hidden = !error.isKeyUnconfirmed;
 }
 
 function showNodes(nodes, groups) {
