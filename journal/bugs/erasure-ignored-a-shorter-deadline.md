@@ -25,4 +25,8 @@ a quarter of the deadline, so the default of 10 minutes is unaffected.
 
 **Tests.** `ShortenedDeadlineTest`, and `SimulationTest.keepsInvariantsWhileTheEraseDeadlineChanges`.
 
+On ten real nodes, three small objects were deleted, and the home restarted with a deadline of 60 s. With 0.3.0 three files
+still held their bytes after 90 s, and with the fix none after 45 s. A first attempt showed no fault, because its large objects
+filled extents of their own, which are dropped after the grace period.
+
 **Cost.** One catalog command from feature version 4. A cluster catches up when it reaches that version.

@@ -1,6 +1,6 @@
 # A replaced data disk orphans its Raft log
 
-Found by an independent tester, a model that wrote none of the code. Partly fixed.
+Found by an independent tester, a model that wrote none of the code.
 
 **Symptom.** An index node with `consensus.log_directory` got an empty data disk. The name of a deleted key was still
 on its log disk after two erase deadlines, and after its decommission so was a valid secret.
@@ -12,8 +12,21 @@ log. Nothing referred to the old directory any more.
 At its removal it erases the map's entries from each of its orphaned logs. The shards' entries stay, for `shard import`.
 A log that was orphaned before this release has no mark, and is not erased.
 
-**Open: the key names.** Deleting an orphaned log at a start or at the deadline was rejected: a node cannot tell a replaced data
-disk from an unmounted one, whose log may hold the last copy of a commit. The operator deletes the directory.
+**Fixed: the key names.** Deleting an orphaned log was first rejected: a node cannot tell a replaced data disk from an
+unmounted one, whose log may hold the last copy of a commit. But that stops being true once the node is a voter again in
+all its groups, for it then has every commit. `OrphanedLogEraser` waits for that, and for a quarter of `erase_deadline`
+since the log's last write.
 
-**Test.** `LogLocationTest`. `erasesOneGroupFromTheOrphanedLogsOfOnlyThisNode` fails without the erasure, and
-`erasesKeyNamesFromAnOrphanedLog` is an expected failure.
+| Danger | Guard |
+|---|---|
+| The log belongs to an earlier founding, whose disks may return | Each log is marked with its history, and only the node's own is deleted. |
+| The earlier data disk returns after all | Only `log/` is deleted, so its replicas count as damaged, and copy their groups' histories. |
+| The node's new map lacks groups | It asks the map's leader first. |
+
+Erasing each group's entries in that group's erasure cycle was rejected: it misses the groups that have replaced this
+voter meanwhile, and a returning disk would find a log that looks intact.
+
+**Limit.** A log that was orphaned before 0.4.0 has no mark of its history, and stays until an operator deletes it.
+
+**Tests.** In `LogLocationTest`, `erasesOneGroupFromTheOrphanedLogsOfOnlyThisNode` and `erasesKeyNamesFromAnOrphanedLog`.
+`OrphanedLogEraserTest` covers the wait.

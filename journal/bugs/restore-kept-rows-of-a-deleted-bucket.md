@@ -23,6 +23,24 @@ such a bucket and deletes its objects, which releases their bytes (`BucketRecove
 
 **Cost.** From feature version 3: one command, and about 25 bytes in the map for each of the last 1,024 deleted buckets.
 
-**Still open.** A deletion before feature version 3 left no record, and the map, whose size is limited, drops older ones.
-Such a bucket looks like one whose creation the map has lost, so its rows stay. The expected failure is
-`removesTheRestoredRowsOfABucketWhoseDeletionIsNotRecorded`.
+## Deletions without a record
+
+A deletion before feature version 3 left no record, and the map, whose size is limited, drops older ones. To the shard,
+such a bucket looks like one whose creation the map has lost, so its rows stayed.
+
+But a cold copy also holds each index node's map of that time. If the current map descends from it and lacks one of its
+buckets, that bucket was deleted. So each index node compares the two once per start, and adds the missing records
+(`DeletionRecorder`). The map's list of resumes shows the descent.
+
+| Option | Verdict |
+|---|---|
+| Purge whatever the map's leader lacks | Rejected: it destroys a bucket whose creation a resume of the map has lost. |
+| Keep every record | Rejected: the map is limited, and it would not help with earlier deletions. |
+| Compare when the map's group resumes | Rejected: that group does not resume when a second home is restored. |
+
+**Tests.** In `MapResumeTest`, `recordsTheDeletionOfARestoredBucketWhoseRecordWasEvicted` and
+`recordsNoDeletionOfABucketWhoseCreationIsLost`. The shard's former expected failure is gone: its state was exactly that of
+`keepsTheRowsOfABucketWhoseCreationTheMapHasLost`, so no shard could pass both.
+
+**Limits.** One restore gets at most 1,024 records, and none if the map has resumed over 32 times since the copy. A resume
+of the map before feature version 3 left no trace, so a bucket whose creation it lost counts as deleted.

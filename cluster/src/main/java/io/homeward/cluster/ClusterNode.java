@@ -10,9 +10,11 @@ import io.homeward.cluster.bootstrap.Bootstrap;
 import io.homeward.cluster.bootstrap.MapSearch;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.bucket.BucketService;
+import io.homeward.cluster.bucket.DeletionRecorder;
 import io.homeward.cluster.group.InboundReachability;
 import io.homeward.cluster.group.LeaderBalancer;
 import io.homeward.cluster.group.LocalGroups;
+import io.homeward.cluster.group.OrphanedLogEraser;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.health.Heartbeats;
 import io.homeward.cluster.map.FeatureUpgrade;
@@ -39,6 +41,7 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
@@ -78,6 +81,8 @@ public final class ClusterNode implements AutoCloseable {
   private final NodeAnnouncer announcer;
   private final FeatureUpgrade upgrade;
   private final LocalGroups groups;
+  private final DeletionRecorder deletionRecorder;
+  private final OrphanedLogEraser orphanedLogEraser;
   private final InboundReachability reachability;
   private final Bootstrap founding;
   private final MapSearch mapSearch;
@@ -110,6 +115,7 @@ public final class ClusterNode implements AutoCloseable {
     var transfers = new MapTransfers(copy, client);
     view = new MapGroupClient(copy, transfers, client);
     updater = new MapUpdater(view, scheduler, random);
+    deletionRecorder = new DeletionRecorder(view, updater);
     var trust = new MapTrust(environment);
     versionCollector = new MapVersionCollector(copy, view, trust, transfers, client);
     health = new HealthTable(self.getRegion());
@@ -125,6 +131,7 @@ public final class ClusterNode implements AutoCloseable {
             scheduler, snapshot -> raiseFormatVersion.accept(snapshot.featureVersion())));
     raiseFormatVersion.accept(copy.getSnapshot().featureVersion());
     groups = new LocalGroups(copy, view, topology);
+    orphanedLogEraser = new OrphanedLogEraser(self.getId(), view, groups, groupHost);
     reachability = new InboundReachability(self.getId(), view, client, server);
     founding = new Bootstrap(copy, view, client, server, random);
     mapSearch = new MapSearch(copy, gossip, client, random);
@@ -201,6 +208,11 @@ public final class ClusterNode implements AutoCloseable {
               }
               tasks.startUnlessRunning("contact the map's leader", view::contactLeaderOnce);
               tasks.startUnlessRunning("report an abandoned map", view::reportAbandonedMap);
+              if (self.getRolesList().contains(Role.ROLE_INDEX) && copy.isFounded()) {
+                tasks.startUnlessRunning(
+                    "record the deletion of buckets", deletionRecorder::recordDeletions);
+                tasks.startUnlessRunning("erase orphaned logs", orphanedLogEraser::eraseDueLogs);
+              }
               groups.confirmNewShards();
               groups.reconcileLedGroups();
               balancer.balanceLeaders();

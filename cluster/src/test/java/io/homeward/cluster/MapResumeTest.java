@@ -3,14 +3,19 @@ package io.homeward.cluster;
 import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.map.MapGroupClient;
+import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.VersioningState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +119,52 @@ class MapResumeTest {
     var confirmed = cluster.getNode(5).getVersionCollector().confirmSnapshot();
 
     assertThat(cluster.scheduler.await(confirmed).findAccessKey(keyId)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "isEdgeIsolated={0}")
+  @ValueSource(booleans = {false, true})
+  void recordsTheDeletionOfARestoredBucketWhoseRecordWasEvicted(boolean isEdgeIsolated) {
+    long bucketId = cluster.scheduler.await(cluster.getBuckets(1).createBucket("old", "")).getId();
+    Backup backup = createBackup();
+    cluster.scheduler.await(cluster.getBuckets(1).deleteBucket("old"));
+    cluster.scheduler.await(
+        Futures.startOn(
+            cluster.getEndpoint(1).getScheduler(),
+            () -> createUpdater(1).updateMap(ClusterMap.Builder::clearDeletedBuckets)));
+    runGossip();
+    if (isEdgeIsolated) {
+      isolateEdge();
+    }
+
+    resumeFrom(backup, true);
+
+    // Without the other region's copy, the bucket is back.
+    assertThat(cluster.getSnapshot(1).findBucket(bucketId).isPresent()).isEqualTo(isEdgeIsolated);
+    assertThat(cluster.getSnapshot(1).getMap().getDeletedBucketsList())
+        .map(DeletedBucket::getId)
+        .isEqualTo(isEdgeIsolated ? List.of() : List.of(bucketId));
+  }
+
+  @Test
+  void recordsNoDeletionOfABucketWhoseCreationIsLost() {
+    Backup backup = createBackup();
+    isolateEdge();
+    cluster.scheduler.await(cluster.getBuckets(1).createBucket("lost", ""));
+    ClusterMap abandoned = cluster.getSnapshot(1).getMap();
+    resumeFrom(backup, true);
+
+    cluster.restartNodeWithMap(2, abandoned);
+    runGossip();
+
+    assertThat(cluster.getSnapshot(2).findBucket("lost")).isEmpty();
+    assertThat(cluster.getSnapshot(2).getMap().getDeletedBucketsList()).isEmpty();
+  }
+
+  private MapUpdater createUpdater(int nodeId) {
+    return new MapUpdater(
+        (MapGroupClient) cluster.getNode(nodeId).getView(),
+        cluster.getEndpoint(nodeId).getScheduler(),
+        new Random(1));
   }
 
   @Test

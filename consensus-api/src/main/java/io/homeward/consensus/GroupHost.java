@@ -2,8 +2,10 @@ package io.homeward.consensus;
 
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs one node's replicas of all groups. Any thread may call it. */
 public interface GroupHost {
@@ -36,6 +38,16 @@ public interface GroupHost {
 
   /** Erases a group's entries from the logs of this node's earlier data directories. */
   default CompletableFuture<Void> eraseOrphanedEntries(int groupId) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Marks the current log as one of {@code historyId}. Then deletes the logs of that history that
+   * this node's earlier data directories left at least {@code minAge} ago, if there are any and
+   * {@code isSafe} answers true.
+   */
+  default CompletableFuture<Void> deleteOrphanedLogs(
+      long historyId, Duration minAge, Supplier<CompletableFuture<Boolean>> isSafe) {
     return CompletableFuture.completedFuture(null);
   }
 

@@ -35,7 +35,7 @@ public final class BucketDeleter {
     static final Proposal ABORT = new Proposal(Outcome.ABORTED, 0);
   }
 
-  private static final int MAX_DELETED_BUCKET_COUNT = 1024;
+  static final int MAX_DELETED_BUCKET_COUNT = 1024;
 
   private final ClusterView view;
   private final MapUpdater updater;
@@ -163,12 +163,16 @@ public final class BucketDeleter {
     return proposed;
   }
 
-  private static void recordDeletion(ClusterMap.Builder map, Bucket bucket, long latestDateMillis) {
+  static void evictOldestRecordIfFull(ClusterMap.Builder map) {
     if (map.getDeletedBucketsCount() >= MAX_DELETED_BUCKET_COUNT) {
       map.setEvictedDateMillis(
           Math.max(map.getEvictedDateMillis(), map.getDeletedBuckets(0).getLatestDateMillis()));
       map.removeDeletedBuckets(0);
     }
+  }
+
+  private static void recordDeletion(ClusterMap.Builder map, Bucket bucket, long latestDateMillis) {
+    evictOldestRecordIfFull(map);
     map.addDeletedBucketsBuilder()
         .setId(bucket.getId())
         .setNameHash(bucket.getName().hashCode())

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The changes of the map that follow a resume of its group, which may have lost commits. */
-final class MapResumes {
+public final class MapResumes {
   private static final Logger LOG = LoggerFactory.getLogger(MapResumes.class);
 
   /** Exceeds the number of changes that a resume can lose. */
@@ -76,6 +76,22 @@ final class MapResumes {
     return map.getResumesList().stream()
         .filter(resume -> resume.getBaseVersion() < version && version < resume.getFirstVersion())
         .findFirst();
+  }
+
+  /**
+   * Returns whether {@code map} has every change of {@code earlier}. A gap that could hide a resume
+   * whose record is gone proves nothing.
+   */
+  public static boolean descendsFrom(ClusterMap map, ClusterMap earlier) {
+    long keptVersion =
+        map.getResumesList().stream()
+            .filter(resume -> earlier.getVersion() < resume.getFirstVersion())
+            .findFirst()
+            .map(MapResume::getKeptVersion)
+            .orElse(map.getVersion());
+    return map.getHistoryId() == earlier.getHistoryId()
+        && keptVersion >= earlier.getVersion()
+        && keptVersion - earlier.getVersion() < MIN_VERSION_SKIP;
   }
 
   /** Returns whether {@code map} lacks {@code version}, although no forced resume followed it. */

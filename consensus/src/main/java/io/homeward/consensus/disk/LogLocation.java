@@ -132,7 +132,7 @@ public record LogLocation(Path consensusDirectory, Optional<Path> configuredDire
     return owner.clusterId() + " " + owner.nodeId() + " " + consensusDirectory.toAbsolutePath();
   }
 
-  private Optional<Path> findExternalDirectory() throws IOException {
+  Optional<Path> findExternalDirectory() throws IOException {
     Path pointer = consensusDirectory.resolve(POINTER_NAME);
     return FileExistence.isPresent(pointer)
         ? Optional.of(Path.of(Files.readString(pointer)))

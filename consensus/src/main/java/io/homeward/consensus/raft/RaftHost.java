@@ -12,6 +12,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.disk.LogOwner;
 import io.homeward.consensus.disk.NodeDisk;
+import io.homeward.consensus.disk.OrphanedLogs;
 import io.homeward.consensus.jraft.JraftRuntime;
 import io.homeward.consensus.membership.MembershipMethods;
 import io.homeward.rpc.RpcClient;
@@ -19,6 +20,7 @@ import io.homeward.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,10 +29,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs a node's replicas on JRaft, with one shared log and a RocksDB store each. */
 public final class RaftHost implements GroupHost, AutoCloseable {
   private final HostContext context;
+  private final Optional<OrphanedLogs> orphanedLogs;
   private final Map<Integer, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> spaceMonitoring;
   private final CompletableFuture<Void> deviceProbing;
@@ -53,6 +57,8 @@ public final class RaftHost implements GroupHost, AutoCloseable {
       MeterRegistry meters,
       Consumer<Throwable> onFatalError) {
     var disk = new CompletableFuture<NodeDisk>();
+    var owner = new LogOwner(clusterId, nodeId);
+    orphanedLogs = settings.logDirectory().map(path -> new OrphanedLogs(directory, path, owner));
     context =
         new HostContext(
             nodeId,
@@ -67,8 +73,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     context
         .runBlocking(
             () -> {
-              var nodeDisk =
-                  new NodeDisk(directory, settings, Optional.of(new LogOwner(clusterId, nodeId)));
+              var nodeDisk = new NodeDisk(directory, settings, Optional.of(owner));
               nodeDisk.finishErasures();
               disk.complete(nodeDisk);
             })
@@ -158,6 +163,31 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     return context
         .disk()
         .thenCompose(disk -> context.runBlocking(() -> disk.eraseOrphanedEntries(groupId)));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteOrphanedLogs(
+      long historyId, Duration minAge, Supplier<CompletableFuture<Boolean>> isSafe) {
+    return orphanedLogs
+        .map(logs -> deleteDueLogs(logs, historyId, minAge, isSafe))
+        .orElse(CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> deleteDueLogs(
+      OrphanedLogs logs,
+      long historyId,
+      Duration minAge,
+      Supplier<CompletableFuture<Boolean>> isSafe) {
+    return context
+        .callBlocking(() -> logs.listDueLogs(historyId, minAge))
+        .thenCompose(
+            paths ->
+                (paths.isEmpty() ? CompletableFuture.completedFuture(false) : isSafe.get())
+                    .thenCompose(
+                        mayDelete ->
+                            mayDelete
+                                ? context.runBlocking(() -> OrphanedLogs.deleteLogs(paths))
+                                : CompletableFuture.completedFuture(null)));
   }
 
   @Override

@@ -8,11 +8,11 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.homeward.consensus.ConsensusSettings;
-import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,31 +110,48 @@ class LogLocationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "key name in an orphaned log")
   void erasesKeyNamesFromAnOrphanedLog() throws IOException {
-    createOrphanedLog(OWNER, "own-secret", "own-key-name");
-
+    var orphanedLogs = new OrphanedLogs(directory, device, OWNER);
+    createLog(OWNER, "first-history-key-name");
+    orphanedLogs.listDueLogs(/* historyId= */ 7, Duration.ZERO);
+    createLog(OWNER, "own-secret", "own-key-name");
     try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(OWNER))) {
-      appendEntry(disk, 1, "own-key-name").deleteAllEntries();
-      disk.eraseDeletedEntries();
+      disk.openGroup(1, _ -> {}).openRows().close();
     }
+    assertThat(orphanedLogs.listDueLogs(8, Duration.ZERO)).isEmpty();
+    Path unmounted = Files.move(directory, directory.resolveSibling(directory + "-unmounted"));
+    assertThat(orphanedLogs.listDueLogs(8, Duration.ZERO)).isEmpty();
+    createLog(OWNER, "current-key-name");
+
+    assertThat(orphanedLogs.listDueLogs(8, Duration.ofHours(1))).isEmpty();
+    OrphanedLogs.deleteLogs(orphanedLogs.listDueLogs(8, Duration.ZERO));
 
     assertThat(readDeviceContent().contains("own-key-name"))
         .as("key name in an orphaned log")
         .isFalse();
+    assertThat(readDeviceContent()).contains("first-history-key-name", "current-key-name");
+    Directories.deleteIfExists(directory);
+    Files.move(unmounted, directory);
+    try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(OWNER))) {
+      assertThat(disk.openGroup(1, _ -> {}).isDamaged()).isTrue();
+    }
   }
 
   /**
    * Logs one of {@code contents} for each group id from 0, in a data directory that is then lost.
    */
   private void createOrphanedLog(LogOwner owner, String... contents) throws IOException {
+    createLog(owner, contents);
+    Directories.deleteIfExists(directory);
+  }
+
+  private void createLog(LogOwner owner, String... contents) throws IOException {
     Directories.deleteIfExists(directory);
     try (NodeDisk disk = openDisk(Optional.of(device), Optional.of(owner))) {
       for (int groupId = 0; groupId < contents.length; groupId++) {
         appendEntry(disk, groupId, contents[groupId]);
       }
     }
-    Directories.deleteIfExists(directory);
   }
 
   private static GroupLog appendEntry(NodeDisk disk, int groupId, String content)

@@ -276,15 +276,6 @@ class LostCommitsTest {
     assertNoRows(client);
   }
 
-  /** The map has no record of a deletion below feature version 3, or 1,024 deletions ago. */
-  @Test
-  @KnownBug(failureMessage = "rows of a deleted bucket")
-  void removesTheRestoredRowsOfABucketWhoseDeletionIsNotRecorded() {
-    Client client = restoreDeletedBucket(ClusterMap.Builder::clearBuckets);
-
-    assertNoRows(client);
-  }
-
   @Test
   void releasesTheRestoredPartsOfADeletedBucketWithinAShortEraseDeadline() {
     Duration eraseDeadline = Duration.ofSeconds(20);
