@@ -28,6 +28,8 @@ final class FaultInjector {
     LATE_WORKERS,
     /** All faults, while some index nodes have a much longer grace period and erase deadline. */
     CHANGING_DEADLINES,
+    /** All faults, at feature version 3 and during the rise from it. */
+    UPGRADE,
     /** Shards lose commits, while messages from before the loss are still on their way. */
     LOST_COMMITS
   }
@@ -67,7 +69,7 @@ final class FaultInjector {
           case EXPIRED_SESSIONS -> List.of(this::dropRenewals, this::pauseNode);
           case LATE_WORKERS -> List.of(this::delayRelocation);
           case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
-          case ALL, CHANGING_DEADLINES ->
+          case ALL, CHANGING_DEADLINES, UPGRADE ->
               List.of(
                   this::restartNode,
                   this::restartNode,

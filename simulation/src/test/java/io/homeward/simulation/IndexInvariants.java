@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
@@ -39,6 +40,8 @@ final class IndexInvariants {
   /** The extents from before the last loss of commits, whose rows and replicas may disagree. */
   private final Set<Long> unprotectedExtentIds = new HashSet<>();
 
+  private Consumer<Command> commandListener = _ -> {};
+
   /** {@code isReplicaWritten} tells whether a replica of a location has reached its disk. */
   IndexInvariants(
       Violations violations,
@@ -51,9 +54,15 @@ final class IndexInvariants {
     this.isReplicaWritten = isReplicaWritten;
   }
 
+  /** {@code listener} receives each committed command once. */
+  void setCommandListener(Consumer<Command> listener) {
+    commandListener = listener;
+  }
+
   void observeCommand(int shardId, EntryContext context, Command command, CommandResult result) {
     ReferenceShard shard = getShard(shardId);
     if (!shard.hasApplied(context)) {
+      commandListener.accept(command);
       if (command.hasWrite()) {
         applyWrite(shard, context, command);
       } else {

@@ -2,6 +2,7 @@ package io.homeward.simulation;
 
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.consensus.RaftRequest;
@@ -55,10 +56,11 @@ final class SimulatedCluster {
   private ClusterSnapshot newestSnapshot;
 
   SimulatedCluster(long seed, RemovedFence removedFence) {
-    this(seed, removedFence, /* hasMixedDeadlines= */ false);
+    this(seed, removedFence, /* hasMixedDeadlines= */ false, FeatureVersion.LATEST);
   }
 
-  SimulatedCluster(long seed, RemovedFence removedFence, boolean hasMixedDeadlines) {
+  SimulatedCluster(
+      long seed, RemovedFence removedFence, boolean hasMixedDeadlines, int featureVersion) {
     this.hasMixedDeadlines = hasMixedDeadlines;
     this.removedFence = removedFence;
     // Consecutive seeds give Random similar first values.
@@ -67,8 +69,9 @@ final class SimulatedCluster {
     network.setDelay(this::getDelay);
     network.setExtraDelay(this::getExtraDelay);
     network.setDropFilter(this::inspectMessage);
-    initialMap =
+    ClusterMap map =
         TestMaps.createMap(random.nextInt(5, 9), random.nextInt(1, 5), HOME_REGION, NEARBY_REGION);
+    initialMap = FeatureVersion.setVersion(map.toBuilder(), featureVersion).build();
     newestSnapshot = new ClusterSnapshot(initialMap);
     usesNearbyCoding = random.nextBoolean();
     initialMap.getNodesList().forEach(node -> nodes.add(new SimulatedNode(node, this)));

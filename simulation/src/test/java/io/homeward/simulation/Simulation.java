@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
@@ -41,7 +42,12 @@ final class Simulation {
   Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
     this.seed = seed;
     this.mix = mix;
-    cluster = new SimulatedCluster(seed, removedFence, mix == FaultInjector.Mix.CHANGING_DEADLINES);
+    cluster =
+        new SimulatedCluster(
+            seed,
+            removedFence,
+            mix == FaultInjector.Mix.CHANGING_DEADLINES,
+            mix == FaultInjector.Mix.UPGRADE ? FeatureVersion.V3 : FeatureVersion.LATEST);
     workload = new Workload(cluster);
     faults = new FaultInjector(cluster, mix);
   }
@@ -49,9 +55,13 @@ final class Simulation {
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
   String run() {
     try {
+      // It must hold the version from the start.
+      HeldUpgrade upgrade = mix == FaultInjector.Mix.UPGRADE ? new HeldUpgrade(cluster) : null;
       runFor(Duration.ofSeconds(5));
       if (mix == FaultInjector.Mix.LOST_COMMITS) {
         runWithLostCommits();
+      } else if (mix == FaultInjector.Mix.UPGRADE) {
+        runUpgrade(upgrade);
       } else {
         runWithinToleratedLosses();
       }
@@ -71,6 +81,22 @@ final class Simulation {
             workload.getSuccessCount(),
             Duration.ofNanos(cluster.timeline.getNanoTime()).toSeconds(),
             cluster.random.nextInt());
+  }
+
+  /** Runs an episode at feature version 3, and lets the version rise during the next. */
+  private void runUpgrade(HeldUpgrade upgrade) {
+
+    runEpisode();
+    awaitRecovery();
+    readEverything();
+    assertThat(upgrade.hasRisen()).as("the held version has risen").isFalse();
+
+    cluster.timeline.schedule(Duration.ofMillis(cluster.random.nextInt(20_000)), upgrade::release);
+    runEpisode();
+    awaitCondition(upgrade::hasRisen, () -> "The feature version did not rise");
+    awaitRecovery();
+    readEverything();
+    deleteEverything();
   }
 
   private void runWithinToleratedLosses() {

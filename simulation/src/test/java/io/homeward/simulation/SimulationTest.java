@@ -40,6 +40,12 @@ class SimulationTest {
     System.out.println(new Simulation(seed, Mix.CHANGING_DEADLINES, RemovedFence.NONE).run());
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void usesNothingNewBeforeTheFeatureVersionRises(long seed) {
+    System.out.println(new Simulation(seed, Mix.UPGRADE, RemovedFence.NONE).run());
+  }
+
   @Test
   void seedDeterminesRun() {
     assertThat(new Simulation(1, Mix.ALL, RemovedFence.NONE).run())
