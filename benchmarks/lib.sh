@@ -12,6 +12,8 @@ homeward=$root/bin/homeward
 server_root=${HOMEWARD_SERVER_ROOT:-$root}
 # shellcheck source=benchmarks/metrics.sh
 source "$root/benchmarks/metrics.sh"
+# shellcheck source=benchmarks/counts.sh
+source "$root/benchmarks/counts.sh"
 export AWS_EC2_METADATA_DISABLED=true
 command -v jq >/dev/null || {
   echo "The benchmarks need jq" >&2
@@ -97,15 +99,16 @@ get_cpu_millis() {
 }
 
 # Usage: measure_uploads SCRATCH_DIRECTORY IDLE_COMMAND BENCH_OPTION...
-# Prints the latencies, and the CPU time per upload of the processes in the array server_pids.
+# Prints the latencies, and the counts and CPU time per upload of the processes in the array server_pids.
 # IDLE_COMMAND returns once the servers have finished their background work.
 measure_uploads() {
-  local result_file=$1/result.json idle_command=$2 start_millis cpu_millis
+  local directory=$1 result_file=$1/result.json idle_command=$2 start_millis cpu_millis
   shift 2
   # CPU is counted from idle to idle, so the servers warm up in a run of their own.
   "$homeward" bench "$@" --warm-up 0 --duration "${WARM_UP:-20s}" >/dev/null
   "$idle_command"
   # shellcheck disable=SC2154 # The calling script sets server_pids.
+  start_counts "$directory" "${server_pids[@]}"
   start_millis=$(get_cpu_millis "${server_pids[@]}")
   start_metrics_interval
   # In the first seconds the client opens its connections. They count for CPU only.
@@ -113,6 +116,7 @@ measure_uploads() {
   print_metrics_interval
   "$idle_command"
   cpu_millis=$(($(get_cpu_millis "${server_pids[@]}") - start_millis))
+  print_counts "$directory" "$(jq .total_upload_count "$result_file")" "${server_pids[@]}"
   jq -r --argjson cpu "$cpu_millis" '
     (.operations.put // .operations.large_put) as $put
     | "p99 excess over RTT: \($put.p99_excess_ms // "infinite") ms, "

@@ -2,8 +2,9 @@
 # Usage: benchmarks/upload-cost.sh "SIZE RATE [REGION [SHIP_HOME_FIRST]]"...
 #
 # Runs one load after the other on a warm cluster of 8 home and 5 nearby nodes, and prints each
-# one's latency and the CPU time of all nodes per upload, including the coded copy home. Compare it
-# with "peer.sh PEER --size SIZE --rate RATE --read-fraction 0". Defaults: usw, and false.
+# one's latency, and the CPU time and the counts of counts.sh of all nodes per upload, including the
+# coded copy home. Compare it with "peer.sh PEER --size SIZE --rate RATE --read-fraction 0".
+# Defaults: usw, and false.
 # Variables: COMPILE_DURATION (60s) of small uploads before the first load, and those of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
