@@ -51,6 +51,8 @@ final class FakeIndex implements IndexClient {
 
   int inlineReplyCount;
   int lookupCount;
+  LookupRequest lastLookup;
+  BucketRef lastLookupBucket;
   int maxFragmentsPerLookup = 1000;
   int maxLocationsPerLookup = 1;
   CompletableFuture<Resolution> lastResolution;
@@ -104,6 +106,8 @@ final class FakeIndex implements IndexClient {
   public CompletableFuture<Envelope<LookupResult>> lookUpObject(
       BucketRef bucket, LookupRequest request) {
     lookupCount++;
+    lastLookup = request;
+    lastLookupBucket = bucket;
     return waitForAnswer(bucket).thenApply(_ -> findObject(request));
   }
 

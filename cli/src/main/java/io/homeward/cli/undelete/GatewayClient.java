@@ -80,7 +80,7 @@ final class GatewayClient implements AutoCloseable {
   }
 
   HttpResponse<String> sendRequest(HttpMethod method, String key, Map<String, String> query) {
-    return sendRequest(method, key, query, Map.of(), "");
+    return sendRequest(method, key, query, "");
   }
 
   /**
@@ -88,11 +88,7 @@ final class GatewayClient implements AutoCloseable {
    * because only that is signed.
    */
   HttpResponse<String> sendRequest(
-      HttpMethod method,
-      String key,
-      Map<String, String> query,
-      Map<String, String> headers,
-      String body) {
+      HttpMethod method, String key, Map<String, String> query, String body) {
     int firstIndex = ThreadLocalRandom.current().nextInt(endpoints.size());
     for (int attemptNumber = 1; ; attemptNumber++) {
       URI endpoint = endpoints.get((firstIndex + attemptNumber) % endpoints.size());
@@ -103,7 +99,7 @@ final class GatewayClient implements AutoCloseable {
           HttpRequest.newBuilder(URI.create(url))
               .method(method.name(), HttpRequest.BodyPublishers.ofString(body))
               .timeout(query.containsKey("x-amz-copy-source") ? COPY_TIMEOUT : REQUEST_TIMEOUT);
-      headers.forEach(request::header);
+
       RequestException failure;
       try {
         HttpResponse<String> response =

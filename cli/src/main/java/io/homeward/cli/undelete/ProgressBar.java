@@ -12,11 +12,14 @@ final class ProgressBar {
 
   private final PrintWriter output;
   private final boolean isTerminal;
-  private long nextDrawNanos = System.nanoTime();
+  private final long drawIntervalNanos;
+  private long nextDrawNanos;
 
   ProgressBar(PrintWriter output, boolean isTerminal) {
     this.output = output;
     this.isTerminal = isTerminal;
+    drawIntervalNanos = isTerminal ? 0 : Duration.ofSeconds(5).toNanos();
+    nextDrawNanos = System.nanoTime() + drawIntervalNanos;
   }
 
   void showProgress(long doneCount, long totalCount) {
@@ -37,7 +40,7 @@ final class ProgressBar {
 
   void showText(String text) {
     if (System.nanoTime() - nextDrawNanos >= 0) {
-      nextDrawNanos = System.nanoTime() + (isTerminal ? 0 : Duration.ofSeconds(5).toNanos());
+      nextDrawNanos = System.nanoTime() + drawIntervalNanos;
       output.print(isTerminal ? ERASE_LINE + text : text + System.lineSeparator());
       output.flush();
     }

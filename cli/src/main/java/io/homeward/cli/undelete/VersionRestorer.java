@@ -1,8 +1,5 @@
 package io.homeward.cli.undelete;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Ascii;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.UriEncoding;
@@ -106,7 +103,6 @@ record VersionRestorer(GatewayClient client) {
           HttpMethod.POST,
           target.key(),
           Map.of("uploadId", uploadId, Extensions.IF_NEWEST_SEQUENCE, newest.sequence()),
-          Map.of(),
           completion.finish());
     } catch (GatewayClient.RequestException e) {
       try {
@@ -119,22 +115,13 @@ record VersionRestorer(GatewayClient client) {
   }
 
   private String createUpload(ListedVersion target) {
-    Map<String, String> query = new HashMap<>(Map.of("uploads", ""));
+    Map<String, String> query =
+        new HashMap<>(Map.of("uploads", "", Extensions.METADATA_VERSION_ID, target.versionId()));
     if (!target.checksumAlgorithm().isEmpty()) {
       query.put("x-amz-checksum-algorithm", target.checksumAlgorithm());
       query.put("x-amz-checksum-type", target.checksumType());
     }
-    Map<String, String> headers = new HashMap<>();
-    getMetadata(target)
-        .forEach(
-            (name, value) -> {
-              if (STORED_HEADERS.contains(name)) {
-                headers.put(name, value);
-              } else {
-                query.put(name, new String(value.getBytes(ISO_8859_1), UTF_8));
-              }
-            });
-    String document = client.sendRequest(HttpMethod.POST, target.key(), query, headers, "").body();
+    String document = client.sendRequest(HttpMethod.POST, target.key(), query).body();
     return XmlElement.parse(document, "InitiateMultipartUploadResult").getChildText("UploadId");
   }
 

@@ -61,6 +61,7 @@ record VersionedBucket(TestCluster cluster, S3Client client, String name) {
                         .bucket(name)
                         .key(key)
                         .contentType("video/mp4")
+                        .contentDisposition("attachment; filename=\u00e9.mp4")
                         .metadata(Map.of("text", text))
                         .checksumAlgorithm(ChecksumAlgorithm.CRC32))
             .uploadId();

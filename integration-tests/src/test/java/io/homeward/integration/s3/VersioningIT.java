@@ -319,6 +319,7 @@ class VersioningIT {
     var original =
         client.headObject(
             request -> request.bucket("undelete").key("in/parts").checksumMode("ENABLED"));
+    assertThat(original.contentDisposition()).contains("\u00e9");
     String asOf = markTime();
     List.of(oddKey, "in/both", "in/parts", "in/created").forEach(key -> bucket.putText(key, "new"));
     List.of("in/deleted", "in/deleted", "in/both", "out")
@@ -343,9 +344,15 @@ class VersioningIT {
                 restored.eTag(),
                 restored.checksumCRC32(),
                 restored.contentType(),
+                restored.contentDisposition(),
                 restored.metadata()))
         .isEqualTo(
-            List.of(original.eTag(), original.checksumCRC32(), "video/mp4", original.metadata()));
+            List.of(
+                original.eTag(),
+                original.checksumCRC32(),
+                "video/mp4",
+                original.contentDisposition(),
+                original.metadata()));
     List<String> versionIds = bucket.listVersionIds("");
     CLUSTER.run("undelete", "undelete", "--prefix", "in/", "--as-of", asOf).assertSuccess();
     assertThat(bucket.listVersionIds("")).isEqualTo(versionIds);

@@ -75,6 +75,7 @@ public final class UnsupportedHeaders {
   private static final Map<String, Set<Operation>> WRITES_BY_HEADER =
       ImmutableMap.<String, Set<Operation>>builder()
           .put(Extensions.IF_NEWEST_SEQUENCE, Set.of(COPY_OBJECT, COMPLETE_MULTIPART_UPLOAD))
+          .put(Extensions.METADATA_VERSION_ID, Set.of(CREATE_MULTIPART_UPLOAD))
           .put("if-match", CONDITIONAL_WRITES)
           .put("if-none-match", CONDITIONAL_WRITES)
           .put("if-modified-since", Set.of())

@@ -22,5 +22,11 @@ public final class Extensions {
    */
   public static final String IF_NEWEST_SEQUENCE = "x-amz-homeward-if-newest-sequence";
 
+  /**
+   * A header of CreateMultipartUpload: the id of the version of its key whose metadata the upload
+   * takes. Java's HTTP client cannot send a header's bytes outside ASCII.
+   */
+  public static final String METADATA_VERSION_ID = "x-amz-homeward-metadata-version-id";
+
   private Extensions() {}
 }

@@ -1,5 +1,6 @@
 package io.homeward.s3.operation.multipart;
 
+import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ChecksumType;
 import io.homeward.protocol.object.PartInfo;
@@ -10,6 +11,7 @@ import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
 import io.homeward.s3.wire.EntityTags;
+import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
@@ -44,7 +46,10 @@ public final class MultipartOperations {
             + UploadIds.createSuffix(upload.getChecksumAlgorithm()));
     return context
         .authorize(Action.ACTION_WRITE)
-        .thenCompose(access -> context.store().createUpload(access, upload.build()))
+        .thenCompose(
+            access ->
+                inheritMetadata(context, upload)
+                    .thenCompose(info -> context.store().createUpload(access, info)))
         .thenApply(
             created -> {
               S3Response response =
@@ -116,6 +121,20 @@ public final class MultipartOperations {
                         .add("UploadId", uploadId)
                         .add("PartNumberMarker", marker)
                         .add("MaxParts", maxPartCount)));
+  }
+
+  private static CompletableFuture<UploadInfo> inheritMetadata(
+      RequestContext context, UploadInfo.Builder upload) {
+    String versionName = context.getHeaders().get(Extensions.METADATA_VERSION_ID, "");
+    if (versionName.isEmpty()) {
+      return CompletableFuture.completedFuture(upload.build());
+    }
+    VersionNames.checkSyntax(versionName);
+    return context
+        .authorize(Action.ACTION_READ)
+        .thenCompose(
+            access -> context.store().findObjectParts(access, context.getKey(), versionName, 0, 0))
+        .thenApply(source -> upload.setMetadata(source.info().getMetadata()).build());
   }
 
   private static XmlWriter describeParts(XmlWriter document, PartPage page) {
