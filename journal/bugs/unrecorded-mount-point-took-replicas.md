@@ -18,7 +18,7 @@ entry [excluded working disks](restart-ignored-lost-storage.md).
 ordinary directory. That assumed that the node must decide. The operator knows.
 
 **Fix.** A node uses a configured directory only after `homeward disk format`, or if it is in use (it has `identity.yaml` and
-`extents/`). The parser of `/etc/fstab` is gone. `consensus.log_directory` had the same fault, and has the same rule.
+`extents/`). `consensus.log_directory` had the same fault, and has the same rule.
 
 | Option | Verdict |
 |---|---|
@@ -31,6 +31,9 @@ ordinary directory. That assumed that the node must decide. The operator knows.
 **Tests.** In `StorageDirectoriesTest`, `excludesABareMountPointWhoseDiskWasNeverMounted` was an expected failure.
 `startsWithoutStorageUntilItsDirectoriesAreFormatted`, `ignoresAFormatFromBeforeTheMountWhileTheDiskIsMissing` and
 `DiskCommandsTest` are new.
+
+**A regression of this fix.** It first removed the parser of `/etc/fstab` altogether. That left the default data directory
+unprotected wherever the systemd unit is not used, although 0.3.0 protected it. `DeclaredMounts` is back for that one directory.
 
 **Limits.** A bare mount point that an earlier release has used counts as in use, until the node has seen its disk mounted.
 A default data directory whose disk nothing declares is taken for a replaced disk while it is unmounted.

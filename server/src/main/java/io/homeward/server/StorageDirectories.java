@@ -57,6 +57,7 @@ public final class StorageDirectories implements Closeable {
   }
 
   private final DataDirectory dataDirectory;
+  private final DeclaredMounts declaredMounts;
   private final PathListFile listFile;
   private final FormatMarker formatMarker;
   private final MountPoints mountPoints;
@@ -72,7 +73,16 @@ public final class StorageDirectories implements Closeable {
   private volatile boolean hasConsumedMarker;
 
   StorageDirectories(DataDirectory dataDirectory, StorageSettings settings, Scheduler scheduler) {
+    this(dataDirectory, settings, DeclaredMounts.HOST, scheduler);
+  }
+
+  StorageDirectories(
+      DataDirectory dataDirectory,
+      StorageSettings settings,
+      DeclaredMounts declaredMounts,
+      Scheduler scheduler) {
     this.dataDirectory = dataDirectory;
+    this.declaredMounts = declaredMounts;
     this.scheduler = scheduler;
     listFile = createListFile(dataDirectory.getPath());
     formatMarker = new FormatMarker(dataDirectory.getPath());
@@ -147,7 +157,9 @@ public final class StorageDirectories implements Closeable {
   private void openDataDirectory(Path dataPath) throws IOException {
     indexDeviceId = Files.getAttribute(dataPath, "unix:dev");
     try {
-      if (!isDataDirectoryImplied && !FormatMarker.isFormatted(dataPath)) {
+      if (isDataDirectoryImplied) {
+        declaredMounts.checkMounted(dataPath);
+      } else if (!FormatMarker.isFormatted(dataPath)) {
         if (replicaPaths.contains(dataPath) || journalPaths.contains(dataPath)) {
           throw new UnformattedDirectoryException(dataPath, NOT_FORMATTED);
         }

@@ -85,7 +85,9 @@ class StorageDirectoriesTest {
     StorageSettings settings =
         new RecordBinder(root).bind(Section.EMPTY.withAll(values), StorageSettings.class);
     try (var data = DataDirectory.open(dataPath, "cluster", 1);
-        var directories = new StorageDirectories(data, settings, scheduler)) {
+        var directories =
+            new StorageDirectories(
+                data, settings, new DeclaredMounts(root, root.resolve("mounts")), scheduler)) {
       directories.openDirectories(isJoining ? HistoryGuard.NO_HISTORY : historyId);
       if (isJoining) {
         directories.bindHistory(historyId);
@@ -610,6 +612,17 @@ class StorageDirectoriesTest {
       assertThat(faults).isEmpty();
       assertThat(isWritable).isTrue();
     }
+  }
+
+  @Test
+  void writesNoReplicaToADataDirectoryAtADeclaredMountPoint() throws IOException {
+    Files.writeString(root.resolve("fstab"), "/dev/a " + dataPath + " xfs");
+    Files.writeString(root.resolve("mounts"), "/dev/root / ext4 rw 0 0");
+
+    listFiles(Map.of());
+
+    assertThat(faults).singleElement().asString().contains("Nothing is mounted");
+    assertThat(isWritable).isFalse();
   }
 
   @Test
