@@ -265,6 +265,7 @@ public final class Gateway implements ObjectStore {
       WriteCondition condition) {
     return beginUpload(
         access,
+        key,
         maxSize,
         /* isLaterPart= */ false,
         Committers.forObject(index, key, metadata, condition));
@@ -274,7 +275,11 @@ public final class Gateway implements ObjectStore {
   public CompletableFuture<UploadSink<PartInfo>> beginPart(
       BucketAccess access, String key, String uploadId, int partNumber, long size) {
     return beginUpload(
-        access, size, partNumber > 1, multipart.createPartCommitter(key, uploadId, partNumber));
+        access,
+        key,
+        size,
+        partNumber > 1,
+        multipart.createPartCommitter(key, uploadId, partNumber));
   }
 
   @Override
@@ -310,6 +315,7 @@ public final class Gateway implements ObjectStore {
     return copies.copyBytes(
         (VersionReader) source,
         access,
+        key,
         /* isLaterPart= */ false,
         checksumAlgorithm,
         Committers.forObject(index, key, metadata, condition));
@@ -326,6 +332,7 @@ public final class Gateway implements ObjectStore {
     return copies.copyBytes(
         (VersionReader) source,
         access,
+        key,
         partNumber > 1,
         checksumAlgorithm,
         multipart.createPartCommitter(key, uploadId, partNumber));
@@ -384,10 +391,15 @@ public final class Gateway implements ObjectStore {
   }
 
   private <T> CompletableFuture<UploadSink<T>> beginUpload(
-      BucketAccess access, long maxSize, boolean isLaterPart, Committer<T> committer) {
+      BucketAccess access, String key, long maxSize, boolean isLaterPart, Committer<T> committer) {
     return uploads
         .beginUpload(
-            access, () -> regions.selectRegion(access.bucket()), maxSize, isLaterPart, committer)
+            access,
+            key,
+            () -> regions.selectRegion(access.bucket()),
+            maxSize,
+            isLaterPart,
+            committer)
         .thenApply(upload -> upload);
   }
 

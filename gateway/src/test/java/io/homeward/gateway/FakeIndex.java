@@ -154,7 +154,12 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
-  public boolean hasAnsweredWithin(String homeRegion, Duration age) {
+  public boolean hasAnyShardAnsweredWithin(String homeRegion, Duration age) {
+    return hasAnsweredWithin(/* shardId= */ 1, age);
+  }
+
+  @Override
+  public boolean hasAnsweredWithin(int shardId, Duration age) {
     if (silentSinceNanos != null) {
       return scheduler.getNanoTime() - silentSinceNanos <= age.toNanos();
     }

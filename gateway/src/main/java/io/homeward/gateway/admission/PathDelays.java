@@ -15,7 +15,7 @@ public record PathDelays(IndexClient index, UploadService uploads)
     implements RequestAdmission.PathDelay {
   @Override
   public boolean isSilent(String homeRegion) {
-    return !index.hasAnsweredWithin(homeRegion, Deadlines.MAX_START_WAIT);
+    return !index.hasAnyShardAnsweredWithin(homeRegion, Deadlines.MAX_START_WAIT);
   }
 
   @Override

@@ -1,12 +1,14 @@
 package io.homeward.gateway.common;
 
 import io.homeward.cluster.ClusterException;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.rpc.RpcException;
 import io.homeward.shard.api.IndexException;
+import io.homeward.shard.client.IndexClient;
 import io.homeward.shard.client.SessionExpiredException;
 import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.StorageException;
@@ -20,8 +22,14 @@ public final class Failures {
     return new ObjectStoreException(Reason.UNAVAILABLE, message);
   }
 
-  public static ObjectStoreException createHomeUnreachable(String homeRegion) {
-    return createUnavailable("The bucket's home region %s is unreachable.".formatted(homeRegion));
+  /** Names the whole region if none of its shards answers. */
+  public static ObjectStoreException createShardUnreachable(
+      IndexClient index, String homeRegion, int shardId) {
+    return createUnavailable(
+        index.hasAnyShardAnsweredWithin(homeRegion, Deadlines.MAX_START_WAIT)
+            ? "Index shard %d in the bucket's home region %s is unavailable."
+                .formatted(shardId, homeRegion)
+            : "The bucket's home region %s is unreachable.".formatted(homeRegion));
   }
 
   public static ObjectStoreException createHomeLost(String homeRegion) {

@@ -21,6 +21,7 @@ import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.Envelope;
 import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.KeyHash;
 import io.homeward.shard.client.IndexClient;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
@@ -298,7 +299,10 @@ public final class ReadService {
             failure ->
                 Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_UNAVAILABLE)
                         && attemptNumber < MAX_PAGE_ATTEMPT_COUNT
-                        && index.hasAnsweredWithin(bucket.homeRegion(), Deadlines.MAX_START_WAIT)
+                        && index.isReachable(bucket.homeRegion())
+                        && index.hasAnsweredWithin(
+                            KeyHash.getShardId(context.clusterView().getSnapshot(), bucket, key),
+                            Deadlines.MAX_START_WAIT)
                     ? lookUpSpan(bucket, key, version, span, attemptNumber + 1)
                     : CompletableFuture.failedFuture(failure));
   }

@@ -45,13 +45,13 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
     Set<Long> extentIds = new LinkedHashSet<>();
     lookup.getFragmentsList().forEach(fragment -> extentIds.add(fragment.getExtentId()));
     lookup.getLocationsList().forEach(location -> extentIds.remove(location.getExtentId()));
-    return catalog.locateExtents(extentIds);
+    return catalog.locateForRead(extentIds);
   }
 
   /** An extent vanishes only after its objects were replaced, which is never a 404 for a reader. */
   private CompletableFuture<ExtentLocation> resolveLocation(long extentId) {
     return catalog
-        .locateExtents(List.of(extentId))
+        .locateForRead(List.of(extentId))
         .thenApply(
             locations -> {
               if (locations.isEmpty()) {

@@ -138,12 +138,11 @@ public final class ChunkWriter implements Append.Listener {
   public void maintainExtents() {
     long nowNanos = context.getNanoTime();
     extentsByRegion.values().forEach(extents -> extents.maintainExtents(nowNanos));
-    relayedChunks.failAbandonedChunks(nowNanos, isHomeSilent(), this::failChunk);
+    relayedChunks.failAbandonedChunks(nowNanos, isShardSilent(), this::failChunk);
     unfinishedChunks.stream()
         .filter(chunk -> isCutOff(chunk, nowNanos))
         .toList()
-        .forEach(
-            chunk -> failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion())));
+        .forEach(chunk -> failChunk(chunk, createShardUnreachable()));
   }
 
   void failAllChunks() {
@@ -254,7 +253,7 @@ public final class ChunkWriter implements Append.Listener {
   }
 
   private void retryChunk(Chunk chunk, long nowNanos) {
-    if (session.isRegistrationLate(nowNanos) || isHomeSilent()) {
+    if (session.isRegistrationLate(nowNanos) || isShardSilent()) {
       homeWaitNanos = nowNanos;
     }
     long waitedNanos = Math.min(nowNanos - chunk.createdNanos, nowNanos - homeWaitNanos);
@@ -286,15 +285,19 @@ public final class ChunkWriter implements Append.Listener {
   private boolean isCutOff(Chunk chunk, long nowNanos) {
     return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
         && mayClientAwaitAnswer(chunk)
-        && isHomeSilent();
+        && isShardSilent();
   }
 
   private static boolean mayClientAwaitAnswer(Chunk chunk) {
     return chunk.listener.mayHaveSentLastByte() && !chunk.listener.isAcceptingBytes();
   }
 
-  private boolean isHomeSilent() {
-    return !index.hasAnsweredWithin(session.getHomeRegion(), Deadlines.MAX_HOME_SILENCE);
+  private boolean isShardSilent() {
+    return !index.hasAnsweredWithin(session.getShardId(), Deadlines.MAX_HOME_SILENCE);
+  }
+
+  private ObjectStoreException createShardUnreachable() {
+    return Failures.createShardUnreachable(index, session.getHomeRegion(), session.getShardId());
   }
 
   private void sendWaitingChunks() {
@@ -319,7 +322,7 @@ public final class ChunkWriter implements Append.Listener {
         continue;
       }
       if (isPastDeadline(chunk, nowNanos)) {
-        failChunk(chunk, Failures.createHomeUnreachable(session.getHomeRegion()));
+        failChunk(chunk, createShardUnreachable());
       } else if (chunk.appends.isEmpty()) {
         retryChunk(chunk, nowNanos);
       } else {

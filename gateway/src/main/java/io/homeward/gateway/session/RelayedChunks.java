@@ -94,8 +94,8 @@ final class RelayedChunks {
 
   /** Calls {@code failChunk} for each queued chunk that has timed out or whose client has left. */
   void failAbandonedChunks(
-      long nowNanos, boolean isHomeSilent, BiConsumer<Chunk, ObjectStoreException> failChunk) {
-    if (isHomeSilent) {
+      long nowNanos, boolean isShardSilent, BiConsumer<Chunk, ObjectStoreException> failChunk) {
+    if (isShardSilent) {
       homeSilenceNanos = nowNanos;
     }
     for (Chunk chunk : List.copyOf(entries.keySet())) {

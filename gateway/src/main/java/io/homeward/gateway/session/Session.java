@@ -34,6 +34,7 @@ public final class Session {
   private final GatewayContext context;
   private final ExtentCatalogClient catalog;
   private final String homeRegion;
+  private final int shardId;
   private final long id;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -46,16 +47,21 @@ public final class Session {
   private boolean isUpdating;
   private boolean isClosing;
 
-  Session(GatewayContext context, ExtentCatalogClient catalog, String homeRegion, long id) {
+  Session(GatewayContext context, ExtentCatalogClient catalog, SessionSlot slot, long id) {
     this.context = context;
     this.catalog = catalog;
-    this.homeRegion = homeRegion;
+    homeRegion = slot.homeRegion();
+    shardId = slot.shardId();
     this.id = id;
     scheduleRenewal(ExtentCatalogClient.RENEWAL_INTERVAL);
   }
 
   public long getId() {
     return id;
+  }
+
+  int getShardId() {
+    return shardId;
   }
 
   String getHomeRegion() {

@@ -68,6 +68,7 @@ public final class CopyService {
   public <T> CompletableFuture<T> copyBytes(
       VersionReader source,
       BucketAccess access,
+      String key,
       boolean isLaterPart,
       ChecksumAlgorithm algorithm,
       Committer<T> committer) {
@@ -80,13 +81,14 @@ public final class CopyService {
             ? access.deadline().limitRead(source.locateAllExtents())
             : CompletableFuture.completedFuture(null);
     return located.thenCompose(
-        _ -> startCopy(source, mayUseRelays, access, isLaterPart, algorithm, committer));
+        _ -> startCopy(source, mayUseRelays, access, key, isLaterPart, algorithm, committer));
   }
 
   private <T> CompletableFuture<T> startCopy(
       VersionReader source,
       boolean mayUseRelays,
       BucketAccess access,
+      String key,
       boolean isLaterPart,
       ChecksumAlgorithm algorithm,
       Committer<T> committer) {
@@ -100,7 +102,7 @@ public final class CopyService {
             ? trackRegion(plan.findMainRegion())
             : () -> regions.selectRegion(access.bucket());
     return uploads
-        .beginUpload(access, destination, size, isLaterPart, committer)
+        .beginUpload(access, key, destination, size, isLaterPart, committer)
         .thenCompose(
             upload -> {
               UploadBody body = upload.getBody();

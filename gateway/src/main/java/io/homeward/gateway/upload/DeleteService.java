@@ -51,10 +51,11 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
                 Collectors.groupingBy(
                     i -> KeyHash.getShardId(snapshot, bucket, deletions.get(i).key())));
     Map<Integer, CompletableFuture<DeletionResult>> outcomesByIndex = new TreeMap<>();
-    for (List<Integer> shardIndexes : indexesByShardId.values()) {
-      for (List<Integer> indexes : Lists.partition(shardIndexes, MAX_KEYS_PER_WRITE)) {
+    for (Map.Entry<Integer, List<Integer>> group : indexesByShardId.entrySet()) {
+      int shardId = group.getKey();
+      for (List<Integer> indexes : Lists.partition(group.getValue(), MAX_KEYS_PER_WRITE)) {
         CompletableFuture<WriteOutcome> write =
-            submitWrite(access, Lists.transform(indexes, deletions::get));
+            submitWrite(access, shardId, Lists.transform(indexes, deletions::get));
         for (int i = 0; i < indexes.size(); i++) {
           int position = i;
           Deletion deletion = deletions.get(indexes.get(i));
@@ -64,7 +65,10 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
                   write.thenApply(
                       outcome ->
                           describeOutcome(
-                              outcome.bucketId(), deletion, outcome.keyOutcomes().get(position)))));
+                              shardId,
+                              outcome.bucketId(),
+                              deletion,
+                              outcome.keyOutcomes().get(position)))));
         }
       }
     }
@@ -72,7 +76,7 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
   }
 
   private CompletableFuture<WriteOutcome> submitWrite(
-      BucketAccess access, List<Deletion> deletions) {
+      BucketAccess access, int shardId, List<Deletion> deletions) {
     var versions = new VersionAccess(context);
     boolean namesVersion = deletions.stream().anyMatch(each -> !each.versionName().isEmpty());
     return uploads.callInSession(
@@ -84,7 +88,8 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
                     bucket,
                     deletions.stream().map(each -> createDelete(versions, bucket, each)).toList())
                 .thenApply(
-                    outcomes -> new WriteOutcome(bucket.bucketId(), checkWriteStatus(outcomes))));
+                    outcomes ->
+                        new WriteOutcome(bucket.bucketId(), checkWriteStatus(shardId, outcomes))));
   }
 
   private static DeleteObject createDelete(
@@ -102,8 +107,8 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
   }
 
   private static DeletionResult describeOutcome(
-      long bucketId, Deletion deletion, DeleteOutcome outcome) {
-    checkStatus(outcome.status());
+      int shardId, long bucketId, Deletion deletion, DeleteOutcome outcome) {
+    checkStatus(shardId, outcome.status());
     DeleteResult result = outcome.result();
     if (!deletion.versionName().isEmpty() || !result.getIsDeleteMarker()) {
       return new DeletionResult(deletion.versionName(), result.getIsDeleteMarker());
@@ -116,16 +121,16 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
   }
 
   /** Throws the refusal of a whole write, so that a stale map or an expired session is noticed. */
-  private static List<DeleteOutcome> checkWriteStatus(List<DeleteOutcome> outcomes) {
+  private static List<DeleteOutcome> checkWriteStatus(int shardId, List<DeleteOutcome> outcomes) {
     IndexStatus firstStatus = outcomes.getFirst().status();
     if (outcomes.stream().allMatch(outcome -> outcome.status() == firstStatus)) {
-      checkStatus(firstStatus);
+      checkStatus(shardId, firstStatus);
     }
     return outcomes;
   }
 
   /** The index gives only a status for each key, but the client needs a message. */
-  private static void checkStatus(IndexStatus status) {
+  private static void checkStatus(int shardId, IndexStatus status) {
     String description =
         switch (status) {
           case INDEX_STATUS_OK -> "";
@@ -135,7 +140,8 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
               "Deleting a version of a versioned bucket needs action=delete-version";
           case INDEX_STATUS_PRECONDITION_FAILED -> "The object's ETag does not match the condition";
           case INDEX_STATUS_OVERLOADED -> "The key's index shard is overloaded";
-          default -> "The key's index shard did not confirm the deletion: status=" + status;
+          default ->
+              "Index shard %d did not confirm the deletion: status=%s".formatted(shardId, status);
         };
     IndexException.checkStatus(status, description);
   }

@@ -21,10 +21,12 @@ import io.homeward.objectapi.BucketAccess;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.KeyHash;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -69,6 +71,7 @@ public final class UploadService {
   /** Admits an upload whose bytes go to the region that {@code destination} names at the time. */
   public <T> CompletableFuture<Upload<T>> beginUpload(
       BucketAccess access,
+      String key,
       Supplier<RegionStatus> destination,
       long maxSize,
       boolean isLaterPart,
@@ -81,7 +84,12 @@ public final class UploadService {
     long startNanos = context.getNanoTime();
     return checkIndexSpace(access)
         .thenCompose(_ -> admission.admitUpload(destination.get(), maxSize, isLaterPart))
-        .thenCompose(_ -> sessions.awaitWriter(access.bucket().getHomeRegion(), access.deadline()))
+        .thenCompose(
+            _ ->
+                sessions.awaitWriter(
+                    access.bucket().getHomeRegion(),
+                    findShardId(access.bucket(), key),
+                    access.deadline()))
         .thenApply(
             writer -> {
               metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
@@ -121,7 +129,7 @@ public final class UploadService {
         access,
         bucket ->
             sessions
-                .awaitWriter(bucket.homeRegion(), access.deadline())
+                .awaitWriter(bucket.homeRegion(), OptionalInt.empty(), access.deadline())
                 .thenApply(ChunkWriter::getSession)
                 .thenCompose(
                     session -> {
@@ -145,7 +153,7 @@ public final class UploadService {
                 .findNode(context.nodeId())
                 .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
                 .isPresent();
-    sessions.listWriters().forEach(ChunkWriter::maintainExtents);
+    sessions.maintainSessions();
     RegionStatus nearest = regions.selectNearestRegion();
     List<String> preparedHomes = new ArrayList<>();
     if (isInService) {
@@ -171,5 +179,13 @@ public final class UploadService {
     if (writer != null) {
       writer.getExtents(regions.selectRegion(bucket));
     }
+  }
+
+  private OptionalInt findShardId(Bucket bucket, String key) {
+    ClusterSnapshot snapshot = context.clusterView().getSnapshot();
+    var reference = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
+    return snapshot.getShards(bucket.getHomeRegion()).isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(KeyHash.getShardId(snapshot, reference, key));
   }
 }

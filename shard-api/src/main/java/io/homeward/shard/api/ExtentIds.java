@@ -1,5 +1,11 @@
 package io.homeward.shard.api;
 
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 /**
  * An extent id is the id of the shard that holds its row, and a number that the shard allocates.
  */
@@ -25,5 +31,11 @@ public final class ExtentIds {
 
   public static int getShardId(long extentId) {
     return (int) (extentId >>> NUMBER_BITS);
+  }
+
+  public static Map<Integer, List<Long>> groupByShard(Collection<Long> extentIds) {
+    return extentIds.stream()
+        .distinct()
+        .collect(Collectors.groupingBy(ExtentIds::getShardId, TreeMap::new, Collectors.toList()));
   }
 }

@@ -39,4 +39,10 @@ public final class IndexException extends RuntimeException {
   public String getDescription() {
     return description;
   }
+
+  public static IndexException createShardTimeout(int shardId) {
+    return new IndexException(
+        IndexStatus.INDEX_STATUS_UNAVAILABLE,
+        "Index shard %d in the home region did not answer in time".formatted(shardId));
+  }
 }

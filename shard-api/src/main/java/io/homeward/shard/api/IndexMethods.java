@@ -1,5 +1,7 @@
 package io.homeward.shard.api;
 
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.GetLeadersRequest;
 import io.homeward.protocol.index.GetLeadersResponse;
 import io.homeward.protocol.index.GetWitnessedCommitsRequest;
@@ -28,6 +30,18 @@ public final class IndexMethods {
           Callers.MEMBERS,
           GetLeadersRequest.parser(),
           GetLeadersResponse.parser());
+
+  /**
+   * Returns the locations that the node's own replicas have for these extents, which may be
+   * outdated. It needs no leader. From feature version 4.
+   */
+  public static final RpcMethod<ExtentIdList, CatalogResponse> FIND_LOCATIONS =
+      new RpcMethod<>(
+          505,
+          "index.findLocations",
+          Callers.MEMBERS,
+          ExtentIdList.parser(),
+          CatalogResponse.parser());
 
   /** Every node serves this one. */
   public static final RpcMethod<GetWitnessedCommitsRequest, WitnessedCommits>

@@ -1,8 +1,10 @@
 package io.homeward.shard.api;
 
+import com.google.common.math.IntMath;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.cluster.Shard;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A session id is a gateway slot and a session epoch, and is unique within its home region. A slot
@@ -41,5 +43,25 @@ public final class SessionIds {
     int nodeId = slot >>> WRITER_INDEX_BITS;
     int writerIndex = slot & ((1 << WRITER_INDEX_BITS) - 1);
     return shards.get((nodeId + writerIndex) % shards.size()).getId();
+  }
+
+  /**
+   * Returns the slots of one event loop, each in another shard of {@code homeRegion}. The first is
+   * the loop's usual one. No two of a node's {@code loopCount} loops share a slot.
+   */
+  public static List<Integer> listSlots(
+      ClusterSnapshot snapshot, String homeRegion, int nodeId, int loopIndex, int loopCount) {
+    int shardCount = snapshot.getShards(homeRegion).size();
+    // A stride that is coprime to shardCount visits every shard.
+    int stride =
+        IntStream.iterate(loopCount, each -> each + 1)
+            .filter(each -> IntMath.gcd(each, Math.max(1, shardCount)) == 1)
+            .findFirst()
+            .orElseThrow();
+    return IntStream.iterate(
+            loopIndex, index -> index < 1 << WRITER_INDEX_BITS, index -> index + stride)
+        .limit(shardCount)
+        .mapToObj(index -> createSlot(nodeId, index))
+        .toList();
   }
 }

@@ -151,6 +151,15 @@ public final class ExtentCatalogClient {
                 responses.stream().flatMap(each -> each.getLocationsList().stream()).toList());
   }
 
+  /** Like {@link #locateExtents}, but see {@link ShardRouter#locateForRead}. */
+  public CompletableFuture<List<ExtentLocation>> locateForRead(Collection<Long> extentIds) {
+    return Futures.collectAll(
+            ExtentIds.groupByShard(extentIds).entrySet().stream()
+                .map(group -> router.locateForRead(group.getKey(), group.getValue()))
+                .toList())
+        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
+  }
+
   /** Returns what is lost of {@code extentIds}: everything of an extent without a row. */
   public CompletableFuture<ExtentTails> findLostBytes(Collection<Long> extentIds) {
     return callLocate(extentIds).thenApply(ExtentCatalogClient::collectLostBytes);

@@ -118,13 +118,13 @@ public interface IndexClient {
   /** Returns the mean delay that the leaders in {@code homeRegion} have just reported, or 0. */
   long getQueueDelayNanos(String homeRegion, IndexQueue queue);
 
-  /** Returns whether every shard of {@code homeRegion} has had a leader in the last seconds. */
+  /** Returns whether any shard of {@code homeRegion} has had a leader in the last seconds. */
   default boolean isReachable(String homeRegion) {
-    return hasAnsweredWithin(homeRegion, Deadlines.UNREACHABLE_SILENCE);
+    return hasAnyShardAnsweredWithin(homeRegion, Deadlines.UNREACHABLE_SILENCE);
   }
 
-  /**
-   * Returns whether every shard's leader has answered within {@code age}. Each is asked every 2 s.
-   */
-  boolean hasAnsweredWithin(String homeRegion, Duration age);
+  boolean hasAnyShardAnsweredWithin(String homeRegion, Duration age);
+
+  /** Returns whether the shard's leader has answered within {@code age}. It is asked every 2 s. */
+  boolean hasAnsweredWithin(int shardId, Duration age);
 }

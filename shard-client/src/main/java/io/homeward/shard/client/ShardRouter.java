@@ -3,8 +3,10 @@ package io.homeward.shard.client;
 import com.google.protobuf.ByteString;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ExtentLocation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,6 +18,17 @@ import java.util.concurrent.CompletableFuture;
 public interface ShardRouter {
   /** Passes an idempotent request to the shard's {@code CatalogLeader}. */
   CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request);
+
+  /**
+   * Returns the locations of those of the shard's extents that exist, for a read. While the shard
+   * has no leader they may be outdated, which gives the right bytes or a failure (I5). The default
+   * asks only the leader.
+   */
+  default CompletableFuture<List<ExtentLocation>> locateForRead(int shardId, List<Long> extentIds) {
+    var ids = ExtentIdList.newBuilder().addAllExtentIds(extentIds);
+    return callCatalog(shardId, CatalogRequest.newBuilder().setLocateExtents(ids).build())
+        .thenApply(CatalogResponse::getLocationsList);
+  }
 
   /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */
   CompletableFuture<Void> fenceSession(int shardId, long sessionId);

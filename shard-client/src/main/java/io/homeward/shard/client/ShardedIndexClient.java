@@ -232,13 +232,14 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
-  public boolean hasAnsweredWithin(String homeRegion, Duration age) {
-    for (Shard shard : getSnapshot().getShards(homeRegion)) {
-      if (!router.hasAnsweredWithin(shard.getId(), age)) {
-        return false;
-      }
-    }
-    return true;
+  public boolean hasAnyShardAnsweredWithin(String homeRegion, Duration age) {
+    return getSnapshot().getShards(homeRegion).stream()
+        .anyMatch(shard -> hasAnsweredWithin(shard.getId(), age));
+  }
+
+  @Override
+  public boolean hasAnsweredWithin(int shardId, Duration age) {
+    return router.hasAnsweredWithin(shardId, age);
   }
 
   /** Returns the next shard in rotation, and skips those that are silent unless all are. */
@@ -262,11 +263,26 @@ public final class ShardedIndexClient implements IndexClient {
             shardId,
             createQuery(bucket).setList(scan.setPacksObjects(true)),
             createDeadlineNanos(bucket))
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(nameSilentShard(bucket, failure)))
         .thenApply(
             result ->
                 result.getPage().toBuilder()
                     .addAllObjects(PackedObjects.decodeObjects(result.getPackedObjects()))
                     .build());
+  }
+
+  /** A merge that waits for another shard times out with its caller, and so cannot name it. */
+  private Throwable nameSilentShard(BucketRef bucket, Throwable failure) {
+    if (Futures.unwrap(failure) instanceof IndexException e
+        && e.getStatus() == IndexStatus.INDEX_STATUS_UNAVAILABLE) {
+      for (Shard shard : getSnapshot().getShards(bucket.homeRegion())) {
+        if (!hasAnsweredWithin(shard.getId(), Deadlines.MAX_START_WAIT)) {
+          return IndexException.createShardTimeout(shard.getId());
+        }
+      }
+    }
+    return failure;
   }
 
   private PendingWrite<CommandResult> submitWrite(

@@ -1,5 +1,6 @@
 package io.homeward.shard.leader;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.group.ReplicaRetention;
@@ -10,6 +11,8 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.GetLeadersResponse;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardCommit;
@@ -20,6 +23,7 @@ import io.homeward.protocol.index.VerifyCommitResponse;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcServer;
+import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.IndexMethods;
 import io.homeward.shard.leader.read.ListingService;
@@ -71,7 +75,12 @@ public final class IndexNode {
     this.loops = List.copyOf(loops);
     this.settings = settings;
     listings = new ListingService(readLoops.listingRouter());
-    lookups = new LookupService(nodeId, readLoops.lookupLoops(), this::findLocalLocations);
+    lookups =
+        new LookupService(
+            nodeId,
+            readLoops.lookupLoops(),
+            (shardId, extentIds) ->
+                findLocalLocations(shardId, extentIds, /* needsLeader= */ true));
     scheduler = loops.getFirst().router().getScheduler();
     view = loops.getFirst().router().getClusterView();
     retention =
@@ -104,6 +113,7 @@ public final class IndexNode {
         });
     rpcServer.registerOnAnyThread(
         IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message(), delays));
+    rpcServer.register(IndexMethods.FIND_LOCATIONS, scheduler, (_, ids) -> findLocations(ids));
     rpcServer.register(IndexMethods.GET_LEADERS, scheduler, (_, _) -> getLeaders());
     rpcServer.register(IndexMethods.VERIFY_COMMIT, scheduler, (_, commit) -> verifyCommit(commit));
   }
@@ -157,12 +167,26 @@ public final class IndexNode {
   }
 
   private CompletableFuture<List<ExtentLocation>> findLocalLocations(
-      int shardId, List<Long> extentIds) {
+      int shardId, List<Long> extentIds, boolean needsLeader) {
     HostedShard shard = shardsById.get(shardId);
     return shard == null || !shard.replica().isDone()
         ? CompletableFuture.completedFuture(List.of())
         : shard.call(
-            replica -> CompletableFuture.completedFuture(replica.findLocations(extentIds)));
+            replica ->
+                CompletableFuture.completedFuture(replica.findLocations(extentIds, needsLeader)));
+  }
+
+  private CompletableFuture<CatalogResponse> findLocations(ExtentIdList request) {
+    return Futures.collectAll(
+            ExtentIds.groupByShard(request.getExtentIdsList()).entrySet().stream()
+                .map(
+                    group ->
+                        findLocalLocations(
+                            group.getKey(), group.getValue(), /* needsLeader= */ false))
+                .toList())
+        .thenApply(
+            groups ->
+                CatalogResponse.newBuilder().addAllLocations(Iterables.concat(groups)).build());
   }
 
   private Envelope<ShardResponse> addDelays(

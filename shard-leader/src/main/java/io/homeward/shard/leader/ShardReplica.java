@@ -78,9 +78,12 @@ final class ShardReplica {
     return relay.relayRequest(request);
   }
 
-  /** Returns those of the extents that this replica has, or none while it may be cut off. */
-  List<ExtentLocation> findLocations(List<Long> extentIds) {
-    if (group.getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
+  /**
+   * Returns those of the extents that this replica has. With {@code needsLeader}, it returns none
+   * while it may be cut off.
+   */
+  List<ExtentLocation> findLocations(List<Long> extentIds, boolean needsLeader) {
+    if (needsLeader && group.getLeadership().leaderNodeId() == Leadership.NO_LEADER) {
       return List.of();
     }
     List<ExtentRow> rows = new CatalogReader(group.getLocalState()).findExtents(extentIds);

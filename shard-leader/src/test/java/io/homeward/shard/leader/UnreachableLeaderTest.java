@@ -20,9 +20,10 @@ class UnreachableLeaderTest {
 
     for (int elapsedMillis = 0; elapsedMillis < 60_000; elapsedMillis += 100) {
       cluster.scheduler.runFor(Duration.ofMillis(100));
-      assertThat(client.index.hasAnsweredWithin("sin", Deadlines.MAX_HOME_SILENCE))
+      assertThat(cluster.view.getSnapshot().getShards("sin"))
           .as("every shard has answered at elapsedMillis=%d", elapsedMillis)
-          .isTrue();
+          .allMatch(
+              shard -> client.index.hasAnsweredWithin(shard.getId(), Deadlines.MAX_HOME_SILENCE));
     }
     for (int index = 0; index < 20; index++) {
       client.put("key" + index, "content");

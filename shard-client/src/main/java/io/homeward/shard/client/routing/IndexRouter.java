@@ -3,6 +3,7 @@ package io.homeward.shard.client.routing;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
@@ -21,6 +22,7 @@ import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.ShardTime;
 import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.IndexException;
@@ -68,6 +70,16 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   public CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request) {
     return runQuery(shardId, Query.newBuilder().setCatalog(request))
         .thenApply(QueryResult::getCatalog);
+  }
+
+  @Override
+  public CompletableFuture<List<ExtentLocation>> locateForRead(int shardId, List<Long> extentIds) {
+    Supplier<CompletableFuture<List<ExtentLocation>>> askLeader =
+        () -> ShardRouter.super.locateForRead(shardId, extentIds);
+    ShardRoute route = routes.findRoute(shardId);
+    return route == null || clusterView.getSnapshot().featureVersion() < FeatureVersion.V4
+        ? askLeader.get()
+        : new LocationQuery(rpcClient, route, extentIds, askLeader).start();
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.homeward.shard.client.routing;
 
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
-import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
@@ -65,11 +64,7 @@ final class ShardCall {
   private void sendAttempt() {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
-      result.completeExceptionally(
-          new IndexException(
-              IndexStatus.INDEX_STATUS_UNAVAILABLE,
-              "Index shard %d in the home region did not answer in time"
-                  .formatted(route.getShardId())));
+      result.completeExceptionally(IndexException.createShardTimeout(route.getShardId()));
       return;
     }
     long timeoutNanos = deadlineNanos - sentNanos;

@@ -75,6 +75,10 @@ final class ShardRoute {
     return hostNodeIds;
   }
 
+  List<Integer> listLiveHostNodeIds() {
+    return hostNodeIds.stream().filter(nodeId -> !health.isDown(nodeId)).toList();
+  }
+
   void updatePlacement(Shard shard) {
     hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
   }

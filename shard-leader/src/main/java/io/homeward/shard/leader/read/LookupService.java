@@ -2,9 +2,6 @@ package io.homeward.shard.leader.read;
 
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Shard;
-import io.homeward.protocol.extents.CatalogRequest;
-import io.homeward.protocol.extents.CatalogResponse;
-import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.QueryResult;
@@ -15,9 +12,7 @@ import io.homeward.rpc.Envelope;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.client.routing.IndexRouter;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Completes the lookups that this node's leaders have answered. Any thread may call it. */
 public final class LookupService {
@@ -71,10 +66,8 @@ public final class LookupService {
 
   private CompletableFuture<List<ExtentLocation>> locateExtents(
       IndexRouter router, List<Long> extentIds) {
-    Map<Integer, List<Long>> idsByShardId =
-        extentIds.stream().collect(Collectors.groupingBy(ExtentIds::getShardId));
     return Futures.collectAll(
-            idsByShardId.entrySet().stream()
+            ExtentIds.groupByShard(extentIds).entrySet().stream()
                 .map(group -> locateInShard(router, group.getKey(), group.getValue()))
                 .toList())
         .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
@@ -90,14 +83,9 @@ public final class LookupService {
     return Futures.completeOn(router.getScheduler(), localCatalog.findLocations(shardId, extentIds))
         .exceptionally(_ -> List.of())
         .thenCompose(
-            locations -> {
-              if (locations.size() == extentIds.size()) {
-                return CompletableFuture.completedFuture(locations);
-              }
-              var ids = ExtentIdList.newBuilder().addAllExtentIds(extentIds);
-              return router
-                  .callCatalog(shardId, CatalogRequest.newBuilder().setLocateExtents(ids).build())
-                  .thenApply(CatalogResponse::getLocationsList);
-            });
+            locations ->
+                locations.size() == extentIds.size()
+                    ? CompletableFuture.completedFuture(locations)
+                    : router.locateForRead(shardId, extentIds));
   }
 }
