@@ -40,8 +40,8 @@ The first version read a multipart object's headers and sent them with the new u
 `filename="é€.mp4"` restored `?????.mp4` and reported success: Java's HTTP client replaces header bytes
 outside ASCII. The gateway now takes the metadata from the version itself.
 
-One run on the local cluster, on a machine with a load average above 12: 5,000 deleted and 1,003
-overwritten keys of about 3.5 KB were restored in 4.6 s, and the dry run took 2.9 s, both with the JVM's start.
+Two runs on the local cluster, on a busy machine: 5,000 deleted and 1,003
+overwritten keys of about 3.5 KB were restored in 4.6 and 6.6 s, and the dry run took 2.9 and 3.1 s, all with the JVM's start.
 
 ## The history checker
 
