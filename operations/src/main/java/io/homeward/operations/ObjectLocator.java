@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the extents and nodes that hold an object's bytes now. Its calls block. */
 final class ObjectLocator {
-  private static final Set<IndexStatus> OUTDATED_MAP_STATUSES =
-      Set.of(IndexStatus.INDEX_STATUS_STALE_MAP, IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
-
   private final OperationsContext context;
   private final ExtentCatalogClient catalog;
 
@@ -45,31 +42,12 @@ final class ObjectLocator {
     catalog = new ExtentCatalogClient(context.router(), context.cluster().getView(), random);
   }
 
-  /** Needs the map's leader only if this node's copy lacks the bucket or a shard refuses it. */
   ObjectLocation locateObject(ObjectName name) {
-    ClusterSnapshot snapshot = context.getSnapshot();
-    if (snapshot.findBucket(name.bucket()).isPresent()) {
-      try {
-        return locateInSnapshot(name, snapshot);
-      } catch (CompletionException e) {
-        if (!(Futures.unwrap(e) instanceof IndexException failure
-            && OUTDATED_MAP_STATUSES.contains(failure.getStatus()))) {
-          throw e;
-        }
-      }
-    }
-    return locateInSnapshot(name, context.cluster().getView().refresh().join());
+    return BucketQueries.runQuery(
+        context, name.bucket(), (snapshot, bucket) -> locateInBucket(name, snapshot, bucket));
   }
 
-  private ObjectLocation locateInSnapshot(ObjectName name, ClusterSnapshot snapshot) {
-    Bucket bucket =
-        snapshot
-            .findBucket(name.bucket())
-            .orElseThrow(
-                () ->
-                    new AdminException(
-                        AdminException.NOT_FOUND,
-                        "bucket=%s does not exist".formatted(name.bucket())));
+  private ObjectLocation locateInBucket(ObjectName name, ClusterSnapshot snapshot, Bucket bucket) {
     var bucketRef = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
     var request = LookupRequest.newBuilder().setKey(name.key()).setIncludeFragments(true);
     LookupResult page = lookUpObject(name, bucketRef, request.build());

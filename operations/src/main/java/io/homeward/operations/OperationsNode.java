@@ -73,6 +73,10 @@ public final class OperationsNode {
     router.addPage("/metrics/cluster", this::scrapeClusterMetrics);
     router.addMethod(AdminMethods.GET_STATUS, _ -> StatusCollector.collectStatus(context));
     router.addMethod(AdminMethods.LOCATE_OBJECT, new ObjectLocator(context, random)::locateObject);
+    var usage = new UsageCollector(context);
+    router.addMethod(AdminMethods.GET_BUCKET_USAGE, usage::getUsage);
+    router.addMethod(AdminMethods.LIST_USAGES, _ -> usage.listUsages().join());
+    router.permitMonitoring(AdminMethods.GET_BUCKET_USAGE, AdminMethods.LIST_USAGES);
     router.addMethod(AdminMethods.LIST_LOST_KEYS, new LostKeyFinder(context)::listLostKeys);
     router.addMethod(
         AdminMethods.CHECK_CONSISTENCY, request -> checkConsistency(request.verifyBlocks()));
@@ -134,7 +138,9 @@ public final class OperationsNode {
   private HttpReply scrapeClusterMetrics() {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
+      var usages = new UsageCollector(context).listUsages();
       StatusGauges.register(StatusCollector.collectStatus(context), meters);
+      StatusGauges.registerUsages(usages.join().buckets(), meters);
       return scrapeMetrics(meters);
     } finally {
       meters.close();

@@ -232,9 +232,11 @@ final class ConsistencyCheck {
             bucket -> {
               danglingObjectCount++;
               addProblem(
-                  "dangling: object %s/%s refers to bytes that the index no longer has"
+                  "dangling: %s %s/%s refers to bytes that the index no longer has"
                       .formatted(
-                          bucket.getName(), UrlEscapers.urlFragmentEscaper().escape(key.getKey())));
+                          key.getIsNoncurrent() ? "a noncurrent version of" : "object",
+                          bucket.getName(),
+                          UrlEscapers.urlFragmentEscaper().escape(key.getKey())));
             });
   }
 

@@ -3,9 +3,11 @@ package io.homeward.cli.admin;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.BucketInfo;
 import io.homeward.operations.api.AdminMessages.BucketList;
+import io.homeward.operations.api.AdminMessages.BucketName;
 import io.homeward.operations.api.AdminMessages.BucketSettings;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.UsageInfo;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,8 +16,12 @@ import picocli.CommandLine.Parameters;
 /** The commands for bucket settings that the S3 API does not cover. */
 @Command(
     name = "bucket",
-    description = "List buckets and change their settings.",
-    subcommands = {BucketCommands.ListBuckets.class, BucketCommands.ConfigureBucket.class})
+    description = "List buckets, show their usage and change their settings.",
+    subcommands = {
+      BucketCommands.ListBuckets.class,
+      BucketCommands.ShowUsage.class,
+      BucketCommands.ConfigureBucket.class
+    })
 public final class BucketCommands {
   private BucketCommands() {}
 
@@ -38,6 +44,32 @@ public final class BucketCommands {
             bucket.hasPolicy());
       }
       table.print(output);
+    }
+  }
+
+  @Command(name = "usage", description = "Show a bucket's objects, versions and bytes.")
+  static final class ShowUsage extends QueryCommand<UsageInfo> {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket to show.")
+    private String bucket;
+
+    @Override
+    UsageInfo fetchAnswer(AdminClient client) {
+      return client.call(AdminMethods.GET_BUCKET_USAGE, new BucketName(bucket));
+    }
+
+    @Override
+    void printText(UsageInfo usage, PrintWriter output) {
+      var table = new TextTable("BUCKET", "OBJECTS", "VERSIONS", "DELETE MARKERS", "SIZE");
+      table.addRow(
+          usage.bucket(),
+          usage.objectCount(),
+          usage.versionCount(),
+          usage.deleteMarkerCount(),
+          TextTable.formatSize(usage.bytes()));
+      table.print(output);
+      if (usage.isCounting()) {
+        output.println("The index is still counting the objects from before the upgrade.");
+      }
     }
   }
 

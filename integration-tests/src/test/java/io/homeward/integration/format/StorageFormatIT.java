@@ -3,6 +3,7 @@ package io.homeward.integration.format;
 import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.homeward.integration.harness.Shell;
 import io.homeward.integration.harness.TestCluster;
@@ -148,7 +149,15 @@ class StorageFormatIT {
       cluster.waitForDrain();
 
       assertAllObjects(cluster.getClient("sin"), sizes);
+      TestCluster.waitUntil("the count of the existing objects", this::assertUsage);
       checkFurtherState();
+    }
+
+    private void assertUsage() {
+      JsonNode usage = cluster.run("bucket", "usage", BUCKET, "--json").parseJson();
+      assertThat(usage.required("object_count").asInt()).isEqualTo(sizes.size());
+      assertThat(usage.required("bytes").asLong())
+          .isEqualTo(sizes.values().stream().mapToLong(Integer::longValue).sum());
     }
   }
 

@@ -59,6 +59,25 @@ class AdminIT {
   }
 
   @Test
+  void reportsUsageInTheCommandTheApiAndTheMetrics() throws Exception {
+    S3Client client = CLUSTER.getClient("usw");
+    client.createBucket(request -> request.bucket("counted"));
+    for (String key : List.of("replaced", "deleted", "kept", "replaced")) {
+      client.putObject(request -> request.bucket("counted").key(key), RequestBody.fromString(key));
+    }
+    client.deleteObject(request -> request.bucket("counted").key("deleted"));
+
+    JsonNode usage = CLUSTER.run("bucket", "usage", "counted", "--json").parseJson();
+    assertThat(usage.toString()).contains("\"object_count\":2,\"version_count\":2,\"bytes\":12,");
+    assertThat(CLUSTER.run("bucket", "usage", "counted").output())
+        .containsPattern("counted +2 +2 +0 +12 ?B");
+    assertThat(send(createAdminRequest("/api/usage")).body()).contains(usage.toString());
+    assertThat(send(createAdminRequest("/metrics/cluster")).body())
+        .contains("homeward_cluster_bucket_bytes{bucket=\"counted\"} 12");
+    assertFailure(CLUSTER.run("bucket", "usage", "absent"), "bucket=absent does not exist");
+  }
+
+  @Test
   void reportsNullAndUnreadinessInAPartition() {
     CLUSTER.partition("sin", "usw");
 
@@ -268,6 +287,7 @@ class AdminIT {
             "/metrics/cluster",
             "/api/status",
             "/api/uploads",
+            "/api/usage",
             "/api/locate?bucket=clips&key=monitored")) {
       assertThat(getStatusCode(createRequest(path, getId(key), getSecret(key))))
           .as(path)

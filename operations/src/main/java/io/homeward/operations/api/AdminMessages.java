@@ -17,6 +17,9 @@ public final class AdminMessages {
    */
   public record Failure(String error, boolean isKeyUnconfirmed) {}
 
+  /** Names one bucket. */
+  public record BucketName(String bucket) {}
+
   /** Names one object. */
   public record ObjectName(String bucket, String key) {}
 

@@ -5,6 +5,7 @@ import static io.homeward.operations.api.AdminMethod.Kind.QUERY;
 import static io.homeward.operations.api.AdminMethod.Kind.RECOVERY;
 
 import io.homeward.operations.api.AdminMessages.BucketList;
+import io.homeward.operations.api.AdminMessages.BucketName;
 import io.homeward.operations.api.AdminMessages.BucketSettings;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.FsckRequest;
@@ -23,6 +24,7 @@ import io.homeward.operations.api.AdminMessages.Revocation;
 import io.homeward.operations.api.AdminMessages.RiskRequest;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMessages.VoterMove;
+import io.homeward.operations.api.UsageInfo.UsageList;
 import io.homeward.relocation.FsckReport;
 
 /** The operations of the admin API. */
@@ -47,6 +49,10 @@ public final class AdminMethods {
 
   public static final AdminMethod<Empty, BucketList> LIST_BUCKETS =
       new AdminMethod<>("/api/buckets", QUERY, Empty.class, BucketList.class);
+  public static final AdminMethod<BucketName, UsageInfo> GET_BUCKET_USAGE =
+      new AdminMethod<>("/api/buckets/usage", QUERY, BucketName.class, UsageInfo.class);
+  public static final AdminMethod<Empty, UsageList> LIST_USAGES =
+      new AdminMethod<>("/api/usage", QUERY, Empty.class, UsageList.class);
   public static final AdminMethod<BucketSettings, Empty> CONFIGURE_BUCKET =
       new AdminMethod<>("/api/buckets/configure", CHANGE, BucketSettings.class, Empty.class);
 

@@ -22,7 +22,8 @@ public final class Console {
           "history.js",
           "location.js",
           "main.js",
-          "overview.js");
+          "overview.js",
+          "usage.js");
 
   private Console() {}
 

@@ -5,6 +5,7 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import io.homeward.operations.api.UsageInfo;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -13,7 +14,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Registers one {@link ClusterStatus} as gauges. A figure that is unknown has no gauge. */
+/** Registers the status and the buckets' usage as gauges. An unknown figure has no gauge. */
 public final class StatusGauges {
   private final MeterRegistry meters;
 
@@ -54,6 +55,18 @@ public final class StatusGauges {
     status.nodes().forEach(gauges::addNode);
     status.groups().forEach(gauges::addGroup);
     status.links().forEach(gauges::addLink);
+  }
+
+  public static void registerUsages(List<UsageInfo> usages, MeterRegistry meters) {
+    usages.forEach(new StatusGauges(meters)::addBucket);
+  }
+
+  private void addBucket(UsageInfo usage) {
+    Tags tags = Tags.of("bucket", usage.bucket());
+    add("bucket.objects", "Current objects of the bucket", tags, usage.objectCount());
+    add("bucket.versions", "Its current and noncurrent versions", tags, usage.versionCount());
+    add("bucket.bytes", "Size of its current and noncurrent versions", tags, usage.bytes());
+    add("bucket.delete.markers", "Its delete markers", tags, usage.deleteMarkerCount());
   }
 
   private void addNode(NodeStatus node) {

@@ -3,6 +3,7 @@ import { updateDemoRegions } from "./demo.js";
 import { setOptions } from "./elements.js";
 import { showLocation } from "./location.js";
 import { showOutage, showOverview } from "./overview.js";
+import { refreshUsage } from "./usage.js";
 
 const REFRESH_MILLIS = 2000;
 
@@ -26,6 +27,7 @@ locateForm.addEventListener("submit", (event) => {
 while (true) {
   // Each refresh calls every node, so a hidden tab makes none.
   if (!document.hidden) {
+    refreshUsage();
     await refreshOverview().catch(showOutage);
   }
   await sleep(REFRESH_MILLIS);

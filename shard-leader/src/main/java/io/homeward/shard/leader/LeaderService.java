@@ -17,6 +17,7 @@ import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
 import io.homeward.shard.leader.bucket.SettingsFollower;
+import io.homeward.shard.leader.bucket.UsageBackfill;
 import io.homeward.shard.leader.catalog.CatalogLeader;
 import io.homeward.shard.leader.catalog.ShardHandle;
 import io.homeward.shard.leader.read.DanglingKeyFinder;
@@ -54,6 +55,7 @@ final class LeaderService implements AutoCloseable {
   private final ReleaseDelivery releases;
   private final UploadExpiry uploadExpiry;
   private final Cancellable settingsFollower;
+  private final Cancellable usageBackfill;
   private boolean isClosed;
 
   LeaderService(
@@ -74,6 +76,7 @@ final class LeaderService implements AutoCloseable {
     releases = new ReleaseDelivery(loop, group);
     uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());
     settingsFollower = SettingsFollower.start(homeRegion, loop.router(), group);
+    usageBackfill = UsageBackfill.start(loop.router(), group);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
   }
 
@@ -143,6 +146,7 @@ final class LeaderService implements AutoCloseable {
     releases.cancel();
     uploadExpiry.cancel();
     settingsFollower.cancel();
+    usageBackfill.cancel();
   }
 
   private CompletableFuture<QueryResult> serveQuery(Query query) {

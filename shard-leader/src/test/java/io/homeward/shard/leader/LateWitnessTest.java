@@ -31,7 +31,10 @@ class LateWitnessTest {
   private static final int WITNESS_NODE_ID = 7;
   private static final int SHARD_ID = 1;
 
-  private final SimulatedIndex cluster = new SimulatedIndex();
+  /** From feature version 4 on, even an idle shard logs a command, to start its usage counters. */
+  private final SimulatedIndex cluster =
+      new SimulatedIndex(map -> map.setFeatureVersion(FeatureVersion.V3));
+
   private final IndexRouter writer =
       new IndexRouter(cluster.network.addNode(6, cluster.scheduler), cluster.view, cluster.health);
   @TempDir Path directory;

@@ -11,6 +11,7 @@ import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.consensus.testing.InMemoryConsensus;
+import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.extents.ExtentSpec;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Five index nodes in sin, and gateways in usw, 180 ms away, in virtual time. */
 final class SimulatedIndex {
@@ -58,12 +60,19 @@ final class SimulatedIndex {
   final SimulatedNetwork network = new SimulatedNetwork(scheduler, random);
   final InMemoryConsensus consensus = new InMemoryConsensus(scheduler);
   final InMemoryClusterHealth health = new InMemoryClusterHealth();
-  final InMemoryClusterView view =
-      new InMemoryClusterView(TestMaps.createMap(5, SHARD_COUNT, "sin", "usw"));
+  final InMemoryClusterView view;
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
   private long registrationCount;
 
   SimulatedIndex() {
+    this(_ -> {});
+  }
+
+  /** {@code adjustMap} changes the first map, before any node starts. */
+  SimulatedIndex(Consumer<ClusterMap.Builder> adjustMap) {
+    ClusterMap.Builder map = TestMaps.createMap(5, SHARD_COUNT, "sin", "usw").toBuilder();
+    adjustMap.accept(map);
+    view = new InMemoryClusterView(map.build());
     network.setDelay(
         (source, target) ->
             (source <= 5) == (target <= 5) ? Duration.ofNanos(200_000) : ROUND_TRIP.dividedBy(2));
