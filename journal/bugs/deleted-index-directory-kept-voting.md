@@ -32,7 +32,6 @@ its data directory and after its log was moved away, and was a voter again after
 **Cost.** One `stat` per synced write of the log: 2.3 to 3.0 µs of CPU on ext4, in a loop of 100,000 calls. Commit latency was
 not measured. A disk that is mounted again under another device number needs a restart of the node, as a storage disk does.
 
-**Limits.** With the log on another device, the replicas acknowledge for up to 500 ms after the data directory is gone. The
-deletion of single files other than the lock file is found only by a read or the scrubber. For the log's write-ahead files
-that is open, with no fix tried: `LostDirectoryTest.refusesAnAppendAfterOnlyTheWriteAheadFilesAreDeleted` is an expected failure. A placement record or a
+**Limits.** Single files, and the data directory of a log on another device, needed a [later fix](deleted-write-ahead-files-lost-commits.md).
+A placement record or a
 snapshot that is being written can still recreate its parent directories; the replicas refuse such a directory.

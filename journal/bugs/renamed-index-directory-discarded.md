@@ -14,8 +14,18 @@ interrupted erase, and a missing log for a damaged one. Neither is undone when t
 
 **Cost.** After a real deletion of one of these directories, the node needs a restart.
 
-## Still open
+## Renames during a reopening
 
 A second tester's reruns of both cases passed. Repeated renames for 2 to 200 ms still made a replica recreate its directory or count
-as damaged, probably because the check and the opening are separate steps. The run that finished recovered unaided and
-lost nothing. No fix was tried. `LostDirectoryTest.doesNotRecreateADirectoryThatIsRenamedDuringTheReopening` is an expected failure.
+as damaged, because the check and the opening were separate steps. The run that finished recovered unaided and
+lost nothing.
+
+`GroupDirectory` now remembers the inodes of `group-N` and its `snapshots` across reopenings, and creates only a directory that the
+process has never seen. An inode does not show a rename there and back, but the `ctime` does. So a replica or the log's salvage
+compares it before it erases a history or marks it as damaged, and otherwise retries.
+
+**Tests.** `LostDirectoryTest.doesNotRecreateADirectoryThatIsRenamedDuringTheReopening` and
+`keepsAHistoryWhoseDirectoryIsRenamedBetweenTwoOpenings`. The `ctime` comparison has no test of its own.
+
+**Limit.** RocksDB and JRaft create their directories themselves while they open them. A rename within those milliseconds can
+leave a new, empty directory. The node refuses it, and the operator deletes it before renaming the original back.

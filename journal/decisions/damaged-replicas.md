@@ -14,7 +14,7 @@ in the state machine, which ended the process, on every voter that had the file.
 | RocksDB verifies a block only when it reads it from the file. | A scrubber opens each table with its own reader and cache. |
 | A reader without a filter policy skips the filter partitions. | The verifying reader has one. `DamageDetectionTest` flips bits throughout a snapshot. |
 | A manifest whose last record looks cut off opens as the state before it. | A snapshot has a CRC32C over its description, file names, sizes and small files. |
-| Recovery ends the write-ahead log at the first bad record, and with recycled files cannot tell that from the real end. | Nothing: the result is an old disk, which every start assumes. |
+| Recovery ends the write-ahead log at the first bad record, and with recycled files cannot tell that from the real end. | A [count of acknowledged writes](../bugs/deleted-write-ahead-files-lost-commits.md) shows the loss. |
 | After a failed compaction or write, the database refuses writes until it is reopened. | The first failure closes it. |
 | JRaft renames a download over the previous snapshot before the state machine sees it. | Our writer verifies the download when it closes. |
 | If closing a download throws `IOException`, JRaft loads the *previous* snapshot under the new index. | Our writer throws an unchecked exception, which fails the download. |

@@ -4,13 +4,14 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
-import io.homeward.common.PathIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Lists and deletes directories that may be absent. */
 final class Directories {
@@ -28,19 +29,18 @@ final class Directories {
 
   /** Returns the highest {@code N} among the children named {@code prefix + N}. */
   static Optional<Long> findHighestNumber(Path directory, String prefix) throws IOException {
-    return listChildren(directory).stream()
-        .map(child -> child.getFileName().toString())
-        .filter(name -> name.startsWith(prefix))
-        .map(name -> Long.parseLong(name.substring(prefix.length())))
-        .max(Comparator.naturalOrder());
+    return listNumbers(directory, prefix, "").stream().max(Comparator.naturalOrder());
   }
 
-  /**
-   * Tracks an open RocksDB database by its lock file, which RocksDB holds open and never replaces.
-   * Unlike the directory's own identity, that also shows a deletion of only its content.
-   */
-  static PathIdentity trackDatabase(Path directory) {
-    return PathIdentity.trackExisting(directory.resolve("LOCK"));
+  /** Returns each {@code N} for which a child is named {@code prefix + N + suffix}. */
+  static List<Long> listNumbers(Path directory, String prefix, String suffix) throws IOException {
+    Pattern pattern =
+        Pattern.compile(Pattern.quote(prefix) + "(0|[1-9][0-9]{0,17})" + Pattern.quote(suffix));
+    return listChildren(directory).stream()
+        .map(child -> pattern.matcher(child.getFileName().toString()))
+        .filter(Matcher::matches)
+        .map(name -> Long.parseLong(name.group(1)))
+        .toList();
   }
 
   static Path getParent(Path path) {

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.homeward.common.SystemError;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -56,6 +57,10 @@ public final class DiskException extends IOException {
   /** Not {@link Kind#DAMAGED}: the files may return intact, and a reopening examines them. */
   static DiskException createLoss(String subject, String finding) {
     return new DiskException(Kind.UNEXPLAINED, subject + " is gone: " + finding, null);
+  }
+
+  static DiskException createDirectoryLoss(Path directory) {
+    return createLoss("The directory=" + directory, "Restore it, or restart the node");
   }
 
   public Kind getKind() {

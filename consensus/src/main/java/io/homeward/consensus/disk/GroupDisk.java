@@ -1,35 +1,27 @@
 package io.homeward.consensus.disk;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
-import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One replica's log, snapshots and rows. The log and the latest snapshot are the durable history.
- * The rows, in the highest-numbered directory {@code rows-N}, can be rebuilt from them. Every
- * method blocks.
+ * The rows can be rebuilt from them. Every method blocks.
  *
  * <p>A replica whose history is damaged reports none, like an empty disk. Its files stay in place
  * until {@link #startRebuild}, because they may be the last copy of everything that is not damaged.
@@ -38,37 +30,37 @@ import org.slf4j.LoggerFactory;
 public final class GroupDisk {
   private static final Logger LOG = LoggerFactory.getLogger(GroupDisk.class);
 
-  /** Ends the name of a group's directory until the group's log entries are deleted too. */
-  static final String ERASED_SUFFIX = ".erased";
-
-  private static final String ROWS_PREFIX = "rows-";
-
   private final NodeDisk nodeDisk;
   private final int groupId;
+  private final GroupDirectory groupDirectory;
   private final Path directory;
   private final GroupLog log;
-  private final Options rowOptions;
+  private final StoredSnapshots snapshots;
+  private final StoredRows rows;
   private final Consumer<DiskException> onFailure;
   private final Quarantine quarantine;
+  private final DirectoryCheck snapshotCheck = new DirectoryCheck();
   private final long lastEntryTerm;
-  private volatile @Nullable RocksKeyValueStore currentRows;
   private volatile boolean isDamaged;
+  private volatile boolean isTruncated;
   private volatile Optional<String> unrepairedDamage = Optional.empty();
 
   GroupDisk(
       NodeDisk nodeDisk,
       int groupId,
-      Path directory,
+      GroupDirectory groupDirectory,
       GroupLog log,
       Options rowOptions,
       Consumer<DiskException> onFailure)
       throws DiskException {
     this.nodeDisk = nodeDisk;
     this.groupId = groupId;
-    this.directory = directory;
+    this.groupDirectory = groupDirectory;
     this.log = log;
-    this.rowOptions = rowOptions;
     this.onFailure = onFailure;
+    directory = groupDirectory.getPath();
+    snapshots = new StoredSnapshots(groupDirectory.getSnapshotsPath());
+    rows = new StoredRows(directory, rowOptions, onFailure);
     quarantine = new Quarantine(directory);
     checkHistory(this::checkLogStart);
     lastEntryTerm = log.readLastTerm();
@@ -76,23 +68,24 @@ public final class GroupDisk {
 
   @FunctionalInterface
   private interface Check {
-    void run() throws IOException;
+    /** {@code version} is that of the group's directory before the check. */
+    void run(DirectoryVersion version) throws IOException;
   }
 
-  private void checkLogStart() throws IOException {
+  private void checkLogStart(DirectoryVersion version) throws IOException {
+    snapshots.requireValidNames();
     if (!verifyHistoryStart()) {
+      version.requireUnchanged();
       eraseHistory();
     }
   }
 
   /** Fails if entries are missing after the snapshot. Returns whether there is a history. */
   private boolean verifyHistoryStart() throws IOException {
-    Optional<SnapshotFiles> snapshot = findSnapshot();
-    if (snapshot.isPresent()) {
-      snapshot.get().verifyMetadata();
-    }
-    long snapshotIndex = readSnapshotMeta().getLastIncludedIndex();
+    // Read first, because a running replica deletes entries only after their snapshot exists.
     LogEntry first = log.findFirstEntry();
+    snapshots.verifyMetadata();
+    long snapshotIndex = snapshots.readMeta().getLastIncludedIndex();
     boolean hasGap = first != null && first.getId().getIndex() > snapshotIndex + 1;
     if (hasGap && FileExistence.isPresent(directory)) {
       throw DiskException.createDamage(
@@ -106,19 +99,22 @@ public final class GroupDisk {
   /** Marks the replica as damaged if {@code check} finds it so. */
   private void checkHistory(Check check) throws DiskException {
     try {
+      DirectoryVersion version = groupDirectory.startReading();
       try {
         if (!quarantine.isMarked()) {
-          check.run();
+          check.run(version);
         }
       } catch (IOException | UncheckedIOException e) {
         DiskException failure = DiskException.wrap(directory, e);
         nodeDisk.getIoErrorTimer().rethrowUnlessDamage(directory, failure);
+        version.requireUnchanged();
         LOG.error("The replica needs a copy from its group: {}", failure.getMessage());
         quarantine.writeMarker(
             String.valueOf(failure.getMessage()), Optional.of(Quarantine.CURRENT_LOG_NAME));
       }
       unrepairedDamage = quarantine.readCause();
       isDamaged = quarantine.isMarked();
+      isTruncated = quarantine.isTruncated();
     } catch (IOException e) {
       throw DiskException.wrap(directory, e);
     }
@@ -133,15 +129,15 @@ public final class GroupDisk {
       revokeMarkerIfIntact();
     }
     checkHistory(
-        () -> {
+        _ -> {
           verifyHistory();
-          Directories.deleteIfExists(getRowsDirectory());
+          rows.deleteAll();
           nodeDisk.getIoErrorTimer().resetTimeout(directory);
         });
   }
 
   private void verifyHistory() throws IOException {
-    verifySnapshot(_ -> {});
+    snapshots.verifyContent(rows, _ -> {});
     log.verifyEntries();
     verifyHistoryStart();
   }
@@ -159,7 +155,7 @@ public final class GroupDisk {
       if (logName.get().equals(Quarantine.CURRENT_LOG_NAME)) {
         verifyHistory();
       } else {
-        nodeDisk.verifyReplacedLog(logName.get(), groupId);
+        nodeDisk.getLogOpener().verifyReplacedLog(logName.get(), groupId);
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.debug("The history in directory={} is still damaged", directory, e);
@@ -181,12 +177,14 @@ public final class GroupDisk {
         return;
       }
       if (!logName.get().equals(Quarantine.CURRENT_LOG_NAME)) {
-        log.raiseTerm(nodeDisk.restoreEntries(logName.get(), groupId));
+        SharedLog sharedLog = nodeDisk.getLogOpener().openLog();
+        nodeDisk.getLogOpener().copyEntries(logName.get(), groupId, sharedLog);
+        log.raiseTerm(new GroupLog(sharedLog, groupId).getTerm());
         quarantine.writeMarker(
             unrepairedDamage.orElse(""), Optional.of(Quarantine.CURRENT_LOG_NAME));
       }
       verifyHistory();
-      checkLogStart();
+      checkLogStart(groupDirectory.startReading());
       quarantine.deleteMarker();
       LOG.info("The history in directory={} is intact, and is used again", directory);
     } catch (IOException | UncheckedIOException e) {
@@ -200,6 +198,14 @@ public final class GroupDisk {
   /** Returns whether the history is damaged. Its rows must then not be opened. Never blocks. */
   public boolean isDamaged() {
     return isDamaged;
+  }
+
+  /**
+   * Returns whether the history is intact, but lacks the last writes that it has acknowledged. It
+   * must count like an empty disk until {@link #finishRebuild}. Never blocks.
+   */
+  public boolean isTruncated() {
+    return isTruncated;
   }
 
   /** Returns the term that the log ended in when it was opened. Never blocks. */
@@ -221,7 +227,7 @@ public final class GroupDisk {
     if (FileExistence.isPresent(directory)
         && !FileExistence.isPresent(quarantine.getDirectory())
         && hasSpaceForCopy()) {
-      Files.move(directory, quarantine.getDirectory());
+      groupDirectory.moveTo(quarantine.getDirectory());
       log.createCheckpoint(quarantine.getDirectory().resolve("log"));
     }
     eraseHistory();
@@ -232,13 +238,17 @@ public final class GroupDisk {
   /** Deletes the damaged files, once the replica has the group's whole history again. */
   public void finishRebuild() throws IOException {
     Directories.deleteIfExists(quarantine.getDirectory());
-    nodeDisk.deleteDamagedLogs();
+    if (isTruncated) {
+      quarantine.deleteTruncationMarker();
+      isTruncated = false;
+    }
+    nodeDisk.getLogOpener().deleteDamagedLogs();
     unrepairedDamage = Optional.empty();
   }
 
   private boolean hasSpaceForCopy() throws IOException {
     long snapshotBytes = 0;
-    for (Path table : listSnapshotTables()) {
+    for (Path table : snapshots.listTables()) {
       snapshotBytes += Files.size(table);
     }
     return directory.toFile().getUsableSpace() > 2 * snapshotBytes;
@@ -255,9 +265,9 @@ public final class GroupDisk {
       return unrepairedDamage;
     }
     try {
-      log.verifyTables(onProgress);
-      TableFiles.verifyTables(this::listRowTables, onProgress);
-      verifySnapshot(onProgress);
+      log.verifyFiles(onProgress);
+      TableFiles.verifyTables(rows::listTables, onProgress);
+      snapshots.verifyContent(rows, onProgress);
       return unrepairedDamage;
     } catch (IOException e) {
       return Optional.of(String.valueOf(reportDamage(e).getMessage()));
@@ -267,15 +277,7 @@ public final class GroupDisk {
   /** Verifies the latest snapshot's file {@code name} before a peer downloads it. */
   public void verifySnapshotFile(String name) throws DiskException {
     try {
-      Optional<SnapshotFiles> snapshot = findSnapshot();
-      if (name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE) && snapshot.isPresent()) {
-        verifyWhileLatest(snapshot.get(), snapshot.get()::verifyMetadata);
-      }
-      for (Path table : listSnapshotTables()) {
-        if (table.toString().endsWith(name) && snapshot.isPresent()) {
-          verifyWhileLatest(snapshot.get(), () -> TableFiles.verifyTable(table));
-        }
-      }
+      snapshots.verifyFile(name);
     } catch (IOException e) {
       throw reportDamage(e);
     }
@@ -289,59 +291,47 @@ public final class GroupDisk {
     return failure;
   }
 
-  /** Skips the tables that are hard links to the open rows, which have their own check. */
-  private void verifySnapshot(LongConsumer onProgress) throws IOException {
-    SnapshotFiles snapshot = findSnapshot().orElse(null);
-    if (snapshot != null) {
-      Set<Path> rowNames = listRowTables().stream().map(Path::getFileName).collect(toSet());
-      Path rowsDirectory = getRowsDirectory();
-      verifyWhileLatest(
-          snapshot,
+  /** Reports a failure if the replica's rows are open, and they or its snapshot lack a file. */
+  void failIfLost() {
+    RocksKeyValueStore store = findRows();
+    if (store == null || !store.isOpen()) {
+      return;
+    }
+    store.failIfLost();
+    findSnapshotLoss()
+        .filter(_ -> store.isOpen())
+        .map(loss -> DiskException.createLoss("A part of the replica's snapshot", loss))
+        .ifPresent(onFailure);
+  }
+
+  private Optional<String> findSnapshotLoss() {
+    try {
+      Optional<SnapshotFiles> latest = snapshots.findLatest();
+      return snapshotCheck.runIfChanged(
+          latest.map(SnapshotFiles::getCheckpointDirectory).orElse(snapshots.directory()),
           () -> {
-            snapshot.verifyMetadata();
-            for (Path table : snapshot.listTables()) {
-              Path name = table.getFileName();
-              if (!rowNames.contains(name) || !isSameFile(table, rowsDirectory.resolve(name))) {
-                TableFiles.verifyTable(table);
-                onProgress.accept(Files.size(table));
+            try {
+              verifyHistoryStart();
+              return Optional.empty();
+            } catch (UncheckedIOException e) {
+              throw e.getCause();
+            } catch (DiskException e) {
+              if (e.getKind() != DiskException.Kind.DAMAGED
+                  || e.isIoError()
+                  || !snapshots.findLatest().equals(latest)) {
+                throw e;
               }
+              return Optional.of(String.valueOf(e.getMessage()));
             }
           });
-    }
-  }
-
-  private static boolean isSameFile(Path first, Path second) throws IOException {
-    try {
-      return Files.isSameFile(first, second);
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  /** JRaft deletes a snapshot at any time after its successor exists. */
-  private void verifyWhileLatest(SnapshotFiles snapshot, Check check) throws IOException {
-    try {
-      check.run();
-    } catch (IOException e) {
-      if (findSnapshot().equals(Optional.of(snapshot))) {
-        throw e;
-      }
+    } catch (DiskException _) {
+      return Optional.empty();
     }
   }
 
   /** Returns the rows that were opened last. They may be closed. */
   @Nullable RocksKeyValueStore findRows() {
-    return currentRows;
-  }
-
-  private List<Path> listRowTables() {
-    RocksKeyValueStore rows = currentRows;
-    return rows == null ? List.of() : rows.listTables();
-  }
-
-  private List<Path> listSnapshotTables() throws IOException {
-    Optional<SnapshotFiles> snapshot = findSnapshot();
-    return snapshot.isEmpty() ? List.of() : snapshot.get().listTables();
+    return rows.findStore().orElse(null);
   }
 
   public GroupLog getLog() {
@@ -349,7 +339,7 @@ public final class GroupDisk {
   }
 
   public Path getSnapshotDirectory() {
-    return directory.resolve("snapshots");
+    return snapshots.directory();
   }
 
   /** The result is exact only while the replica is stopped. */
@@ -357,7 +347,7 @@ public final class GroupDisk {
     if (isDamaged) {
       return new LogSummary(new LogId(0, 0), List.of(), List.of());
     }
-    SnapshotMeta snapshot = readSnapshotMeta();
+    SnapshotMeta snapshot = snapshots.readMeta();
     var lastId = new LogId(snapshot.getLastIncludedIndex(), snapshot.getLastIncludedTerm());
     LogEntry last = log.findLastEntry();
     if (last != null && last.getId().compareTo(lastId) > 0) {
@@ -376,45 +366,21 @@ public final class GroupDisk {
 
   /** Opens the rows as they were last flushed, or empty ones if they are missing or damaged. */
   public RocksKeyValueStore openRows() throws IOException {
-    DurableFiles.createDirectories(getSnapshotDirectory());
-    Path current = getRowsDirectory();
-    for (Path child : Directories.listChildren(directory)) {
-      if (!child.equals(current) && !child.equals(getSnapshotDirectory())) {
-        Directories.deleteIfExists(child);
-      }
-    }
     try {
-      return openStore(current);
-    } catch (DiskException e) {
-      // After an I/O error, the rows stay until diagnoseFailure has verified the history.
-      if (e.getKind() == DiskException.Kind.FULL || e.isIoError()) {
-        throw e;
+      groupDirectory.createIfNew();
+      if (isTruncated) {
+        // They may include entries whose indexes the group will use again.
+        rows.deleteAll();
       }
-      LOG.warn("Rebuilding the rows in {} from the snapshot and the log", current, e);
-      Directories.deleteIfExists(current);
-      return openStore(current);
+      return rows.openCurrent();
+    } catch (IOException e) {
+      throw DiskException.wrap(directory, e);
     }
   }
 
   /** Opens a copy of {@code checkpoint}, which from now on is the replica's current rows. */
   public RocksKeyValueStore restoreRows(Path checkpoint) throws IOException {
-    // JRaft does not sync the directory of a download, and ignores a failed sync of its files.
-    DurableFiles.syncPath(checkpoint);
-    Path temporary = directory.resolve("restoring");
-    Directories.deleteIfExists(temporary);
-    Files.createDirectory(temporary);
-    for (Path source : Directories.listChildren(checkpoint)) {
-      DurableFiles.syncPath(source);
-      Path target = temporary.resolve(source.getFileName());
-      if (TableFiles.isTable(source)) {
-        Files.createLink(target, source);
-      } else {
-        DurableFiles.syncPath(Files.copy(source, target));
-      }
-    }
-    DurableFiles.syncPath(temporary);
-    return openStore(
-        Files.move(temporary, directory.resolve(ROWS_PREFIX + (findLastRowsNumber() + 1))));
+    return rows.restoreCheckpoint(checkpoint);
   }
 
   /** Closes and deletes rows that {@link #restoreRows} has superseded. */
@@ -441,7 +407,7 @@ public final class GroupDisk {
     try {
       eraseHistory();
       quarantine.delete();
-      nodeDisk.deleteDamagedLogs();
+      nodeDisk.getLogOpener().deleteDamagedLogs();
     } catch (IOException e) {
       throw DiskException.wrap(directory, e);
     }
@@ -450,16 +416,17 @@ public final class GroupDisk {
   /** Like {@link #erase}, and compacts the shared log, as no erasure cycle may follow. */
   public void destroy() throws IOException {
     erase();
+    quarantine.deleteTruncationMarker();
     nodeDisk.eraseDeletedEntries();
   }
 
   private void eraseHistory() throws IOException {
-    Path erased = Path.of(directory + ERASED_SUFFIX);
+    Path erased = Path.of(directory + GroupDirectory.ERASED_SUFFIX);
+    groupDirectory.requireKnownDirectories();
     if (FileExistence.isPresent(directory)) {
       Directories.deleteIfExists(erased);
       // The rename is atomic, so a crash leaves no partial snapshot behind.
-      Files.move(directory, erased);
-      Directories.syncParent(directory);
+      groupDirectory.moveTo(erased);
       // Frees space for the write to the log. The empty directory marks that write as pending.
       for (Path child : Directories.listChildren(erased)) {
         Directories.deleteIfExists(child);
@@ -467,41 +434,6 @@ public final class GroupDisk {
     }
     log.deleteAllEntries();
     Directories.deleteIfExists(erased);
-  }
-
-  private RocksKeyValueStore openStore(Path rowsDirectory) throws DiskException {
-    try {
-      var rows = new RocksKeyValueStore(rowOptions, rowsDirectory, onFailure);
-      currentRows = rows;
-      return rows;
-    } catch (RocksDBException e) {
-      throw DiskException.wrap(rowsDirectory, e);
-    }
-  }
-
-  private Path getRowsDirectory() throws IOException {
-    return directory.resolve(ROWS_PREFIX + findLastRowsNumber());
-  }
-
-  private long findLastRowsNumber() throws IOException {
-    return Directories.findHighestNumber(directory, ROWS_PREFIX).orElse(1L);
-  }
-
-  private Optional<SnapshotFiles> findSnapshot() throws DiskException {
-    try {
-      return Directories.findHighestNumber(getSnapshotDirectory(), Snapshot.JRAFT_SNAPSHOT_PREFIX)
-          .map(index -> getSnapshotDirectory().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index))
-          .map(SnapshotFiles::new);
-    } catch (IOException e) {
-      throw DiskException.wrap(getSnapshotDirectory(), e);
-    }
-  }
-
-  private SnapshotMeta readSnapshotMeta() throws DiskException {
-    Optional<SnapshotFiles> snapshot = findSnapshot();
-    return snapshot.isEmpty()
-        ? SnapshotMeta.getDefaultInstance()
-        : snapshot.get().readDescription().getMeta();
   }
 
   private static List<PeerId> parsePeers(List<String> texts) {

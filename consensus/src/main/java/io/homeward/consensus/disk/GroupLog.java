@@ -36,7 +36,7 @@ public final class GroupLog {
   public static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
 
   private enum Section {
-    /** The term at index 0, and the lineage at {@code LINEAGE_INDEX}. */
+    /** The term at index 0, then the lineage and the count for {@link WriteCounts}. */
     TERM,
     ENTRIES,
     /** Copies of the configuration entries, so that a start reads no others. */
@@ -59,6 +59,7 @@ public final class GroupLog {
   private static final int RECENT_ENTRY_COUNT = 16;
 
   private static final long LINEAGE_INDEX = 1;
+  private static final long WRITE_COUNT_INDEX = 2;
 
   private final SharedLog sharedLog;
   private final int groupId;
@@ -238,12 +239,17 @@ public final class GroupLog {
         });
   }
 
-  /** Verifies the shared log's tables that may hold this group's keys. */
-  void verifyTables(LongConsumer onProgress) throws DiskException {
+  /** Verifies the shared log's files that may hold this group's keys. */
+  void verifyFiles(LongConsumer onProgress) throws DiskException {
     try {
       TableFiles.verifyTables(() -> sharedLog.listTables(this::mayHoldGroup), onProgress);
     } catch (DiskException e) {
       throw e.getKind() == DiskException.Kind.DAMAGED ? sharedLog.fail(e) : e;
+    }
+    try {
+      sharedLog.verifyRecovery();
+    } catch (UncheckedIOException e) {
+      throw DiskException.wrap("groupId=" + groupId, e);
     }
   }
 
@@ -286,7 +292,7 @@ public final class GroupLog {
   private void writeSynced(BatchFiller filler) {
     try (var batch = new WriteBatch()) {
       filler.fill(batch);
-      sharedLog.writeSynced(batch);
+      sharedLog.writeSynced(groupId, batch);
     } catch (RocksDBException e) {
       throw new UncheckedIOException(DiskException.wrap("groupId=" + groupId, e));
     }
@@ -327,7 +333,15 @@ public final class GroupLog {
         DiskException.createDamage("The log of groupId=" + groupId, finding));
   }
 
+  static byte[] createWriteCountKey(int groupId) {
+    return createKey(groupId, Section.TERM, WRITE_COUNT_INDEX);
+  }
+
   private byte[] createKey(Section section, long index) {
+    return createKey(groupId, section, index);
+  }
+
+  private static byte[] createKey(int groupId, Section section, long index) {
     return ByteBuffer.allocate(PREFIX_LENGTH + Long.BYTES)
         .putInt(groupId)
         .put((byte) section.ordinal())

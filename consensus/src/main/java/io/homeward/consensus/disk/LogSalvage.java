@@ -27,23 +27,28 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
   private static final Logger LOG = LoggerFactory.getLogger(LogSalvage.class);
   private static final long BATCH_BYTES = 4 << 20;
 
-  /** The log must be closed. The damaged files stay until {@link #deleteDamagedLogs}. */
-  void replaceLog(Map<Integer, Quarantine> quarantinesByGroupId, DiskException damage)
+  /**
+   * The log must be closed.
+   *
+   * @param version of the log's directory. A read that fails after it has changed marks no group.
+   */
+  void copyReadableGroups(
+      Map<Integer, Quarantine> quarantinesByGroupId, DiskException damage, DirectoryVersion version)
       throws IOException {
     LOG.error("Copying what is readable of the damaged Raft log: {}", damage.getMessage());
-    long number = Directories.findHighestNumber(getParent(), getDamagedPrefix()).orElse(0L) + 1;
-    Optional<String> damagedName =
-        FileExistence.isPresent(directory)
-            ? Optional.of(getDamagedPrefix() + number)
-            : Optional.empty();
+    Optional<String> damagedName = findNextDamagedName();
     Directories.deleteIfExists(getCopyDirectory());
     try (var copy = new SharedLog(options, getCopyDirectory())) {
       for (var group : quarantinesByGroupId.entrySet()) {
+        int groupId = group.getKey();
+        Quarantine quarantine = group.getValue();
         try {
-          readGroup(directory, group.getKey(), copy::writeSynced);
+          if (!readGroup(directory, groupId, batch -> copy.writeSynced(groupId, batch))) {
+            quarantine.markTruncated(directory);
+          }
         } catch (DiskException e) {
+          version.requireUnchanged();
           ioErrorTimer.rethrowUnlessDamage(directory, e);
-          Quarantine quarantine = group.getValue();
           // Any other marker means that this log lacked entries already.
           if (!quarantine.isMarked()
               || quarantine.readLogName().equals(Optional.of(Quarantine.CURRENT_LOG_NAME))) {
@@ -54,11 +59,25 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /**
+   * Follows {@link #copyReadableGroups}. The damaged files stay until {@link #deleteDamagedLogs}.
+   */
+  void replaceLogByCopy() throws IOException {
+    Optional<String> damagedName = findNextDamagedName();
     if (damagedName.isPresent()) {
       Files.move(directory, getParent().resolve(damagedName.get()));
     }
     finishReplacement();
     ioErrorTimer.resetTimeout(directory);
+  }
+
+  private Optional<String> findNextDamagedName() throws IOException {
+    long number = Directories.findHighestNumber(getParent(), getDamagedPrefix()).orElse(0L) + 1;
+    return FileExistence.isPresent(directory)
+        ? Optional.of(getDamagedPrefix() + number)
+        : Optional.empty();
   }
 
   /** Returns whether a replacement has begun, and so may have marked groups, but has not ended. */
@@ -69,7 +88,10 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
   /** Passes a group's keys in the replaced log {@code logName} to {@code onBatch}. */
   void readReplacedLog(String logName, int groupId, Consumer<WriteBatch> onBatch)
       throws DiskException {
-    readGroup(getParent().resolve(logName), groupId, onBatch);
+    Path logDirectory = getParent().resolve(logName);
+    if (!readGroup(logDirectory, groupId, onBatch)) {
+      throw DiskException.createDamage(logDirectory, "it lacks acknowledged writes");
+    }
   }
 
   /** Completes a replacement that a crash has interrupted between its two renames. */
@@ -88,11 +110,14 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
     }
   }
 
-  private void readGroup(Path logDirectory, int groupId, Consumer<WriteBatch> onBatch)
+  /** Returns whether the log has all writes of the group that it has acknowledged. */
+  private boolean readGroup(Path logDirectory, int groupId, Consumer<WriteBatch> onBatch)
       throws DiskException {
-    try (RocksDB source = RocksDB.openReadOnly(options, logDirectory.toString())) {
+    try (RocksDB source = DatabaseFiles.openReadOnly(options, logDirectory)) {
       readGroupKeys(source, groupId, onBatch);
-    } catch (RocksDBException e) {
+      return WriteCounts.readStoredCount(source, groupId)
+          >= WriteCounts.readAcknowledgedCount(logDirectory, groupId);
+    } catch (IOException | RocksDBException e) {
       throw DiskException.wrap(logDirectory, e);
     }
   }
@@ -101,9 +126,17 @@ record LogSalvage(Options options, Path directory, IoErrorTimer ioErrorTimer) {
       throws RocksDBException {
     try (var endKey = new Slice(Ints.toByteArray(groupId + 1));
         var readOptions = new ReadOptions();
-        RocksIterator iterator = source.newIterator(readOptions.setIterateUpperBound(endKey));
-        var batch = new WriteBatch()) {
-      for (iterator.seek(Ints.toByteArray(groupId)); iterator.isValid(); iterator.next()) {
+        RocksIterator iterator = source.newIterator(readOptions.setIterateUpperBound(endKey))) {
+      iterator.seek(Ints.toByteArray(groupId));
+      readKeys(iterator, onBatch);
+    }
+  }
+
+  /** Passes the keys from the position of {@code iterator} on to {@code onBatch}. */
+  static void readKeys(RocksIterator iterator, Consumer<WriteBatch> onBatch)
+      throws RocksDBException {
+    try (var batch = new WriteBatch()) {
+      for (; iterator.isValid(); iterator.next()) {
         batch.put(iterator.key(), iterator.value());
         if (batch.getDataSize() >= BATCH_BYTES) {
           onBatch.accept(batch);

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The durable record of one replica's damage. The marker {@code group-N.damaged} says that the
@@ -24,11 +26,16 @@ import java.util.regex.Pattern;
  *
  * <p>Until then the marker is revocable, because a failed read does not prove that the bytes are
  * lost. Its last line names the log that holds the group's entries, or is absent if none does.
+ *
+ * <p>The marker {@code group-N.truncated} says that the log is intact, but has lost its last
+ * acknowledged writes. It stays until the replica is a voter again.
  */
 record Quarantine(Path groupDirectory) {
   static final String CURRENT_LOG_NAME = "log";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
   private static final String MARKER_SUFFIX = ".damaged";
+  private static final String TRUNCATION_SUFFIX = ".truncated";
   private static final String DIRECTORY_SUFFIX = ".quarantine";
   private static final String CAUSE_NAME = "cause";
   private static final Pattern LOG_NAME_LINE = Pattern.compile("\nlog_name=(.+)\n\\z");
@@ -50,6 +57,25 @@ record Quarantine(Path groupDirectory) {
   void writeMarker(String cause, Optional<String> logName) throws IOException {
     PrivateFiles.write(
         getMarker(), cause + logName.map(name -> "\nlog_name=" + name + "\n").orElse(""));
+  }
+
+  /** Has no effect on a group of which the node has no replica. */
+  void markTruncated(Path logDirectory) throws IOException {
+    if (FileExistence.isPresent(groupDirectory)) {
+      String cause =
+          "The Raft log in directory=%s has lost acknowledged writes of %s, because a write-ahead file was deleted or damaged"
+              .formatted(logDirectory, groupDirectory.getFileName());
+      LOG.error("The replica counts as an empty disk until it has caught up: {}", cause);
+      PrivateFiles.write(getTruncationMarker(), cause);
+    }
+  }
+
+  boolean isTruncated() throws IOException {
+    return FileExistence.isPresent(getTruncationMarker());
+  }
+
+  void deleteTruncationMarker() throws IOException {
+    Files.deleteIfExists(getTruncationMarker());
   }
 
   /** Returns the log that holds the group's entries, if there is a revocable marker. */
@@ -76,7 +102,8 @@ record Quarantine(Path groupDirectory) {
 
   /** Returns the description of damage that is not repaired yet. */
   Optional<String> readCause() throws IOException {
-    for (Path file : List.of(getMarker(), getDirectory().resolve(CAUSE_NAME))) {
+    for (Path file :
+        List.of(getMarker(), getDirectory().resolve(CAUSE_NAME), getTruncationMarker())) {
       if (FileExistence.isPresent(file)) {
         return Optional.of(LOG_NAME_LINE.matcher(readText(file)).replaceFirst(""));
       }
@@ -94,6 +121,10 @@ record Quarantine(Path groupDirectory) {
   void delete() throws IOException {
     Directories.deleteIfExists(getDirectory());
     Files.deleteIfExists(getMarker());
+  }
+
+  private Path getTruncationMarker() {
+    return Path.of(groupDirectory + TRUNCATION_SUFFIX);
   }
 
   private Path getMarker() {

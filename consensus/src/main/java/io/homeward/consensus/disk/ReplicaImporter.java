@@ -117,7 +117,9 @@ public final class ReplicaImporter {
     new Quarantine(groupDirectory).writeMarker(INTERRUPTION_CAUSE, Optional.empty());
     Files.move(staged.getGroupDirectory(groupId), groupDirectory);
     Directories.syncParent(groupDirectory);
-    staged.copyEntries(groupId, target);
+    staged
+        .getLogOpener()
+        .copyEntries(Quarantine.CURRENT_LOG_NAME, groupId, target.getLogOpener().openLog());
     lastIdsByGroupId.put(groupId, lastId);
     sourcesByGroupId.put(groupId, source);
   }

@@ -1,7 +1,6 @@
 package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Longs;
-import io.homeward.common.PathIdentity;
 import io.homeward.consensus.store.EntryCursor;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
@@ -40,7 +39,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final Path directory;
   private final Consumer<DiskException> onFailure;
   private final RocksDB database;
-  private final PathIdentity identity;
+  private final DatabaseFiles files;
   private final WriteOptions writeOptions;
   private final WriteBatch writeBatch;
   private final ReadOptions cacheOnlyOptions;
@@ -57,7 +56,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     this.directory = directory;
     this.onFailure = onFailure;
     database = RocksDB.open(options, directory.toString());
-    identity = Directories.trackDatabase(directory);
+    files = new DatabaseFiles(directory, this::listTables);
     writeOptions = new WriteOptions().setDisableWAL(true);
     writeBatch = new WriteBatch();
     cacheOnlyOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
@@ -217,21 +216,17 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
         : database.getLiveFilesMetaData().stream().map(TableFiles::getPath).toList();
   }
 
-  /** Runs {@code onLoss} and reports a failure if the open store's files are gone. Thread-safe. */
-  void failIfLost(Runnable onLoss) {
-    identity
+  /** Reports a failure if the open store's files are gone. Any thread may call it. */
+  void failIfLost() {
+    files
         .findLoss()
         // Tested after the stat, because a replica closes its rows before it moves or deletes them.
         .filter(_ -> isOpen())
         .map(loss -> DiskException.createLoss("The directory of the index's rows", loss))
-        .ifPresent(
-            failure -> {
-              onLoss.run();
-              onFailure.accept(failure);
-            });
+        .ifPresent(onFailure);
   }
 
-  private synchronized boolean isOpen() {
+  synchronized boolean isOpen() {
     return !isClosed;
   }
 

@@ -44,7 +44,7 @@ final class RocksResources implements AutoCloseable {
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     logPartitioner = new SstPartitionerFixedPrefixFactory(GroupLog.PREFIX_LENGTH);
     logOptions =
-        setCommonOptions(new Options())
+        setCommonOptions(createOptionsWithWalChain())
             .setWriteBufferSize(LOG_WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(8)
             // Every flush spans all groups, so its compaction rewrites the whole next level. With
@@ -94,6 +94,17 @@ final class RocksResources implements AutoCloseable {
 
   Options getRowOptions() {
     return rowOptions;
+  }
+
+  /** A recovery then stops at a missing write-ahead file, instead of leaving a hole in the log. */
+  private static Options createOptionsWithWalChain() {
+    // The Java API has no setter for it.
+    var properties = new Properties();
+    properties.put("track_and_verify_wals", "true");
+    try (var database = DBOptions.getDBOptionsFromProps(properties);
+        var family = new ColumnFamilyOptions()) {
+      return new Options(database, family);
+    }
   }
 
   /** An insert then starts at the previous one with the same table byte and first number. */

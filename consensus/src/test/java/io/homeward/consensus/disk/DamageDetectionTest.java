@@ -122,6 +122,34 @@ class DamageDetectionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot_9/rows/.*sst", ".*"})
+  void deletedFilesOfASnapshotStopItsReplicaAtOnce(String pattern) throws IOException {
+    createHistory();
+    try (NodeDisk disk = openDisk()) {
+      List<DiskException> failures = new ArrayList<>();
+      GroupDisk group = disk.openGroup(1, failures::add);
+      try (RocksKeyValueStore _ = group.openRows()) {
+        disk.failLostFiles();
+        assertThat(failures).isEmpty();
+        FileDamage.deleteFiles(group.getSnapshotDirectory(), pattern);
+
+        disk.failLostFiles();
+
+        assertThat(failures).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void anEmptiedLogDirectoryIsDamage() throws IOException {
+    createHistory();
+    FileDamage.deleteFiles(directory, "log/.*");
+    try (NodeDisk disk = openDisk()) {
+      assertThat(disk.openGroup(1, _ -> {}).isDamaged()).isTrue();
+    }
+  }
+
   @Test
   void aMissingEntryIsDamage() throws IOException {
     try (NodeDisk disk = openDisk()) {

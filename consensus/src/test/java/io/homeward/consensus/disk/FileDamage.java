@@ -1,5 +1,7 @@
 package io.homeward.consensus.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -20,6 +22,24 @@ public final class FileDamage {
           .filter(file -> directory.relativize(file).toString().matches(pattern))
           .sorted()
           .toList();
+    }
+  }
+
+  /** Deletes what {@link #listFiles} returns, which must be at least one file. */
+  public static void deleteFiles(Path directory, String pattern) throws IOException {
+    List<Path> files = listFiles(directory, pattern);
+    assertThat(files).as("files that match pattern=%s", pattern).isNotEmpty();
+    for (Path file : files) {
+      Files.delete(file);
+    }
+  }
+
+  /** Copies {@code source} as a kill of the process that has it open would leave it. */
+  public static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
     }
   }
 

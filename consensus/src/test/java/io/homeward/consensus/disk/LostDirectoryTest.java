@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import io.homeward.common.PrivateFiles;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.IdentityFiles;
-import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +117,6 @@ class LostDirectoryTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "directory of the renamed group")
   void doesNotRecreateADirectoryThatIsRenamedDuringTheReopening() throws IOException {
     openReplica(Optional.empty());
     rows.close();
@@ -135,7 +133,6 @@ class LostDirectoryTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "NumberFormatException")
   void ignoresARowsDirectoryWithoutANumber() throws IOException {
     openReplica(Optional.empty());
     rows.close();
@@ -156,18 +153,50 @@ class LostDirectoryTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "Expecting code to raise a throwable")
-  void refusesAnAppendAfterOnlyTheWriteAheadFilesAreDeleted() throws IOException {
+  void aLogOnAnotherDeviceRefusesTheFirstAppendAfterTheDirectoryIsDeleted() throws IOException {
+    openReplica(Optional.of(logDevice));
+    Directories.deleteIfExists(directory);
+
+    assertThatThrownBy(() -> appendEntry(2)).hasMessageContaining("The index's directory is gone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"group-1", "group-1/snapshots"})
+  void keepsAHistoryWhoseDirectoryIsRenamedBetweenTwoOpenings(String name) throws IOException {
     openReplica(Optional.empty());
-    for (Path file : Directories.listChildren(directory.resolve("log"))) {
-      if (file.toString().endsWith(".log")) {
-        Files.delete(file);
-      }
-    }
+    rows.close();
+    Path renamed = Files.move(directory.resolve(name), directory.resolve(name + ".renamed"));
+
+    assertReopeningFails("Restore it, or restart the node");
+    assertThatThrownBy(group::diagnoseFailure).isInstanceOf(DiskException.class);
+    assertThatThrownBy(group::openRows).isInstanceOf(DiskException.class);
+
+    Files.move(renamed, directory.resolve(name));
+    assertThat(disk.openGroup(1, _ -> {}).readSummary().lastId().getIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesASnapshotWithoutANumberUntilItIsMovedAway() throws IOException {
+    openReplica(Optional.empty());
+    rows.close();
+    Path renamed = Files.createDirectory(group.getSnapshotDirectory().resolve("snapshot_9.old"));
+
+    assertReopeningFails(renamed + " is not named like a snapshot");
+
+    Files.delete(renamed);
+    assertThat(disk.openGroup(1, _ -> {}).readSummary().lastId().getIndex()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".*\\.sst", "MANIFEST-.*", "CURRENT"})
+  void stopsAReplicaWhoseRowsLackAFile(String pattern) throws IOException {
+    openReplica(Optional.empty());
+    disk.eraseDeletedRows(rows, 1);
+    FileDamage.deleteFiles(directory.resolve("group-1/rows-1"), pattern);
 
     disk.failLostFiles();
 
-    assertThatThrownBy(() -> appendEntry(2)).hasMessageContaining("The Raft log is gone");
+    assertThat(failures).singleElement().asString().contains("is missing");
   }
 
   @Test
