@@ -22,9 +22,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -54,6 +56,7 @@ public final class FileSystemDisk implements Disk {
   private final Scheduler scheduler;
   private final boolean usesDirectIo;
   private final PathIdentity directoryIdentity;
+  private final Map<Path, OpenFile> syncedFilesByPath = new ConcurrentHashMap<>();
   private volatile LongUnaryOperator spaceLimit = LongUnaryOperator.identity();
   private final Executor urgentExecutor = createExecutor("disk-journal", 1);
   private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
@@ -161,12 +164,14 @@ public final class FileSystemDisk implements Disk {
         });
   }
 
+  /** Also restores the deleted files of idle writers. */
   @Override
   public CompletableFuture<Long> getUsableBytes() {
     return submit(
         readExecutor,
         () -> {
           directoryIdentity.verifyUnchanged();
+          syncedFilesByPath.values().forEach(OpenFile::restoreIfIdleAndLost);
           return Math.max(0, spaceLimit.applyAsLong(directory.toFile().getUsableSpace()));
         });
   }
@@ -210,8 +215,18 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    return submit(deleteExecutor, () -> Files.deleteIfExists(directory.resolve(name)))
-        .thenApply(_ -> null);
+    return submit(
+        deleteExecutor,
+        () -> {
+          Path path = directory.resolve(name);
+          // A writer that was abandoned after a failure must not restore the file.
+          OpenFile abandoned = syncedFilesByPath.remove(path);
+          if (abandoned != null) {
+            abandoned.close();
+          }
+          Files.deleteIfExists(path);
+          return null;
+        });
   }
 
   private <T> CompletableFuture<T> submit(Executor executor, Callable<@Nullable T> operation) {
@@ -250,7 +265,7 @@ public final class FileSystemDisk implements Disk {
   private final class ChannelWriter implements FileWriter {
     private final WriteMode mode;
     private Path path;
-    private @Nullable FileChannel openChannel;
+    private @Nullable OpenFile openFile;
     private boolean isNameSynced;
 
     ChannelWriter(Path path, WriteMode mode) {
@@ -272,9 +287,13 @@ public final class FileSystemDisk implements Disk {
 
     private void writeFully(long position, ByteBuffer source) throws IOException {
       int length = source.remaining();
-      while (source.hasRemaining()) {
-        getChannel().write(source, position + length - source.remaining());
-      }
+      getFile()
+          .runOperation(
+              channel -> {
+                while (source.hasRemaining()) {
+                  channel.write(source, position + length - source.remaining());
+                }
+              });
       syncName();
     }
 
@@ -285,18 +304,21 @@ public final class FileSystemDisk implements Disk {
       }
     }
 
-    private FileChannel getChannel() throws IOException {
-      if (openChannel == null) {
-        Set<OpenOption> options = new HashSet<>(List.of(CREATE, WRITE));
+    private OpenFile getFile() throws IOException {
+      if (openFile == null) {
+        Set<OpenOption> options = new HashSet<>(List.of(CREATE, READ, WRITE));
         if (mode != WriteMode.UNSYNCED) {
           options.add(DSYNC);
         }
         if (usesDirectIo) {
           options.add(DIRECT);
         }
-        openChannel = FileChannel.open(path, options);
+        openFile = new OpenFile(directory, directoryIdentity, path, options);
+        if (mode != WriteMode.UNSYNCED) {
+          syncedFilesByPath.put(path, openFile);
+        }
       }
-      return openChannel;
+      return openFile;
     }
 
     @Override
@@ -304,8 +326,8 @@ public final class FileSystemDisk implements Disk {
       return submit(
           writeExecutor,
           () -> {
-            getChannel().truncate(size);
-            closeChannel();
+            getFile().runOperation(channel -> channel.truncate(size));
+            closeFile();
             path = moveFile(path, finalName);
             return null;
           });
@@ -316,7 +338,7 @@ public final class FileSystemDisk implements Disk {
       return submit(
           writeExecutor,
           () -> {
-            getChannel().force(false);
+            getFile().runOperation(channel -> channel.force(false));
             syncName();
             return null;
           });
@@ -327,17 +349,18 @@ public final class FileSystemDisk implements Disk {
       return submit(
           deleteExecutor,
           () -> {
-            closeChannel();
+            closeFile();
             Files.deleteIfExists(path);
             return null;
           });
     }
 
-    private void closeChannel() throws IOException {
-      FileChannel channel = openChannel;
-      openChannel = null;
-      if (channel != null) {
-        channel.close();
+    private void closeFile() throws IOException {
+      OpenFile file = openFile;
+      openFile = null;
+      if (file != null) {
+        syncedFilesByPath.remove(path, file);
+        file.close();
       }
     }
   }

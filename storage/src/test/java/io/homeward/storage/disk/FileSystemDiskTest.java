@@ -9,7 +9,9 @@ import io.homeward.common.Scheduler;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileSystemDiskTest {
   @AutoClose private final EventLoops loops = new EventLoops("test", 1);
@@ -53,6 +56,52 @@ class FileSystemDiskTest {
 
     assertThat(disk.listFiles().join()).containsExactly("sealed");
     assertThat(directory.resolve("sealed")).hasSize(4096);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write", "finish", "idle"})
+  void restoresAnOpenFileThatAnotherProgramDeleted(String nextStep) throws IOException {
+    var disk = new FileSystemDisk(directory, loops.getScheduler(0));
+    Disk.FileWriter writer = disk.openWriter("open", Disk.WriteMode.SYNCED);
+    byte[] content = new byte[(1 << 20) + 8192];
+    new Random(1).nextBytes(content);
+    writer.write(0, content.length, buffer -> buffer.put(content)).join();
+    Files.delete(directory.resolve("open"));
+
+    switch (nextStep) {
+      case "write" -> writer.write(0, 4096, buffer -> buffer.put(content, 0, 4096)).join();
+      case "finish" -> writer.finish(content.length, "open").join();
+      default -> disk.getUsableBytes().join();
+    }
+
+    assertThat(directory.resolve("open")).hasBinaryContent(content);
+  }
+
+  @Test
+  void refusesTheFirstWriteAfterTheDirectoryIsReplaced() throws IOException {
+    Path extents = directory.resolve("extents");
+    var disk = new FileSystemDisk(extents, loops.getScheduler(0));
+    Disk.FileWriter writer = disk.openWriter("journal", Disk.WriteMode.SYNCED_URGENT);
+    writer.write(0, 4096, _ -> {}).join();
+    Files.move(extents, directory.resolve("hidden"));
+    Files.createDirectory(extents);
+
+    assertThatThrownBy(() -> writer.write(4096, 4096, _ -> {}).join())
+        .hasCauseInstanceOf(IOException.class);
+    assertThatThrownBy(() -> disk.openWriter("new", Disk.WriteMode.SYNCED).sync().join())
+        .hasCauseInstanceOf(IOException.class);
+    assertThat(extents).isEmptyDirectory();
+  }
+
+  @Test
+  void doesNotRestoreAFileThatItDeletedItself() {
+    var disk = new FileSystemDisk(directory, loops.getScheduler(0));
+    disk.openWriter("abandoned", Disk.WriteMode.SYNCED).write(0, 4096, _ -> {}).join();
+
+    disk.delete("abandoned").join();
+    disk.getUsableBytes().join();
+
+    assertThat(directory).isEmptyDirectory();
   }
 
   @ParameterizedTest
