@@ -87,20 +87,23 @@ record ReplicaReports(
     return reports.values().stream().allMatch(ReplicaReport::getMayCreate);
   }
 
-  /** Returns the voters that answered with an empty log. */
-  List<Integer> listEmptyNodeIds() {
+  /** Counts the voters that answered with an empty log or with a restored copy. */
+  private long countEmptyOrOldVoters() {
     return getVoterNodeIds().stream()
-        .filter(nodeId -> reports.containsKey(nodeId) && reports.get(nodeId).getLastLogIndex() == 0)
-        .toList();
+        .map(reports::get)
+        .filter(
+            report ->
+                report != null && (report.getLastLogIndex() == 0 || report.getIsPossiblyOld()))
+        .count();
   }
 
   /**
-   * Returns whether so many voters have an empty log that a commit may have been on those alone. A
-   * group that is still being created has no commit to lose.
+   * Returns whether so many voters have an empty or possibly old log that a commit may have been on
+   * those alone. A group that is still being created has no commit to lose.
    */
   boolean hasLostQuorum() {
     return !isEveryLogEmpty()
-        && listEmptyNodeIds().size() >= MIN_COMMIT_DISK_COUNT
+        && countEmptyOrOldVoters() >= MIN_COMMIT_DISK_COUNT
         && !isBeingCreated();
   }
 

@@ -395,6 +395,7 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
       report.setLineage(disk.getLog().readLineage());
     }
     return report
+        .setIsPossiblyOld(disk.isTruncated())
         .setTerm(Math.max(disk.getLog().getTerm(), summary.lastId().getTerm()))
         .setLastLogTerm(summary.lastId().getTerm())
         .setLastLogIndex(summary.lastId().getIndex())

@@ -10,6 +10,7 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
+import io.homeward.consensus.disk.FileDamage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,33 @@ class ResumeConsentTest {
     for (int nodeId : List.of(3, 4, 5)) {
       cluster.stopNode(nodeId);
       cluster.deleteDisk(nodeId);
+    }
+
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+
+    awaitConsentAndForceResume();
+  }
+
+  @Test
+  void threeLogsThatLostTheirWriteAheadFilesNeedConsent(@TempDir Path images) throws IOException {
+    // The restart flushes the first entries, so that no log is empty afterwards.
+    FIVE_NODES.forEach(cluster::stopNode);
+    FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
+    cluster.awaitVoters(FIVE_NODES);
+    List.of(1, 2).forEach(cluster::stopNode);
+    cluster.writeValues(10);
+    cluster.forgetWrites(10);
+    for (int nodeId : List.of(3, 4, 5)) {
+      // A clean stop flushes the log, so the files are taken as a crash would leave them.
+      Path image = images.resolve("log-" + nodeId);
+      FileDamage.copyFiles(cluster.getDirectory(nodeId).resolve("log"), image);
+      FileDamage.deleteFiles(image, "[0-9]+\\.log");
+    }
+    for (int nodeId : List.of(3, 4, 5)) {
+      cluster.stopNode(nodeId);
+      Path log = cluster.getDirectory(nodeId).resolve("log");
+      Files.move(log, images.resolve("stopped-" + nodeId));
+      Files.move(images.resolve("log-" + nodeId), log);
     }
 
     FIVE_NODES.forEach(nodeId -> cluster.startNode(nodeId, false));
