@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostUpload;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans the index, shard by shard, for objects with bytes in lost or other given extents. A cursor
@@ -149,7 +151,7 @@ public final class LostKeyFinder {
       }
       Boolean recoveryMark = mayRecover.test(key) ? true : null;
       if (key.getUploadId().isEmpty()) {
-        findings.objects().add(new LostKey(bucket.getName(), key.getKey(), recoveryMark));
+        findings.objects().add(createLostKey(bucket, key, recoveryMark));
       } else {
         findings
             .uploads()
@@ -157,6 +159,19 @@ public final class LostKeyFinder {
       }
     }
     return found.getNextCursor();
+  }
+
+  /** A delete without the id would only hide the key's other versions behind a marker. */
+  static LostKey createLostKey(Bucket bucket, FoundKey key, @Nullable Boolean mayRecover) {
+    long number = key.getVersionId().getNumber();
+    String versionId =
+        number == 0 ? VersionNames.NULL : VersionNames.formatNumber(bucket.getId(), number);
+    return new LostKey(
+        bucket.getName(),
+        key.getKey(),
+        key.hasVersionId() || bucket.hasSettings() ? versionId : null,
+        key.getIsNoncurrent() ? true : null,
+        mayRecover);
   }
 
   private LostKeyPage readPage(List<Scan> scans, String cursor) {

@@ -1,8 +1,13 @@
 package io.homeward.operations;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.common.Futures;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.ObjectName;
 import io.homeward.operations.api.ObjectLocation;
@@ -12,6 +17,7 @@ import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.object.VersionId;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Layout;
@@ -34,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the extents and nodes that hold an object's bytes now. Its calls block. */
 final class ObjectLocator {
+  private static final Set<IndexStatus> MISSING_STATUSES =
+      Set.of(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, IndexStatus.INDEX_STATUS_NO_SUCH_VERSION);
+
   private final OperationsContext context;
   private final ExtentCatalogClient catalog;
 
@@ -50,6 +59,9 @@ final class ObjectLocator {
   private ObjectLocation locateInBucket(ObjectName name, ClusterSnapshot snapshot, Bucket bucket) {
     var bucketRef = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
     var request = LookupRequest.newBuilder().setKey(name.key()).setIncludeFragments(true);
+    if (!name.versionId().equals(VersionNames.CURRENT)) {
+      request.setVersionId(parseVersionId(name.versionId(), snapshot, bucket));
+    }
     LookupResult page = lookUpObject(name, bucketRef, request.build());
     long size = page.getInfo().getSize();
     request.setRequiredVersion(page.getInfo().getVersion());
@@ -77,6 +89,18 @@ final class ObjectLocator {
     return new ObjectLocation(state, size, bucket.getHomeRegion(), extents);
   }
 
+  private static VersionId parseVersionId(String id, ClusterSnapshot snapshot, Bucket bucket) {
+    checkArgument(
+        snapshot.featureVersion() >= FeatureVersion.V4,
+        "versionId=%s needs feature version 4. Finish the upgrade first.",
+        id);
+    try {
+      return VersionNames.parseName(bucket.getId(), id);
+    } catch (ObjectStoreException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
   private static String getState(List<ObjectLocation.Extent> extents, String homeRegion) {
     if (extents.stream().anyMatch(ObjectLocation.Extent::isLost)) {
       return ObjectLocation.LOST;
@@ -96,10 +120,11 @@ final class ObjectLocator {
       return result.message();
     } catch (CompletionException e) {
       if (Futures.unwrap(e) instanceof IndexException failure
-          && failure.getStatus() == IndexStatus.INDEX_STATUS_NO_SUCH_KEY) {
+          && MISSING_STATUSES.contains(failure.getStatus())) {
+        String version = name.versionId().isEmpty() ? "" : " with versionId=" + name.versionId();
         throw new AdminException(
             AdminException.NOT_FOUND,
-            "key=%s does not exist in bucket=%s".formatted(name.key(), name.bucket()));
+            "key=%s%s does not exist in bucket=%s".formatted(name.key(), version, name.bucket()));
       }
       throw e;
     }

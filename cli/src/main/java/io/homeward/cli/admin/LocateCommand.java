@@ -2,9 +2,12 @@ package io.homeward.cli.admin;
 
 import io.homeward.common.Units;
 import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.ObjectName;
+import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.ObjectLocation;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Prints the extents of one object. */
@@ -16,9 +19,15 @@ public final class LocateCommand extends QueryCommand<ObjectLocation> {
   @Parameters(index = "1", paramLabel = "KEY", description = "The object's key.")
   private String key;
 
+  @Option(
+      names = "--version-id",
+      paramLabel = "ID",
+      description = "The version to locate, instead of the current one.")
+  private String versionId = "";
+
   @Override
   ObjectLocation fetchAnswer(AdminClient client) {
-    return client.locateObject(bucket, key);
+    return client.call(AdminMethods.LOCATE_OBJECT, new ObjectName(bucket, key, versionId));
   }
 
   @Override

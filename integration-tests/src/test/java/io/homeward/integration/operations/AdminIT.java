@@ -78,6 +78,31 @@ class AdminIT {
   }
 
   @Test
+  void locatesAndCountsNoncurrentVersions() {
+    S3Client client = CLUSTER.getClient("usw");
+    client.createBucket(request -> request.bucket("versioned"));
+    client.putBucketVersioning(
+        request -> request.bucket("versioned").versioningConfiguration(it -> it.status("Enabled")));
+    String versionId =
+        client
+            .putObject(
+                request -> request.bucket("versioned").key("key"), RequestBody.fromString("abc"))
+            .versionId();
+    client.deleteObject(request -> request.bucket("versioned").key("key"));
+
+    assertThat(CLUSTER.run("bucket", "usage", "versioned").output())
+        .containsPattern("versioned +0 +1 +1 +3 ?B");
+    JsonNode location =
+        CLUSTER.run("locate", "versioned", "key", "--version-id", versionId, "--json").parseJson();
+    assertThat(location.required("size").asLong()).isEqualTo(3);
+    assertFailure(CLUSTER.run("locate", "versioned", "key"), "key=key does not exist");
+    assertFailure(
+        CLUSTER.run("locate", "versioned", "key", "--version-id", "null"),
+        "versionId=null does not exist");
+    assertFailure(CLUSTER.run("locate", "versioned", "key", "--version-id", "7"), "versionId=7");
+  }
+
+  @Test
   void reportsNullAndUnreadinessInAPartition() {
     CLUSTER.partition("sin", "usw");
 

@@ -56,7 +56,7 @@ public final class AdminClient {
   }
 
   public ObjectLocation locateObject(String bucket, String key) {
-    return call(AdminMethods.LOCATE_OBJECT, new ObjectName(bucket, key));
+    return call(AdminMethods.LOCATE_OBJECT, new ObjectName(bucket, key, /* versionId= */ ""));
   }
 
   public <Q, R> R call(AdminMethod<Q, R> method, Q request) {

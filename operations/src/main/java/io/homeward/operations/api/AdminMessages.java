@@ -1,6 +1,7 @@
 package io.homeward.operations.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Strings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,12 @@ public final class AdminMessages {
   /** Names one bucket. */
   public record BucketName(String bucket) {}
 
-  /** Names one object. */
-  public record ObjectName(String bucket, String key) {}
+  /** Names one version of an object: the current one if {@code versionId} is empty or absent. */
+  public record ObjectName(String bucket, String key, String versionId) {
+    public ObjectName {
+      versionId = Strings.nullToEmpty(versionId);
+    }
+  }
 
   /** Names a node, a region or an access key. */
   public record Name(String name) {}
@@ -88,10 +93,17 @@ public final class AdminMessages {
   /**
    * An object with bytes that are lost, unreadable or at risk.
    *
+   * @param versionId present in a versioned bucket, where the key's other versions may be intact
+   * @param isNoncurrent true if the key has a newer version, and otherwise absent
    * @param mayRecover true if all those bytes are only unreadable, and otherwise absent
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record LostKey(String bucket, String key, @Nullable Boolean mayRecover) {}
+  public record LostKey(
+      String bucket,
+      String key,
+      @Nullable String versionId,
+      @Nullable Boolean isNoncurrent,
+      @Nullable Boolean mayRecover) {}
 
   /** An unfinished multipart upload with such bytes. An object with its key may be intact. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
