@@ -175,8 +175,7 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
     return cluster.histories.getWrite(reader.getInfo().getMetadata().getContentType());
   }
 
-  private CompletableFuture<Void> readBytes(
-      ObjectReader reader, byte[] expected, int start, int end) {
+  CompletableFuture<Void> readBytes(ObjectReader reader, byte[] expected, int start, int end) {
     if (start >= end) {
       return completedFuture(null);
     }

@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
+  final VersionHistories versions;
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
@@ -46,11 +47,13 @@ final class IndexInvariants {
   IndexInvariants(
       Violations violations,
       KeyHistories histories,
+      VersionHistories versions,
       BiPredicate<ExtentLocation, Replica> isReplicaWritten,
       BooleanSupplier mayHaveLostBytes) {
     this.mayHaveLostBytes = mayHaveLostBytes;
     this.violations = violations;
     this.histories = histories;
+    this.versions = versions;
     this.isReplicaWritten = isReplicaWritten;
   }
 
@@ -63,11 +66,24 @@ final class IndexInvariants {
     ReferenceShard shard = getShard(shardId);
     if (!shard.hasApplied(context)) {
       commandListener.accept(command);
-      if (command.hasWrite()) {
-        applyWrite(shard, context, command);
-      } else {
+      long bucketId = command.getWrite().getBucketId();
+      if (!command.hasWrite()) {
         applyBackgroundCommand(shard, context, command);
+        versions.checkUnchanged(shardId, shard);
+        if (command.hasSetBucketSettings()) {
+          versions.recordSettings(command.getSetBucketSettings());
+        }
+      } else if (bucketId != 0 && bucketId == versions.bucketId) {
+        shard.applyCommand(context, command);
+        versions.recordWrite(shardId, shard, command.getWrite());
+      } else {
+        applyWrite(shard, context, command);
       }
+      violations.check(
+          bucketId == 0 || shard.hasExactUsage(bucketId),
+          "V3: the usage of bucketId=%d differs from the rows of shardId=%d",
+          bucketId,
+          shardId);
     }
     violations.check(
         shard.getResult(context).equals(result),
@@ -83,11 +99,18 @@ final class IndexInvariants {
     shardsById.put(shardId, rolledBack);
     unprotectedExtentIds.addAll(issuedExtentIds);
     histories.recordLoss(this::lookUp);
+    versions.recordLoss(shardId, rolledBack);
   }
 
   /** Returns whether a key refers to bytes that are not live, which only lost commits may cause. */
   boolean isDangling(ObjectKey key) {
     return !lookUp(key).getFragmentsList().stream().allMatch(this::isLive);
+  }
+
+  long countDanglingVersions() {
+    return versions.listLiveVersions().stream()
+        .filter(version -> !version.fragments.stream().allMatch(this::isLive))
+        .count();
   }
 
   void checkReplicaIsRetired(int nodeId, ReplicaKey key) {
@@ -172,10 +195,17 @@ final class IndexInvariants {
       findExtent(relocatedExtentId).ifPresent(after -> checkSwap(before.get(), after));
     }
     for (var live : histories.listLiveVersions()) {
-      for (Fragment fragment : live.getValue().fragments()) {
-        if (getShard(ExtentIds.getShardId(fragment.getExtentId())).equals(shard)) {
-          checkFragmentIsLive(live.getValue().write().tag, fragment);
-        }
+      checkFragmentsInShard(shard, live.getValue().write().tag, live.getValue().fragments());
+    }
+    for (VersionHistories.Version live : versions.listLiveVersions()) {
+      checkFragmentsInShard(shard, live.getTag(), live.fragments);
+    }
+  }
+
+  private void checkFragmentsInShard(ReferenceShard shard, String tag, List<Fragment> fragments) {
+    for (Fragment fragment : fragments) {
+      if (getShard(ExtentIds.getShardId(fragment.getExtentId())).equals(shard)) {
+        checkFragmentIsLive(tag, fragment);
       }
     }
   }

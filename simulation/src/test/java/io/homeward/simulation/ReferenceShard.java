@@ -1,16 +1,24 @@
 package io.homeward.simulation;
 
+import com.google.protobuf.ByteString;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.index.BucketUsage;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.ShardUsage;
+import io.homeward.protocol.index.UsageRequest;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.state.ObjectFragments;
 import io.homeward.shard.state.ShardQueries;
 import io.homeward.shard.state.ShardStateMachine;
+import io.homeward.shard.state.StoredVersion;
 import io.homeward.shard.state.catalog.CatalogReader;
 import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.util.ArrayList;
@@ -53,12 +61,58 @@ final class ReferenceShard {
 
   /** Returns the default instance if the key is missing or its bucket is closed. */
   LookupResult lookUp(KeyHistories.ObjectKey key) {
+    return lookUp(key.bucketId(), LookupRequest.newBuilder().setKey(key.name()));
+  }
+
+  LookupResult lookUp(StoredVersion version) {
+    return lookUp(
+        version.key().getBucketId(),
+        LookupRequest.newBuilder()
+            .setKey(version.key().getKey())
+            .setRequiredVersion(version.number())
+            .setReturnsDeleteMarker(true));
+  }
+
+  private LookupResult lookUp(long bucketId, LookupRequest.Builder request) {
     var query =
         Query.newBuilder()
-            .setBucketId(key.bucketId())
+            .setBucketId(bucketId)
             .setMapVersion(Long.MAX_VALUE)
-            .setLookup(LookupRequest.newBuilder().setKey(key.name()).setIncludeFragments(true));
+            .setLookup(request.setIncludeFragments(true));
     return ShardQueries.runQuery(store, query.build()).getLookup();
+  }
+
+  /** Returns the versions and delete markers of all buckets. */
+  List<StoredVersion> listVersions() {
+    List<StoredVersion> versions = new ArrayList<>();
+    ByteString cursor = ByteString.EMPTY;
+    do {
+      ObjectFragments page = ObjectFragments.readPage(store, cursor);
+      versions.addAll(page.versions());
+      cursor = page.nextCursor();
+    } while (!cursor.isEmpty());
+    return versions;
+  }
+
+  BucketSettings readSettings(long bucketId) {
+    return ShardQueries.readBucketSettings(store, bucketId);
+  }
+
+  /** Returns whether the bucket's counters equal a scan of its rows, or are not yet complete. */
+  boolean hasExactUsage(long bucketId) {
+    var query = Query.newBuilder().setUsage(UsageRequest.getDefaultInstance());
+    ShardUsage shard = ShardQueries.runQuery(store, query.build()).getUsage();
+    BucketUsage usage =
+        shard.getUsagesByBucketIdOrDefault(bucketId, BucketUsage.getDefaultInstance());
+    List<StoredVersion> rows =
+        listVersions().stream().filter(row -> row.key().getBucketId() == bucketId).toList();
+    long objectCount = rows.stream().filter(row -> !row.key().getIsNoncurrent()).count();
+    long byteCount =
+        rows.stream().flatMap(row -> row.fragments().stream()).mapToLong(Fragment::getLength).sum();
+    return shard.hasFirstUncountedBucketId()
+        || (usage.getObjectCount() == objectCount
+            && usage.getVersionCount() + usage.getDeleteMarkerCount() == rows.size()
+            && usage.getBytes() == byteCount);
   }
 
   CatalogReader getCatalog() {

@@ -23,6 +23,8 @@ enum RemovedFence {
   CLOSED_BUCKET,
   /** A worker's completion counts for whichever lease is current. */
   TASK_LEASE,
+  /** A bucket's settings have no effect. */
+  SETTINGS,
   /** A resume skips no id. */
   ID_SKIP;
 
@@ -36,6 +38,8 @@ enum RemovedFence {
     } else if (this == DEDUPLICATION && command.hasWrite()) {
       rewritten.getWriteBuilder().setRequestSlot((int) context.index());
     } else if (this == SESSION && command.hasFenceSessionId()) {
+      return noOperation;
+    } else if (this == SETTINGS && command.hasSetBucketSettings()) {
       return noOperation;
     } else if (this == ID_SKIP && command.hasStartResume()) {
       return noOperation;

@@ -34,7 +34,12 @@ final class SimulatedCluster {
   final Violations violations = new Violations();
   final KeyHistories histories = new KeyHistories(timeline, violations);
   final IndexInvariants invariants =
-      new IndexInvariants(violations, histories, this::isReplicaWritten, this::mayHaveLostBytes);
+      new IndexInvariants(
+          violations,
+          histories,
+          new VersionHistories(timeline, violations, histories::getWrite),
+          this::isReplicaWritten,
+          this::mayHaveLostBytes);
   final InMemoryConsensus consensus = new InMemoryConsensus(timeline, this::canSendRaftMessage);
   final List<SimulatedNode> nodes = new ArrayList<>();
 

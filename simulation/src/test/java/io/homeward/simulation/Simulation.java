@@ -37,7 +37,9 @@ final class Simulation {
   private final FaultInjector.Mix mix;
   private final SimulatedCluster cluster;
   private final Workload workload;
+  private final VersionWorkload versionWorkload;
   private final FaultInjector faults;
+  private boolean usesVersions;
 
   Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
     this.seed = seed;
@@ -49,7 +51,14 @@ final class Simulation {
             mix == FaultInjector.Mix.CHANGING_DEADLINES,
             mix == FaultInjector.Mix.UPGRADE ? FeatureVersion.V3 : FeatureVersion.LATEST);
     workload = new Workload(cluster);
+    versionWorkload = new VersionWorkload(cluster, workload);
     faults = new FaultInjector(cluster, mix);
+  }
+
+  /** Like {@link #run}, with requests to a versioned bucket beside the others. */
+  String runWithVersions() {
+    usesVersions = true;
+    return run();
   }
 
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
@@ -58,6 +67,9 @@ final class Simulation {
       // It must hold the version from the start.
       HeldUpgrade upgrade = mix == FaultInjector.Mix.UPGRADE ? new HeldUpgrade(cluster) : null;
       runFor(Duration.ofSeconds(5));
+      if (usesVersions) {
+        await(versionWorkload.createBucket());
+      }
       if (mix == FaultInjector.Mix.LOST_COMMITS) {
         runWithLostCommits();
       } else if (mix == FaultInjector.Mix.UPGRADE) {
@@ -99,6 +111,13 @@ final class Simulation {
     deleteEverything();
   }
 
+  private void startRandomRequests() {
+    workload.startRandomRequest();
+    if (usesVersions) {
+      versionWorkload.startRandomRequest();
+    }
+  }
+
   private void runWithinToleratedLosses() {
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       runEpisode();
@@ -113,7 +132,7 @@ final class Simulation {
    */
   private void runWithLostCommits() {
     Cancellable load =
-        cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, workload::startRandomRequest);
+        cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, this::startRandomRequests);
     runFor(Duration.ofMillis(cluster.random.nextInt(10_000)));
     Map<Integer, Integer> commitCounts =
         Maps.toMap(
@@ -137,14 +156,15 @@ final class Simulation {
             .flatMap(bucket -> cluster.histories.listKeys(bucket.getId()).stream())
             .filter(cluster.invariants::isDangling)
             .count();
-    assertThat(checkDisks().danglingObjectCount()).isEqualTo(danglingCount);
+    assertThat(checkDisks().danglingObjectCount())
+        .isEqualTo(danglingCount + cluster.invariants.countDanglingVersions());
   }
 
   private void runEpisode() {
     Duration faultInterval = Duration.ofMillis(cluster.random.nextInt(700, 4000));
     List<Cancellable> timers =
         List.of(
-            cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, workload::startRandomRequest),
+            cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, this::startRandomRequests),
             cluster.timeline.scheduleRepeatedly(faultInterval, faults::injectFault),
             cluster.timeline.scheduleRepeatedly(
                 Duration.ofSeconds(2), () -> cluster.choose(cluster.nodes).takeBackup()));
@@ -185,6 +205,9 @@ final class Simulation {
     }
     reads.add(workload.send(TestMaps.BUCKET_NAME, CheckedClient::listObjects));
     reads.forEach(this::await);
+    if (usesVersions) {
+      await(versionWorkload.readEverything());
+    }
   }
 
   private CompletableFuture<Void> readObject(KeyHistories.ObjectKey key) {
@@ -196,6 +219,9 @@ final class Simulation {
     for (KeyHistories.ObjectKey key : listLiveKeys()) {
       Bucket bucket = cluster.getNewestSnapshot().findBucket(key.bucketId()).orElseThrow();
       await(workload.send(bucket.getName(), client -> client.deleteObject(key.name())));
+    }
+    if (usesVersions) {
+      await(versionWorkload.deleteEverything());
     }
     cluster.listProcesses().forEach(process -> process.gateway().shutDown());
     awaitCondition(
@@ -226,8 +252,11 @@ final class Simulation {
 
   private long countObjectBytes() {
     return cluster.histories.listLiveVersions().stream()
-        .mapToLong(live -> live.getValue().write().size)
-        .sum();
+            .mapToLong(live -> live.getValue().write().size)
+            .sum()
+        + versionWorkload.listProtectedVersions().stream()
+            .mapToLong(live -> live.info.getSize())
+            .sum();
   }
 
   private List<String> listReplicaFiles() {

@@ -54,7 +54,7 @@ final class Workload {
     } else if (choice < 52) {
       send(client -> client.copyObject(chooseKey(), key));
     } else if (choice < 58) {
-      uploadInParts(key, size);
+      uploadInParts(TestMaps.BUCKET_NAME, key, size);
     } else if (choice < 80) {
       long first = random.nextBoolean() ? 0 : random.nextInt(size + 1);
       send(client -> client.readObject(key, new ByteSelection.Range(first, Long.MAX_VALUE)));
@@ -109,22 +109,26 @@ final class Workload {
   }
 
   /** Each step goes to another gateway. Part 2 is omitted, and part 1 replaced. */
-  private void uploadInParts(String key, int size) {
+  void uploadInParts(String bucketName, String key, int size) {
     ClientWrite write = cluster.histories.startWrite(size);
     var upload = UploadInfo.newBuilder().setKey(key).setMetadata(write.createMetadata()).build();
-    send(client -> client.getStore().createUpload(client.createAccess(), upload))
+    send(bucketName, client -> client.getStore().createUpload(client.createAccess(), upload))
         .thenApply(UploadInfo::getUploadId)
         .thenAccept(
             uploadId -> {
-              send(client -> client.putPart(key, uploadId, 2, new byte[1000]));
-              send(client -> client.putPart(key, uploadId, 1, new byte[2000]))
+              send(bucketName, client -> client.putPart(key, uploadId, 2, new byte[1000]));
+              send(bucketName, client -> client.putPart(key, uploadId, 1, new byte[2000]))
                   .thenCompose(
-                      _ -> send(client -> client.putPart(key, uploadId, 1, write.createContent())))
-                  .thenAccept(part -> finishUpload(write, key, uploadId, part));
+                      _ ->
+                          send(
+                              bucketName,
+                              client -> client.putPart(key, uploadId, 1, write.createContent())))
+                  .thenAccept(part -> finishUpload(bucketName, write, key, uploadId, part));
             });
   }
 
-  private void finishUpload(ClientWrite write, String key, String uploadId, PartInfo part) {
+  private void finishUpload(
+      String bucketName, ClientWrite write, String key, String uploadId, PartInfo part) {
     var completion =
         UploadCompletion.newBuilder()
             .setUploadId(uploadId)
@@ -135,12 +139,15 @@ final class Workload {
             client.checkAnswer(
                 write, client.getStore().completeUpload(client.createAccess(), key, completion));
     if (random.nextInt(5) == 0) {
-      send(client -> client.getStore().abortUpload(client.createAccess(), key, uploadId));
+      send(
+          bucketName,
+          client -> client.getStore().abortUpload(client.createAccess(), key, uploadId));
       return;
     }
     Futures.sleep(cluster.timeline, Duration.ofMillis(random.nextInt(15_000)))
-        .thenCompose(_ -> send(complete))
-        .handle((_, _) -> random.nextBoolean() ? send(complete) : completedFuture(null));
+        .thenCompose(_ -> send(bucketName, complete))
+        .handle(
+            (_, _) -> random.nextBoolean() ? send(bucketName, complete) : completedFuture(null));
   }
 
   private void useScratchBucket() {
