@@ -51,7 +51,12 @@ no history at all. The replica now keeps its intact prefix, and only counts like
 Emptying the recycled files excluded all reads and writes for two flushes, so that RocksDB could not reuse a file meanwhile.
 `disableFileDeletions` also disables recycling. One flush then starts a new file, and the others are emptied beside reads and writes.
 
-**Tests.** `LostLogFilesTest`, `LostDirectoryTest` and `DamageDetectionTest`.
+**Cost.** For each write of the log, a `stat` (0.8 µs of CPU, in place of the lock file's), a read of the header (2.8 µs) and a write
+of the count (0.7 µs), each timed on ext4 in a loop of 100,000 calls. Also one more key per write, and two syncs a second. Commit
+latency was not measured.
+
+**Tests.** `LostLogFilesTest`, of whose 27 cases 22 fail without the fix, `LostDirectoryTest` and `DamageDetectionTest`. With it, the
+tester's script loses 0 of 1,123 uploads.
 
 **Limit.** Deleted tables of the rows or a snapshot are found within 500 ms, but not saved from their descriptors. The replica
 rebuilds them, or copies its group's history.

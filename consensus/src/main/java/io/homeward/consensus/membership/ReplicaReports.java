@@ -87,7 +87,7 @@ record ReplicaReports(
     return reports.values().stream().allMatch(ReplicaReport::getMayCreate);
   }
 
-  /** Counts the voters that answered with an empty log or with a restored copy. */
+  /** Counts the voters that answered with an empty or possibly old log. */
   private long countEmptyOrOldVoters() {
     return getVoterNodeIds().stream()
         .map(reports::get)

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -285,7 +286,20 @@ class LostLogFilesTest {
   }
 
   private void crash() throws IOException {
-    FileDamage.copyFiles(directory, crashImage);
+    Optional<SharedLog> log = disk.getLogOpener().findLog();
+    if (log.isEmpty()) {
+      FileDamage.copyFiles(directory, crashImage);
+    } else {
+      log.get()
+          .call(
+              database -> {
+                // A compaction would change the files during the copy.
+                database.pauseBackgroundWork();
+                FileDamage.copyFiles(directory, crashImage);
+                database.continueBackgroundWork();
+                return database;
+              });
+    }
     disk.close();
   }
 
