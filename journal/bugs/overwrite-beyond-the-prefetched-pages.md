@@ -8,4 +8,9 @@ Open. Found by a model that reviewed the [prefetch](overwrite-failed-long-reads.
 
 **Why it is open.** An unlimited prefetch would let one read fill the budget, so that the largest objects could not be read at all. The index would have to keep replaced lists for the grace period, which needs a new table and an expiry command in the replicated state. That was not attempted.
 
-**Test.** `ReadAndCopyTest.finishesReadBeyondThePrefetchedPagesAfterOverwrite` is expected to fail.
+**Narrowed.** A read now fetches beyond 64 pages while half of the budget is free, which leaves the other half to further reads. It
+still fails if the overwrite comes before its prefetch has ended, or its list exceeds that memory. At a round trip of 180 ms,
+the prefetch outlasts the first byte from about 110 pages on.
+
+**Tests.** `ReadAndCopyTest.finishesReadBeyondThePrefetchedPagesAfterOverwrite` passes.
+`finishesReadWhosePrefetchStillRunsAfterOverwrite` is expected to fail.

@@ -421,6 +421,7 @@ public final class Gateway implements ObjectStore {
   }
 
   private void runMaintenance() {
+    reads.maintainReads();
     ClusterSnapshot snapshot = context.clusterView().getSnapshot();
     List<String> homeRegions =
         Stream.concat(

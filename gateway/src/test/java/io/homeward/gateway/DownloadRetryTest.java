@@ -2,7 +2,9 @@ package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -19,7 +21,15 @@ class DownloadRetryTest {
   /** The first page of a fragment list, and those that are prefetched before the status is sent. */
   private static final int HELD_PAGE_COUNT = 65;
 
-  private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
+  private static final long LIST_BUDGET_BYTES = 16 << 20;
+
+  private final FragmentListBudget listBudget = new FragmentListBudget(LIST_BUDGET_BYTES);
+  private final GatewayFixture fixture =
+      new GatewayFixture(
+          GatewaySettings.DEFAULTS,
+          new MemoryBudgets(
+              MemoryBudgets.create(GatewaySettings.DEFAULTS).uploadBuffers(), listBudget),
+          1);
   private final byte[] content = fixture.createContent(3_000_000);
 
   @Test
@@ -107,6 +117,8 @@ class DownloadRetryTest {
 
   /** Each page has one byte. Every lookup after the open times out. */
   private ObjectReader readHeldPagesWithoutLeader() {
+    // With spare memory, the reader would hold every page.
+    listBudget.tryReserveBytes("other", LIST_BUDGET_BYTES / 2);
     fixture.index.maxFragmentsPerLookup = 1;
     ObjectReader reader = fixture.openObject("key", new ByteSelection.All());
     fixture.index.nextLatencies.addAll(Collections.nCopies(100, Duration.ofMinutes(1)));

@@ -73,7 +73,8 @@ class ReadAndCopyTest {
 
   @Test
   void reportsUnavailableIfKeyIsDeletedBeyondThePrefetchedPages() {
-    fixture.putFragmentedObject("key", 100);
+    fixture.putFragmentedObject("key", 200);
+    // The prefetch is at about page 110 when the read starts, after 20 s.
     fixture.index.maxFragmentsPerLookup = 1;
 
     try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
@@ -88,8 +89,17 @@ class ReadAndCopyTest {
 
   @Test
   @KnownBug(failureMessage = "The object changed during the read")
+  void finishesReadWhosePrefetchStillRunsAfterOverwrite() {
+    assertFinishesReadAfterOverwrite(/* pageCount= */ 200);
+  }
+
+  @Test
   void finishesReadBeyondThePrefetchedPagesAfterOverwrite() {
-    byte[] expected = fixture.putFragmentedObject("key", 100);
+    assertFinishesReadAfterOverwrite(/* pageCount= */ 100);
+  }
+
+  private void assertFinishesReadAfterOverwrite(int pageCount) {
+    byte[] expected = fixture.putFragmentedObject("key", pageCount);
     fixture.index.maxFragmentsPerLookup = 1;
 
     try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {

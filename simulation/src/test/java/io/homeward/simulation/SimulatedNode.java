@@ -62,7 +62,7 @@ final class SimulatedNode {
       ReplicationAdmin admin) {}
 
   // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
-  private static final ExtentSettings EXTENT_SETTINGS =
+  static final ExtentSettings EXTENT_SETTINGS =
       new ExtentSettings(
           /* gracePeriod= */ Duration.ofSeconds(4),
           /* eraseDeadline= */ Duration.ofSeconds(20),

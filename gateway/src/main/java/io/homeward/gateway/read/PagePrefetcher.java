@@ -9,18 +9,20 @@ import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.storage.Fragment;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Fetches the later pages of one read's fragment list ahead of the read. The index deletes that
  * list when the key is overwritten, although the bytes stay readable for the grace period.
  */
 final class PagePrefetcher {
-  /** 524,288 fragments, which last for a minute at 8,700 fragments per second. */
-  private static final int MAX_PAGE_COUNT = 64;
+  /** The pages for which a read must have memory. Further ones take only spare memory. */
+  private static final int REQUIRED_PAGE_COUNT = 64;
 
   private final Scheduler scheduler;
   private final SharedFragmentList list;
@@ -59,7 +61,11 @@ final class PagePrefetcher {
    */
   CompletableFuture<Void> fillQueue() {
     return AsyncLoops.repeatWhile(
-        () -> !isClosed && unfetchedSpan.length() > 0 && pages.size() < MAX_PAGE_COUNT,
+        () ->
+            !isClosed
+                && unfetchedSpan.length() > 0
+                && (pages.size() < REQUIRED_PAGE_COUNT
+                    || (list.hasSpareBudget() && tryReservePage())),
         () ->
             tryReservePage()
                 ? fetchPage()
@@ -84,6 +90,10 @@ final class PagePrefetcher {
           fillQueue();
           return list.parsePage(page);
         });
+  }
+
+  Stream<Fragment> streamRanges() {
+    return pages.stream().flatMap(page -> page.extentRanges().stream());
   }
 
   void close() {

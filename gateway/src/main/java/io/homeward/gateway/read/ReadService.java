@@ -77,6 +77,7 @@ public final class ReadService {
   private final VersionLookup versions;
   private final SourceReader sources;
   private final DownloadAdmission admission;
+  private final RangeRetention retention;
   private final Cache<CacheKey, FirstBytes> cache;
 
   /** The keys whose first bytes are on their way. */
@@ -94,6 +95,7 @@ public final class ReadService {
     this.sources = sources;
     versions = new VersionLookup(index, new VersionAccess(context));
     admission = new DownloadAdmission(context, sources.reader());
+    retention = new RangeRetention(context, sources.catalog());
     cache =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -112,6 +114,11 @@ public final class ReadService {
       ByteSelection selection,
       ReadIntent intent) {
     return attemptOpen(access, () -> lookUpVersion(access, key, versionName, selection, intent), 1);
+  }
+
+  /** Does the periodic work. */
+  public void maintainReads() {
+    retention.reportIfDue();
   }
 
   /** Starts again with the new version if the key is overwritten during the prefetch. */
@@ -258,21 +265,27 @@ public final class ReadService {
     } else if (cached != null && cached.belongsTo(lookup)) {
       firstBytes = Unpooled.wrappedBuffer(cached.bytes());
     }
-    return new VersionReader(
-        sources,
-        admission.createDownload(access, selectedSpan.map(Span::length).orElse(0L)),
-        new ReadRetryPolicy(context, bucket.homeRegion(), intent),
-        list,
-        list.internFirstPage(lookup),
-        selectedSpan,
-        firstBytes,
-        lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
-        new PagePrefetcher(
-            context.getScheduler(),
+    var reader =
+        new VersionReader(
+            sources,
+            admission.createDownload(access, selectedSpan.map(Span::length).orElse(0L)),
+            new ReadRetryPolicy(context, bucket.homeRegion(), intent),
             list,
-            listedSpan,
-            lookup,
-            span -> lookUpSpan(bucket, cacheKey.key(), version, span, 1)));
+            list.internFirstPage(lookup),
+            selectedSpan,
+            firstBytes,
+            lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
+            new PagePrefetcher(
+                context.getScheduler(),
+                list,
+                listedSpan,
+                lookup,
+                span -> lookUpSpan(bucket, cacheKey.key(), version, span, 1)),
+            retention);
+    if (lookup.getFragmentsCount() > 0) {
+      retention.addReader(reader);
+    }
+    return reader;
   }
 
   /** A failure only leaves the fetch to the next reader. */

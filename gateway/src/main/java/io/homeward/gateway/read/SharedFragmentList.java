@@ -7,8 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.storage.Fragment;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,7 +26,7 @@ public final class SharedFragmentList {
   private static final long STREAM_BYTES_PER_LOCATION = 128;
 
   /** The fragments of {@code length} bytes from {@code offset} of the object. */
-  record SerializedPage(long offset, long length, ByteString bytes) {}
+  record SerializedPage(long offset, long length, ByteString bytes, List<Fragment> extentRanges) {}
 
   /** The digest covers the version, and the locations so that a new read gets current ones. */
   private record ListKey(String accessKeyId, Span span, HashCode firstPageDigest) {}
@@ -106,6 +108,10 @@ public final class SharedFragmentList {
     chargedBytes += addedBytes;
     reservedBytes += heapBytes;
     return true;
+  }
+
+  boolean hasSpareBudget() {
+    return registry.budget.isHalfFree();
   }
 
   boolean tryReservePage(LookupResult page) {
@@ -196,7 +202,12 @@ public final class SharedFragmentList {
 
   private synchronized SerializedPage addPage(long offset, LookupResult lookup) {
     long length = FragmentCursor.sumLengths(lookup.getFragmentsList());
-    var page = new SerializedPage(offset, length, lookup.toByteString());
+    var page =
+        new SerializedPage(
+            offset,
+            length,
+            lookup.toByteString(),
+            RangeRetention.mergeByExtent(lookup.getFragmentsList()));
     serializedPagesByOffset.put(offset, new WeakReference<>(page));
     if (offset == countedEndOffset) {
       countedEndOffset += length;

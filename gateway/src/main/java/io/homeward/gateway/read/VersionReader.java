@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a span of one version: first the bytes that came with the lookup, then its fragments. */
@@ -30,6 +31,7 @@ public final class VersionReader implements ObjectReader {
   private final Optional<PartInfo> part;
   private final Optional<Span> span;
   private final PagePrefetcher laterPages;
+  private final RangeRetention retention;
 
   /** Sees the bytes that start the span, and does not own them. */
   private final Consumer<ByteBuf> onFirstBytes;
@@ -59,7 +61,9 @@ public final class VersionReader implements ObjectReader {
       Optional<Span> span,
       ByteBuf firstBytes,
       Consumer<ByteBuf> onFirstBytes,
-      PagePrefetcher laterPages) {
+      PagePrefetcher laterPages,
+      RangeRetention retention) {
+    this.retention = retention;
     this.sources = sources;
     this.download = download;
     this.retryPolicy = retryPolicy;
@@ -93,6 +97,12 @@ public final class VersionReader implements ObjectReader {
               list.releasePage(page);
               page = locatedPage;
             });
+  }
+
+  /** Returns ranges that cover the fragments of the current and the prefetched pages. */
+  Stream<Fragment> streamRanges() {
+    return Stream.concat(
+        RangeRetention.mergeByExtent(page.getFragmentsList()).stream(), laterPages.streamRanges());
   }
 
   /** See {@link PagePrefetcher#fillQueue}. */
@@ -144,6 +154,7 @@ public final class VersionReader implements ObjectReader {
       list.releasePage(page);
     }
     isClosed = true;
+    retention.removeReader(this);
     download.close();
     laterPages.close();
     firstBytes.release();

@@ -46,7 +46,7 @@ final class ShardCallers {
 
   private static Callers getCallers(CatalogRequest request) {
     return switch (request.getRequestCase()) {
-      case REPORT_OPEN_EXTENTS -> Callers.GATEWAYS;
+      case REPORT_OPEN_EXTENTS, RETAIN_RANGES -> Callers.GATEWAYS;
       case ADVANCE_STREAM, OFFER_PLACEMENT, ADOPT_REPLICA, REPORT_TAILS -> Callers.STORAGE_NODES;
       case OPEN_SESSION, RENEW_SESSION_ID, CLOSE_SESSION_ID -> Callers.GATEWAYS;
       case REGISTER_EXTENTS, UPDATE_EXTENTS, RELEASE_RANGES, CHECK_REDUNDANCY -> Callers.GATEWAYS;

@@ -143,6 +143,18 @@ public final class ExtentCatalogClient {
         .thenApply(_ -> null);
   }
 
+  /**
+   * Restarts the grace period of whatever is released of {@code fragments}. Needs feature version
+   * 4.
+   */
+  public CompletableFuture<Void> retainRanges(List<Fragment> fragments) {
+    return callPerShard(
+            fragments,
+            Fragment::getExtentId,
+            group -> CatalogRequest.newBuilder().setRetainRanges(toFragmentList(group)))
+        .thenApply(_ -> null);
+  }
+
   /** Returns current locations, in any order and without the extents that no longer exist. */
   public CompletableFuture<List<ExtentLocation>> locateExtents(Collection<Long> extentIds) {
     return callLocate(extentIds)

@@ -104,6 +104,9 @@ public final class CatalogLeader implements AutoCloseable {
       case REGISTER_EXTENTS -> registerExtents(request.getRegisterExtents());
       case UPDATE_EXTENTS ->
           log.proposeForCaller(command.setUpdateExtents(request.getUpdateExtents()));
+      case RETAIN_RANGES ->
+          new GraceExtender(environment, log)
+              .retainRanges(request.getRetainRanges().getFragmentsList());
       case RELEASE_RANGES -> releaseRanges(request);
       case LOCATE_EXTENTS -> locateExtents(request.getLocateExtents().getExtentIdsList());
       case FIND_DEAD_FRAGMENTS ->

@@ -64,6 +64,15 @@ public final class ExtentCatalog {
       case ERASE_TAILS ->
           updateReleasedSets(
               transaction, command.getEraseTails(), ReleasedSet::scheduleReportedTailErasure);
+      case EXTEND_GRACE ->
+          command
+              .getExtendGrace()
+              .getFragmentsList()
+              .forEach(
+                  fragment ->
+                      transaction.updateExtent(
+                          fragment.getExtentId(),
+                          row -> new ReleasedSet(transaction, row).extendGrace(fragment)));
       case DROP_EXTENT_ID -> transaction.updateExtent(command.getDropExtentId(), _ -> {});
       case COMMAND_NOT_SET -> transaction.reject();
     }

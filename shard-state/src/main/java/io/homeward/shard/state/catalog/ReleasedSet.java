@@ -2,9 +2,11 @@ package io.homeward.shard.state.catalog;
 
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ReleasedRangeRow;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.state.catalog.CatalogKeys.Table;
 import io.homeward.shard.state.catalog.CatalogReader.ReleasedRange;
+import io.homeward.storage.Placements;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,52 @@ final class ReleasedSet {
     row.setReleasedBytes(row.getReleasedBytes() + endOffset - offset);
     scheduleErasure(range);
     scheduleEarlyCompaction();
+  }
+
+  /**
+   * Restarts the grace period of the stored ranges that overlap {@code fragment}. It never ends
+   * after their erasure is due.
+   */
+  void extendGrace(Fragment fragment) {
+    if (!Placements.belongsTo(fragment, row.getLocation())) {
+      return;
+    }
+    long dropAfterMillis = 0;
+    for (ReleasedRange range :
+        transaction
+            .getReader()
+            .listReleasedRanges(
+                extentId, fragment.getOffset(), Placements.getFragmentEnd(fragment))) {
+      long extendedMillis =
+          Math.min(transaction.getGraceEndMillis(), range.row().getEraseAtMillis());
+      // Invariant: a range that is erased, or that the running rewrite omits, stays so.
+      if (range.row().getDropAfterMillis() > getCutoffMillis()
+          && extendedMillis > range.row().getDropAfterMillis()) {
+        transaction.put(
+            createKey(range.endOffset()),
+            range.row().toBuilder().setDropAfterMillis(extendedMillis).build());
+        dropAfterMillis = Math.max(dropAfterMillis, extendedMillis);
+      }
+    }
+    row.setLastDropAfterMillis(Math.max(row.getLastDropAfterMillis(), dropAfterMillis));
+    if (row.getCompactAtMillis() > 0 && row.getCompactAtMillis() < dropAfterMillis) {
+      // An earlier compaction would have to copy these ranges.
+      row.setCompactAtMillis(
+          Math.max(row.getCompactAtMillis(), Math.min(dropAfterMillis, getFirstEraseAtMillis())));
+    }
+  }
+
+  /** The replicas that a writer left may also hold a discarded tail. */
+  private long getFirstEraseAtMillis() {
+    long tailEraseAtMillis =
+        ExtentRows.getPlacement(row).hasPacking()
+            ? Long.MAX_VALUE
+            : transaction.getEraseAtMillis(row.getSealedAtMillis());
+    return transaction.getReader().listReleasedRanges(extentId).stream()
+        .map(ReleasedRange::row)
+        .filter(range -> range.getDropAfterMillis() > 0)
+        .mapToLong(ReleasedRangeRow::getEraseAtMillis)
+        .reduce(tailEraseAtMillis, Math::min);
   }
 
   /** Returns the end of the last range whose grace period has not ended, or 0. */

@@ -6,6 +6,7 @@ import static io.homeward.storage.Placements.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.FragmentList;
 import io.homeward.protocol.extents.UpdateExtents;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.shard.api.ExtentRows;
@@ -28,6 +29,42 @@ class ReleasedSetTest {
     catalog.nowMillis += GRACE_MILLIS;
     assertThat(catalog.listRetained(extentId))
         .containsExactly(createRange(0, 10), createRange(30, 70));
+  }
+
+  @Test
+  void extendsGracePeriodAndCompactionUntilTheErasureIsDue() {
+    long extentId = catalog.createPendingExtent(1000);
+    catalog.complete(catalog.grantRewrite(extentId));
+    long eraseAtMillis = catalog.nowMillis + ERASE_DELAY_MILLIS;
+    catalog.release(extentId, 0, 500);
+    catalog.release(extentId, 900, 100);
+
+    for (catalog.nowMillis += GRACE_MILLIS;
+        catalog.nowMillis < eraseAtMillis;
+        catalog.nowMillis += GRACE_MILLIS / 2) {
+      extendGrace(extentId, 100, 1);
+      assertThat(catalog.listRetained(extentId)).containsExactly(createRange(0, 900));
+      assertThat(catalog.listTasks())
+          .containsExactly(
+              new TaskKey(Math.min(catalog.nowMillis + GRACE_MILLIS, eraseAtMillis), extentId));
+    }
+
+    extendGrace(extentId, 100, 1);
+    assertThat(catalog.listRetained(extentId)).containsExactly(createRange(500, 400));
+  }
+
+  @Test
+  void extendsNoRangeThatARewriteOmits() {
+    long extentId = catalog.createPendingExtent(1000);
+    catalog.release(extentId, 0, 500);
+    catalog.nowMillis += GRACE_MILLIS;
+    var completion = catalog.grantRewrite(extentId);
+
+    extendGrace(extentId, 0, 500);
+    assertThat(catalog.listRetained(extentId)).containsExactly(createRange(500, 500));
+    catalog.complete(completion);
+    extendGrace(extentId, 0, 500);
+    assertThat(catalog.listRetained(extentId)).containsExactly(createRange(500, 500));
   }
 
   @Test
@@ -114,5 +151,13 @@ class ReleasedSetTest {
       retained.set((int) range.getOffset(), (int) Placements.getEndOffset(range));
     }
     assertThat(retained).isEqualTo(expectedLive);
+  }
+
+  private void extendGrace(long extentId, long offset, long length) {
+    catalog.apply(
+        CatalogCommand.newBuilder()
+            .setExtendGrace(
+                FragmentList.newBuilder()
+                    .addFragments(CatalogFixture.createFragment(extentId, offset, length))));
   }
 }

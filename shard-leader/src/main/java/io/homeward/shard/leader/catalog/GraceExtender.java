@@ -1,0 +1,42 @@
+package io.homeward.shard.leader.catalog;
+
+import io.homeward.consensus.ReadSize;
+import io.homeward.protocol.extents.CatalogCommand;
+import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.FragmentList;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.api.ExtentRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps released ranges readable for the reads that still need them, while the disks have room. */
+record GraceExtender(LeaderEnvironment environment, CatalogLog log) {
+  private static final double MIN_FREE_RATIO = 0.1;
+
+  /** Logs nothing if no fragment overlaps a released range, which is the usual case. */
+  CompletableFuture<CatalogResponse> retainRanges(List<Fragment> fragments) {
+    return log.readInBackground(
+            ReadSize.FEW_ROWS,
+            catalog -> fragments.stream().filter(fragment -> !catalog.isLive(fragment)).toList())
+        .thenApply(released -> released.stream().filter(this::hasFreeSpace).toList())
+        .thenCompose(
+            retained ->
+                retained.isEmpty()
+                    ? CompletableFuture.completedFuture(CatalogResponse.getDefaultInstance())
+                    : log.proposeForCaller(
+                        CatalogCommand.newBuilder()
+                            .setExtendGrace(FragmentList.newBuilder().addAllFragments(retained))));
+  }
+
+  /** Returns false if the fragment's extent has been dropped. */
+  private boolean hasFreeSpace(Fragment fragment) {
+    return log.getLocalState()
+        .findExtent(fragment.getExtentId())
+        .filter(
+            row ->
+                ExtentRows.getPlacement(row).getReplicasList().stream()
+                    .map(replica -> environment.health().getHealth(replica.getNodeId()).disk())
+                    .allMatch(disk -> disk.freeBytes() >= MIN_FREE_RATIO * disk.capacityBytes()))
+        .isPresent();
+  }
+}
