@@ -20,9 +20,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Downloads of distinct ranges from home, on a link that carries one per 400 ms, in virtual time.
@@ -100,18 +101,74 @@ class DownloadOverloadTest {
     assertThat(linkBytes).isLessThan((countSuccesses(burst) + 20) * RANGE_BYTES);
   }
 
-  @Test
-  void refusesNoRequestOfAFixedNumberOfConnections() {
+  @ParameterizedTest
+  @CsvSource({"16, 0", "32, 100"})
+  void refusesNoRequestOfAFixedNumberOfConnections(int connectionCount, int intervalMillis) {
     Supplier<CompletableFuture<?>> runConnection =
         () ->
             AsyncLoops.repeatWhile(
                 () -> downloadCount < RANGE_COUNT,
                 () -> startDownload(fixture.getAccess(), downloadCount++));
-    List<CompletableFuture<?>> connections = Stream.generate(runConnection).limit(16).toList();
+    List<CompletableFuture<?>> connections = new ArrayList<>();
+    for (int index = 0; index < connectionCount; index++) {
+      connections.add(runConnection.get());
+      fixture.scheduler.runFor(Duration.ofMillis(intervalMillis));
+    }
 
     fixture.scheduler.runFor(RANGE_TIME.multipliedBy(RANGE_COUNT + 10));
 
-    assertThat(countSuccesses(connections)).isEqualTo(16);
+    assertThat(countSuccesses(connections)).isEqualTo(connectionCount);
+  }
+
+  @Test
+  void servesRetriesOfAClientThatOpensItsConnectionsSlowly() {
+    List<CompletableFuture<?>> connections = new ArrayList<>();
+    for (int index = 0; index < 24; index++) {
+      connections.add(
+          AsyncLoops.repeatWhile(
+              () -> downloadCount < RANGE_COUNT, () -> downloadWithRetries(downloadCount++, 3)));
+      fixture.scheduler.runFor(Duration.ofSeconds(1));
+    }
+    fixture.scheduler.runFor(RANGE_TIME.multipliedBy(RANGE_COUNT));
+
+    assertThat(countSuccesses(connections)).isEqualTo(24);
+  }
+
+  @Test
+  void refusesThePartOfABurstThatWouldTimeOut() {
+    List<CompletableFuture<?>> burst = startAtInterval(RANGE_COUNT, Duration.ofMillis(50));
+    fixture.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(countSuccesses(burst)).isGreaterThan(40);
+    assertThat(burst).allMatch(CompletableFuture::isDone).anyMatch(GatewayFixture::isSlowDown);
+    assertThat(linkBytes)
+        .isLessThanOrEqualTo(countSuccesses(burst) * RANGE_BYTES + HEDGE_RESERVE_BYTES);
+  }
+
+  @Test
+  void keepsServingClientsThatTimeOutAfterEightSeconds() {
+    List<CompletableFuture<?>> downloads = new ArrayList<>();
+    for (int index = 0; index < RANGE_COUNT; index++) {
+      long deadlineNanos = fixture.scheduler.getNanoTime() + Duration.ofSeconds(8).toNanos();
+      downloads.add(
+          startDownload(
+              fixture.getAccess(() -> fixture.scheduler.getNanoTime() < deadlineNanos), index));
+      fixture.scheduler.runFor(RANGE_TIME.dividedBy(2));
+    }
+    fixture.scheduler.runFor(Duration.ofSeconds(8));
+
+    assertThat(countSuccesses(downloads))
+        .as("successes in 25 s at 2.5 per second")
+        .isGreaterThan(50);
+  }
+
+  private CompletableFuture<Void> downloadWithRetries(int index, int attemptCount) {
+    return startDownload(fixture.getAccess(), index)
+        .exceptionallyCompose(
+            failure ->
+                attemptCount == 1
+                    ? CompletableFuture.failedFuture(failure)
+                    : downloadWithRetries(index, attemptCount - 1));
   }
 
   private Duration reserveLink(SimulatedNetwork.Message message) {

@@ -3,6 +3,7 @@ package io.homeward.storage;
 import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +39,13 @@ public interface ExtentReader {
 
   /**
    * Returns whether the first bytes of {@code fragment} would have to cross a link on which {@code
-   * flowId} is backlogged. The flow has {@code downloadCount} other downloads at this node. Never
-   * fails.
+   * flowId} is backlogged by at least {@code toleratedWait}. The flow has {@code downloadCount}
+   * other downloads at this node. Never fails.
    */
   CompletableFuture<Boolean> isLinkBacklogged(
-      Fragment fragment, ExtentLocation extent, FlowId flowId, int downloadCount);
+      Fragment fragment,
+      ExtentLocation extent,
+      FlowId flowId,
+      int downloadCount,
+      Duration toleratedWait);
 }

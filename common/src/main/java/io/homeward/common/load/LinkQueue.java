@@ -38,6 +38,9 @@ public final class LinkQueue {
   private static final int MIN_LARGE_REQUEST_COUNT = 3;
   private static final int MIN_SMALL_REQUEST_COUNT = 32;
 
+  /** A flow's rate over one second varies too much to predict a long wait. */
+  private static final Duration DRAIN_RATE_PERIOD = Duration.ofSeconds(10);
+
   private static final class Flow {
     final SequencedSet<Transfer> waitingTransfers = new LinkedHashSet<>();
     final SequencedSet<Transfer> runningTransfers = new LinkedHashSet<>();
@@ -47,6 +50,19 @@ public final class LinkQueue {
 
     /** Of the latest completed transfer, including its time in the queue. */
     long lastDelayNanos;
+
+    /** What has completed since {@link #busyStartNanos}, when the flow last had no transfer. */
+    DecayingSum drainedBytes = new DecayingSum(DRAIN_RATE_PERIOD);
+
+    long busyStartNanos;
+
+    /** One window counts as drained, or a burst would seem endless until its first completion. */
+    double estimateWaitSeconds(long nowNanos) {
+      double weightedSeconds =
+          DRAIN_RATE_PERIOD.toSeconds()
+              * -Math.expm1((busyStartNanos - nowNanos) / (double) DRAIN_RATE_PERIOD.toNanos());
+      return weightedSeconds * waitingBytes / (drainedBytes.getValue(nowNanos) + MIN_WINDOW_BYTES);
+    }
   }
 
   /** Bytes of one flow, from {@link #addTransfer} until they end. Use it on its scheduler. */
@@ -112,6 +128,10 @@ public final class LinkQueue {
     synchronized (this) {
       Flow flow = getFlow(flowId, scheduler.getNanoTime());
       transfer = new Transfer(flow, byteCount, scheduler, onStart);
+      if (flow.runningTransfers.isEmpty()) {
+        flow.drainedBytes = new DecayingSum(DRAIN_RATE_PERIOD);
+        flow.busyStartNanos = transfer.addedNanos;
+      }
       flow.waitingTransfers.add(transfer);
       flow.waitingBytes += byteCount;
       started = startTransfers(flow, transfer.addedNanos);
@@ -126,7 +146,7 @@ public final class LinkQueue {
    */
   public synchronized boolean isBacklogged(FlowId flowId, int requestCount, long nowNanos) {
     boolean isSlow = hasRecentSlowCompletion(nowNanos);
-    if (isSlow && getLongestLatencyNanos(nowNanos) > MAX_LATENCY.toNanos()) {
+    if (isStalled(nowNanos)) {
       return true;
     }
     Flow flow = flows.get(flowId);
@@ -148,6 +168,19 @@ public final class LinkQueue {
         && flow.waitingBytes > MAX_DRAIN_SECONDS * flow.completedBytes.getRate(nowNanos);
   }
 
+  /**
+   * Like {@link #isBacklogged(FlowId, int, long)}, but a backlog that a new request would pass in
+   * less than {@code toleratedWait} does not count.
+   */
+  public synchronized boolean isBacklogged(
+      FlowId flowId, int requestCount, Duration toleratedWait, long nowNanos) {
+    Flow flow = flows.get(flowId);
+    return isBacklogged(flowId, requestCount, nowNanos)
+        && (flow == null
+            || isStalled(nowNanos)
+            || flow.estimateWaitSeconds(nowNanos) >= toleratedWait.toSeconds());
+  }
+
   /** Returns whether a transfer has recently taken longer than {@link #TARGET_LATENCY}. */
   public synchronized boolean hasRecentSlowCompletion(long nowNanos) {
     return hasSlowCompletion && nowNanos - lastSlowCompletionNanos < CONGESTION_HOLD_NANOS;
@@ -156,6 +189,11 @@ public final class LinkQueue {
   /** Returns whether bytes that were sent after {@code sentNanos} have met no congestion. */
   public synchronized boolean hasFastCompletionSince(long sentNanos) {
     return hasFastCompletion && lastFastSentNanos - sentNanos > 0;
+  }
+
+  private boolean isStalled(long nowNanos) {
+    return hasRecentSlowCompletion(nowNanos)
+        && getLongestLatencyNanos(nowNanos) > MAX_LATENCY.toNanos();
   }
 
   private Flow getFlow(FlowId flowId, long nowNanos) {
@@ -172,6 +210,7 @@ public final class LinkQueue {
   private synchronized void measureTransfer(Transfer transfer, long sentNanos) {
     long nowNanos = transfer.scheduler.getNanoTime();
     transfer.flow.lastDelayNanos = nowNanos - transfer.addedNanos;
+    transfer.flow.drainedBytes.add((double) transfer.byteCount, nowNanos);
     transfer.flow.completedBytes.add((double) transfer.byteCount, nowNanos);
     completedBytes.add((double) transfer.byteCount, nowNanos);
     if (nowNanos - sentNanos > TARGET_LATENCY.toNanos()) {

@@ -29,14 +29,51 @@ public final class LinkRequests {
     private final FlowId flowId;
     private final int otherRequestCount;
     private final boolean hasCredit;
+    private final FlowDemand demand;
+
     private long totalDelayNanos;
     private long longestDelayNanos;
     private boolean isClosed;
 
-    private Request(FlowId flowId, int otherRequestCount, boolean hasCredit) {
+    private Request(FlowId flowId, long nowNanos) {
       this.flowId = flowId;
-      this.otherRequestCount = otherRequestCount;
-      this.hasCredit = hasCredit;
+      demand = demandsByFlow.computeIfAbsent(flowId, _ -> new FlowDemand(nowNanos));
+      otherRequestCount = demand.getRequestCount();
+      demand.addRequest();
+      hasCredit = tryTakeCredit(flowId, nowNanos);
+    }
+
+    /** See {@link FlowDemand}. */
+    public Duration selectToleratedWait(int contentHash, long nowNanos) {
+      synchronized (LinkRequests.this) {
+        return demand.selectToleratedWait(contentHash, nowNanos);
+      }
+    }
+
+    public void recordRefusal(int contentHash) {
+      synchronized (LinkRequests.this) {
+        demand.recordRefusal(contentHash);
+      }
+    }
+
+    public void recordAdmission() {
+      synchronized (LinkRequests.this) {
+        demand.recordAdmission();
+      }
+    }
+
+    /** Records that bytes have taken longer than {@link LinkQueue#TARGET_LATENCY}. */
+    public void recordSlowRead(long nowNanos) {
+      synchronized (LinkRequests.this) {
+        demand.recordSlowRead(nowNanos);
+      }
+    }
+
+    /** Records that the client has disconnected while the request waited for the link. */
+    public void recordAbandonment(long nowNanos) {
+      synchronized (LinkRequests.this) {
+        demand.recordAbandonment(nowNanos);
+      }
     }
 
     /** Returns how many requests of the flow were open when this one arrived. */
@@ -66,21 +103,23 @@ public final class LinkRequests {
     public void close() {
       if (!isClosed) {
         isClosed = true;
-        removeRequest(flowId);
+        removeRequest(flowId, demand);
       }
     }
   }
 
-  private final Map<FlowId, Integer> requestCountsByFlow = new HashMap<>();
+  private final Map<FlowId, FlowDemand> demandsByFlow = new HashMap<>();
   private final Deque<Credit> credits = new ArrayDeque<>();
 
   public synchronized Request openRequest(FlowId flowId, long nowNanos) {
-    int requestCount = requestCountsByFlow.merge(flowId, 1, Integer::sum);
-    return new Request(flowId, requestCount - 1, tryTakeCredit(flowId, nowNanos));
+    return new Request(flowId, nowNanos);
   }
 
-  private synchronized void removeRequest(FlowId flowId) {
-    requestCountsByFlow.computeIfPresent(flowId, (_, count) -> count == 1 ? null : count - 1);
+  private synchronized void removeRequest(FlowId flowId, FlowDemand demand) {
+    demand.removeRequest();
+    if (demand.getRequestCount() == 0) {
+      demandsByFlow.remove(flowId);
+    }
   }
 
   private synchronized void addCredit(Credit credit) {

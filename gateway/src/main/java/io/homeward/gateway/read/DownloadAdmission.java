@@ -1,5 +1,6 @@
 package io.homeward.gateway.read;
 
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
 import io.homeward.common.load.FlowId;
@@ -61,17 +62,33 @@ final class DownloadAdmission {
         if (extent.getExtentId() == firstFragment.getExtentId()
             && !extent.getRegion().equals(context.region())) {
           sourceRegion = extent.getRegion();
-          request = context.linkState().downloads().openRequest(flowId, context.getNanoTime());
-          if (!request.hasCredit()) {
+          LinkRequests.Request opened =
+              context.linkState().downloads().openRequest(flowId, context.getNanoTime());
+          request = opened;
+          if (!opened.hasCredit()) {
             Fragment remainder =
                 firstFragment.toBuilder()
                     .setOffset(firstFragment.getOffset() + skippedBytes)
                     .setLength(firstFragment.getLength() - skippedBytes)
                     .build();
             return reader
-                .isLinkBacklogged(remainder, extent, flowId, request.getOtherRequestCount())
-                .thenAccept(this::refuseIf);
+                .isLinkBacklogged(
+                    remainder,
+                    extent,
+                    flowId,
+                    opened.getOtherRequestCount(),
+                    selectToleratedWait(opened, firstFragment))
+                .thenAccept(
+                    isBacklogged -> {
+                      if (isBacklogged) {
+                        opened.recordRefusal(firstFragment.hashCode());
+                        congestionNanosByRegion.put(sourceRegion, context.getNanoTime());
+                        throw Failures.createLinkOverloaded();
+                      }
+                      opened.recordAdmission();
+                    });
           }
+          opened.recordAdmission();
           break;
         }
       }
@@ -80,7 +97,8 @@ final class DownloadAdmission {
 
     /** Runs {@code onDisconnect} if the client leaves during {@code firstRead}. */
     void watchClient(CompletableFuture<?> firstRead, Runnable onDisconnect) {
-      if (request == null || firstRead.isDone()) {
+      LinkRequests.Request watched = request;
+      if (watched == null || firstRead.isDone()) {
         return;
       }
       Cancellable timer =
@@ -92,6 +110,7 @@ final class DownloadAdmission {
                     try {
                       deadline.checkClientConnected();
                     } catch (ObjectStoreException _) {
+                      watched.recordAbandonment(context.getNanoTime());
                       onDisconnect.run();
                     }
                   });
@@ -105,6 +124,9 @@ final class DownloadAdmission {
       }
       long nowNanos = context.getNanoTime();
       request.recordDelay(nowNanos - startNanos);
+      if (nowNanos - startNanos > LinkQueue.TARGET_LATENCY.toNanos()) {
+        request.recordSlowRead(nowNanos);
+      }
       recordLatency(sourceRegion, startNanos);
       if (isLast) {
         request.recordSuccess(nowNanos);
@@ -114,13 +136,6 @@ final class DownloadAdmission {
     void close() {
       if (request != null) {
         request.close();
-      }
-    }
-
-    private void refuseIf(boolean isBacklogged) {
-      if (isBacklogged) {
-        congestionNanosByRegion.put(sourceRegion, context.getNanoTime());
-        throw Failures.createLinkOverloaded();
       }
     }
   }
@@ -150,5 +165,11 @@ final class DownloadAdmission {
     if (nowNanos - startNanos > LinkQueue.TARGET_LATENCY.toNanos()) {
       congestionNanosByRegion.put(region, nowNanos);
     }
+  }
+
+  private Duration selectToleratedWait(LinkRequests.Request request, Fragment firstFragment) {
+    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V4
+        ? request.selectToleratedWait(firstFragment.hashCode(), context.getNanoTime())
+        : Duration.ZERO;
   }
 }

@@ -34,6 +34,7 @@ import io.homeward.storage.read.RouteMonitor;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -126,7 +127,10 @@ public final class RegionalCache {
     ExtentLocation extent = request.getLocation();
     boolean isBacklogged =
         remoteReads.isBacklogged(
-                extent.getRegion(), decodeFlow(request.getFlow()), request.getDownloadCount())
+                extent.getRegion(),
+                decodeFlow(request.getFlow()),
+                request.getDownloadCount(),
+                Duration.ofSeconds(request.getToleratedWaitSeconds()))
             && !findGaps(ExtentKey.create(extent), List.of(request.getRange())).isEmpty();
     return CheckBacklogResponse.newBuilder().setIsBacklogged(isBacklogged).build();
   }

@@ -77,7 +77,11 @@ public final class ClusterExtentReader implements ExtentReader {
 
   @Override
   public CompletableFuture<Boolean> isLinkBacklogged(
-      Fragment fragment, ExtentLocation extent, FlowId flowId, int downloadCount) {
+      Fragment fragment,
+      ExtentLocation extent,
+      FlowId flowId,
+      int downloadCount,
+      Duration toleratedWait) {
     long offset = fragment.getOffset();
     ExtentLocation source = selectLocation(extent, offset + 1);
     if (placementReader.isLocal(source)) {
@@ -86,7 +90,7 @@ public final class ClusterExtentReader implements ExtentReader {
     int cacheNodeId = selectCacheNode(source.getExtentId(), offset / CACHE_SEGMENT_BYTES);
     if (cacheNodeId == 0) {
       return CompletableFuture.completedFuture(
-          remoteReads.isBacklogged(source.getRegion(), flowId, downloadCount));
+          remoteReads.isBacklogged(source.getRegion(), flowId, downloadCount, toleratedWait));
     }
     long length =
         Math.min(fragment.getLength(), CACHE_SEGMENT_BYTES - offset % CACHE_SEGMENT_BYTES);
@@ -96,6 +100,7 @@ public final class ClusterExtentReader implements ExtentReader {
             .setRange(Placements.createRange(offset, length))
             .setFlow(StreamRequests.encodeFlow(flowId))
             .setDownloadCount(downloadCount)
+            .setToleratedWaitSeconds((int) toleratedWait.toSeconds())
             .build();
     return rpc.call(cacheNodeId, StorageMethods.CHECK_BACKLOG, request, BACKLOG_CHECK_OPTIONS)
         .handle((response, failure) -> failure == null && response.getIsBacklogged());

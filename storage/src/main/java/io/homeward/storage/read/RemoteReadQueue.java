@@ -10,6 +10,7 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.Placements;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -65,8 +66,11 @@ public final class RemoteReadQueue {
   }
 
   /** See {@link LinkQueue#isBacklogged}. */
-  public boolean isBacklogged(String region, FlowId flowId, int downloadCount) {
-    return linkQueues.getQueue(region).isBacklogged(flowId, downloadCount, scheduler.getNanoTime());
+  public boolean isBacklogged(
+      String region, FlowId flowId, int downloadCount, Duration toleratedWait) {
+    return linkQueues
+        .getQueue(region)
+        .isBacklogged(flowId, downloadCount, toleratedWait, scheduler.getNanoTime());
   }
 
   private CompletableFuture<ByteBuf> sendRead(
