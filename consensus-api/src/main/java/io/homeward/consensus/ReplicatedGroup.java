@@ -96,6 +96,12 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
    */
   default void setEraseDeadline(Duration deadline) {}
 
+  /**
+   * Raises this replica's election timeout above the node's setting, for a group whose voters are
+   * far apart. Heartbeats may then take most of {@code timeout}. Zero restores the setting.
+   */
+  default void setMinElectionTimeout(Duration timeout) {}
+
   /** Asks the voter on {@code nodeId} to take over. Completes once the leader has asked. */
   CompletableFuture<Void> transferLeadership(int nodeId);
 

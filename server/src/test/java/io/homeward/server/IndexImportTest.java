@@ -46,6 +46,26 @@ class IndexImportTest {
         .hasMessageContaining("another founding");
   }
 
+  @Test
+  void marksAStoppedNodeAsRestored() throws IOException {
+    NodeConfig config = createConfig();
+    assertThatThrownBy(() -> IndexRestore.markRestored(config))
+        .hasMessageContaining("Mount the restored disk");
+    assertThat(isPossiblyOld(config)).isFalse();
+
+    IndexRestore.markRestored(config);
+
+    assertThat(isPossiblyOld(config)).isTrue();
+  }
+
+  private static boolean isPossiblyOld(NodeConfig config) throws IOException {
+    try (var data = DataDirectory.open(config.dataDirectory(), "cluster", 1);
+        var disk = new NodeDisk(data.prepareConsensusDirectory(), ConsensusSettings.DEFAULTS)) {
+      disk.openGroup(GROUP_ID, _ -> {});
+      return disk.getCopyDetector().isPossiblyOld(GROUP_ID, List.of());
+    }
+  }
+
   private Path createDivergedCopy(long historyId) throws IOException {
     try (var data = DataDirectory.open(root.resolve("source-" + historyId), "cluster", 2);
         var disk = new NodeDisk(data.prepareConsensusDirectory(), ConsensusSettings.DEFAULTS)) {

@@ -9,6 +9,7 @@ import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
 import io.homeward.server.IndexImport;
+import io.homeward.server.IndexRestore;
 import io.homeward.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,10 +26,12 @@ import picocli.CommandLine.Spec;
 /** The commands for the consensus groups of the index and of the map. */
 @Command(
     name = "shard",
-    description = "Move or import index replicas, and resume a shard without its absent voters.",
+    description =
+        "Move, import or mark index replicas, and resume a shard without its absent voters.",
     subcommands = {
       ShardCommands.MoveVoter.class,
       ShardCommands.ImportReplicas.class,
+      ShardCommands.MarkRestored.class,
       ShardCommands.ForceResume.class
     })
 public final class ShardCommands {
@@ -82,6 +85,32 @@ public final class ShardCommands {
       sourcesByGroupId.forEach(
           (groupId, source) ->
               spec.commandLine().getOut().printf("Imported shard %d from %s.%n", groupId, source));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "mark-restored",
+      description = "Mark a stopped index node whose disks were restored from a snapshot.")
+  static final class MarkRestored implements Callable<Integer> {
+    @Spec private CommandSpec spec;
+
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        required = true,
+        description = "The configuration of the stopped node.")
+    private Path configFile;
+
+    @Override
+    public Integer call() throws IOException {
+      NodeConfig config = NodeConfig.read(configFile);
+      IndexRestore.markRestored(config);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "The replicas of %s count as possibly old until they have caught up.%n",
+              config.node().name());
       return 0;
     }
   }

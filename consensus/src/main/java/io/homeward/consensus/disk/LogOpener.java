@@ -31,6 +31,7 @@ final class LogOpener implements AutoCloseable {
   private final Optional<LogOwner> owner;
   private final Options options;
   private final IoErrorTimer ioErrorTimer;
+  private final CopyDetector copyDetector;
   private @Nullable LogSalvage salvage;
   private boolean isClosed;
   private volatile @Nullable SharedLog log;
@@ -52,10 +53,15 @@ final class LogOpener implements AutoCloseable {
     this.options = options;
     this.ioErrorTimer = ioErrorTimer;
     consensusDirectory = location.consensusDirectory();
+    copyDetector = new CopyDetector(consensusDirectory);
     consensusIdentity = PathIdentity.trackOncePresent(consensusDirectory);
     identityFile =
         Optional.of(consensusDirectory.resolveSibling(IdentityFiles.IDENTITY_FILE_NAME))
             .filter(Files::exists);
+  }
+
+  CopyDetector getCopyDetector() {
+    return copyDetector;
   }
 
   /** Returns the last instance, which may have failed. Never blocks. */
@@ -145,6 +151,7 @@ final class LogOpener implements AutoCloseable {
     expectedIdentity = PathIdentity.trackExisting(directory);
     try {
       markTruncatedGroups(opened, directory);
+      copyDetector.attachLog(opened);
       return opened;
     } catch (IOException | UncheckedIOException e) {
       opened.close();
@@ -180,6 +187,7 @@ final class LogOpener implements AutoCloseable {
       applyRescueCopy(directory);
       repairDamage(current);
       deleteDamagedLogs();
+      copyDetector.inspectClosedLog(directory);
       return directory;
     } catch (IOException e) {
       throw DiskException.wrap("The Raft log", e);
@@ -256,6 +264,7 @@ final class LogOpener implements AutoCloseable {
     if (damage != null) {
       current.copyReadableGroups(listQuarantines(), damage, version);
       expectedIdentity = null;
+      copyDetector.prepareLogReplacement();
       current.replaceLogByCopy();
       damage = null;
     }

@@ -204,6 +204,10 @@ public final class NodeDisk implements AutoCloseable {
     return new DivergedCopies(directory, resources.getLogOptions());
   }
 
+  public CopyDetector getCopyDetector() {
+    return logOpener.getCopyDetector();
+  }
+
   IoErrorTimer getIoErrorTimer() {
     return ioErrorTimer;
   }

@@ -61,6 +61,9 @@ public final class ReplicaImporter {
           }
         }
       }
+      if (!importer.sourcesByGroupId.isEmpty()) {
+        CopyDetector.markRestored(directory);
+      }
       // Until all sources are compared, a repeated import must replace these replicas.
       for (int groupId : importer.sourcesByGroupId.keySet()) {
         new Quarantine(target.getGroupDirectory(groupId)).deleteMarker();

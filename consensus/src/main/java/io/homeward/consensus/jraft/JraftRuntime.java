@@ -9,6 +9,7 @@ import io.homeward.protocol.consensus.RaftResponse;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.auth.Callers;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,20 @@ public final class JraftRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(JraftRuntime.class);
   private static final AtomicInteger HOST_COUNT = new AtomicInteger();
   private static final int MAX_BLOCKING_THREAD_COUNT = 2048;
+
+  /**
+   * Recognizes the lambdas with which the log manager wakes a replicator, by the waiter that they
+   * capture. Its other task, at a shutdown, blocks while the queue of a stalled disk is full.
+   */
+  private static final ClassValue<Boolean> IS_REPLICATOR_WAKE_UP =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> taskClass) {
+          return taskClass.getNestHost() == LogManagerImpl.class
+              && Arrays.stream(taskClass.getDeclaredFields())
+                  .anyMatch(field -> field.getType().getSimpleName().equals("WaitMeta"));
+        }
+      };
 
   static {
     // JRaft sizes its static pools by the core count, and we use few of them.
@@ -91,13 +106,12 @@ public final class JraftRuntime {
 
     @Override
     public Future<?> submit(Runnable task) {
-      Class<?> submitter = task.getClass().getNestHost();
-      if (submitter == LogManagerImpl.class) {
+      if (IS_REPLICATOR_WAKE_UP.get(task.getClass())) {
         // One task per follower and entry, which only builds a request. Running it on the thread
         // that sends the request saves four thread switches per entry.
         return CompletableFuture.runAsync(task, getNetworkScheduler());
       }
-      if (submitter == LocalSnapshotCopier.class) {
+      if (task.getClass().getNestHost() == LocalSnapshotCopier.class) {
         var download = new UncancellableTask(task);
         execute(download);
         return download;

@@ -203,9 +203,13 @@ public final class RaftNode {
     return isConfirmed;
   }
 
+  /** Call it on one thread, after {@link #start}. An unchanged value restarts no timer. */
   public void setElectionTimeout(Duration electionTimeout) {
-    fixHeartbeatInterval(electionTimeout);
-    node.resetElectionTimeoutMs((int) electionTimeout.toMillis());
+    int timeoutMillis = (int) electionTimeout.toMillis();
+    if (timeoutMillis != options.getElectionTimeoutMs()) {
+      fixHeartbeatInterval(electionTimeout);
+      NodeTimers.resetTimers(node, timeoutMillis);
+    }
   }
 
   /** Heartbeats must suit a follower whose timeout is shorter than the leader's. */

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -20,8 +21,11 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +36,24 @@ final class RaftSender implements RpcClient {
     private final JraftRuntime runtime;
     private final int groupId;
     private final BooleanSupplier isStalled;
+    private final Map<Integer, Long> heartbeatMillisByNodeId = new ConcurrentHashMap<>();
 
     RoutedNodeOptions(JraftRuntime runtime, int groupId, BooleanSupplier isStalled) {
       this.runtime = runtime;
       this.groupId = groupId;
       this.isStalled = isStalled;
+    }
+
+    /**
+     * Returns the age from which a leader counts a follower as dead. No read depends on it. JRaft
+     * measures it from the sending of the last answered request, and sends a heartbeat only after
+     * the previous response, so the age includes one more round trip than the follower's silence.
+     */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+      long roundTripMillis =
+          heartbeatMillisByNodeId.values().stream().max(Long::compare).orElse(0L);
+      return getElectionTimeoutMs() + (int) Math.min(roundTripMillis, getElectionTimeoutMs());
     }
   }
 
@@ -74,7 +91,11 @@ final class RaftSender implements RpcClient {
     var callOptions =
         new CallOptions(
             type.kind() == Kind.KIND_GET_FILE ? TrafficClass.WRITE : TrafficClass.CONSENSUS,
-            Duration.ofMillis(Math.max(timeoutMillis, MIN_TIMEOUT_MILLIS)));
+            Duration.ofMillis(
+                Longs.max(timeoutMillis, options.getElectionTimeoutMs(), MIN_TIMEOUT_MILLIS)));
+    boolean isHeartbeat =
+        request instanceof RpcRequests.AppendEntriesRequest append && append.getEntriesCount() == 0;
+    long sendNanos = System.nanoTime();
     // Only the responses to appends are frequent, and only the others wait for the disk.
     Executor executor =
         type.kind() == Kind.KIND_APPEND_ENTRIES ? Runnable::run : runtime.getBlockingExecutor();
@@ -93,8 +114,20 @@ final class RaftSender implements RpcClient {
                 runtime
                     .getRpcClient()
                     .call(target.getNodeId(), JraftRuntime.RAFT_METHOD, wrapped, callOptions)
-                    .thenApply(response -> parseResponse(type, response))
+                    .thenApply(
+                        response -> {
+                          if (isHeartbeat) {
+                            recordHeartbeat(target.getNodeId(), sendNanos);
+                          }
+                          return parseResponse(type, response);
+                        })
                     .whenCompleteAsync(callback::complete, executor));
+  }
+
+  private void recordHeartbeat(int nodeId, long sendNanos) {
+    Objects.requireNonNull(options)
+        .heartbeatMillisByNodeId
+        .put(nodeId, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sendNanos));
   }
 
   private static MessageType getMessageType(Object request) throws RemotingException {

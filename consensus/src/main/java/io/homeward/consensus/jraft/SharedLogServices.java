@@ -3,7 +3,9 @@ package io.homeward.consensus.jraft;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -66,9 +68,17 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
   }
 
   private final class EntryStorage implements LogStorage {
+    private final EntryTerms terms = new EntryTerms();
+
     @Override
     public boolean init(LogStorageOptions options) {
+      LogEntry first = log.findFirstEntry();
+      if (first != null) {
+        terms.recordEntry(first.getId());
+      }
       for (LogEntry entry : log.listConfigurationEntries()) {
+        // Every leader begins its term with a configuration entry.
+        terms.recordEntry(entry.getId());
         Configuration previous =
             entry.getOldPeers() == null
                 ? new Configuration()
@@ -100,15 +110,32 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
       } catch (UncheckedIOException e) {
         // JRaft stops on a missing entry, whereas an exception would leave its locks held.
         onFailure.accept(e);
-        return null;
+        return isReadingTerm() ? createEntryWithoutData(index) : null;
       }
+    }
+
+    /**
+     * A replicator that gets no term for an index within the log throws without releasing its lock,
+     * after which the node cannot stop. JRaft reads terms through {@link #getEntry} too, so only
+     * the stack shows that the entry will be neither sent nor applied.
+     */
+    private static boolean isReadingTerm() {
+      return StackWalker.getInstance()
+          .walk(
+              frames ->
+                  frames.anyMatch(frame -> frame.getMethodName().equals("getTermFromLogStorage")));
+    }
+
+    private LogEntry createEntryWithoutData(long index) {
+      var entry = new LogEntry(EntryType.ENTRY_TYPE_UNKNOWN);
+      entry.setId(new LogId(index, terms.getTerm(index)));
+      return entry;
     }
 
     @Override
     @SuppressWarnings("deprecation") // The interface requires it.
     public long getTerm(long index) {
-      LogEntry entry = getEntry(index);
-      return entry == null ? 0 : entry.getId().getTerm();
+      return terms.getTerm(index);
     }
 
     @Override
@@ -118,11 +145,13 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
+      entries.forEach(entry -> terms.recordEntry(entry.getId()));
       return tryWrite(() -> syncWait.record(() -> log.appendEntries(entries))) ? entries.size() : 0;
     }
 
     @Override
     public boolean truncatePrefix(long firstIndexKept) {
+      terms.truncatePrefix(firstIndexKept);
       return tryWrite(() -> log.deleteEntries(0, firstIndexKept));
     }
 

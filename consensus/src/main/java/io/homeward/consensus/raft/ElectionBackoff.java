@@ -1,5 +1,6 @@
 package io.homeward.consensus.raft;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,7 @@ final class ElectionBackoff {
   private static final Duration DECAY_INTERVAL = Duration.ofSeconds(30);
 
   private final Duration baseTimeout;
+  private Duration minTimeout = Duration.ZERO;
   private int factor = 1;
   private long lastTimeoutNanos;
   private long lastChangeNanos;
@@ -23,26 +25,25 @@ final class ElectionBackoff {
   }
 
   Duration getTimeout() {
-    return baseTimeout.multipliedBy(factor);
+    return Comparators.max(baseTimeout, minTimeout).multipliedBy(factor);
   }
 
-  /** Returns whether the timeout changed. */
-  boolean recordTimeout(long nowNanos) {
+  void setMinTimeout(Duration timeout) {
+    minTimeout = timeout;
+  }
+
+  void recordTimeout(long nowNanos) {
     boolean isGrowing =
         nowNanos - lastTimeoutNanos < REPEAT_WINDOW.toNanos() && factor < MAX_FACTOR;
     lastTimeoutNanos = nowNanos;
     lastChangeNanos = nowNanos;
     factor *= isGrowing ? 2 : 1;
-    return isGrowing;
   }
 
-  /** Returns whether the timeout changed. */
-  boolean decay(long nowNanos) {
-    if (factor == 1 || nowNanos - lastChangeNanos < DECAY_INTERVAL.toNanos()) {
-      return false;
+  void decay(long nowNanos) {
+    if (factor > 1 && nowNanos - lastChangeNanos >= DECAY_INTERVAL.toNanos()) {
+      lastChangeNanos = nowNanos;
+      factor /= 2;
     }
-    lastChangeNanos = nowNanos;
-    factor /= 2;
-    return true;
   }
 }

@@ -393,6 +393,15 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   @Override
+  public void setMinElectionTimeout(Duration timeout) {
+    supervisor.getBackoff().setMinTimeout(timeout);
+    ReplicaInstance<C, R> running = getLifecycle().findRunning();
+    if (running != null) {
+      running.updateElectionTimeout();
+    }
+  }
+
+  @Override
   public void setCommitWitness(Supplier<CompletableFuture<WitnessReport>> askWitnesses) {
     finder.setCommitWitness(askWitnesses);
   }

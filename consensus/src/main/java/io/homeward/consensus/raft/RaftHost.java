@@ -38,6 +38,8 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   private final Map<Integer, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> spaceMonitoring;
   private final CompletableFuture<Void> deviceProbing;
+  private final MarkerRenewer markerRenewer = new MarkerRenewer();
+  private final CompletableFuture<Void> markerRenewal;
   private boolean isClosed;
 
   /**
@@ -84,6 +86,8 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             });
     spaceMonitoring =
         disk.thenAcceptAsync(context.spaceMonitor()::run, context.runtime().getBlockingExecutor());
+    markerRenewal =
+        disk.thenAcceptAsync(markerRenewer::run, context.runtime().getBlockingExecutor());
     Gauge.builder(DIVERGED_GAUGE_NAME, context.spaceMonitor()::getDivergedCopyCount)
         .description("Kept replicas that may hold commits which their groups have lost")
         .register(meters);
@@ -212,7 +216,10 @@ public final class RaftHost implements GroupHost, AutoCloseable {
             .map(group -> Futures.startOn(group.getScheduler(), group::close))
             .toList();
     Futures.collectAll(closings).join();
-    CompletableFuture.allOf(spaceMonitoring, deviceProbing).exceptionally(_ -> null).join();
+    markerRenewer.stop();
+    CompletableFuture.allOf(spaceMonitoring, deviceProbing, markerRenewal)
+        .exceptionally(_ -> null)
+        .join();
     context.disk().thenAccept(NodeDisk::close).exceptionally(_ -> null).join();
   }
 

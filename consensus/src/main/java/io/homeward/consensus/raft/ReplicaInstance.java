@@ -43,6 +43,9 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaInstance.class);
 
+  /** One split vote is ordinary, and a further term may be an election that is still running. */
+  private static final int MAX_LEADERLESS_TERM_COUNT = 2;
+
   private final Context<C, R> context;
   private final Scheduler scheduler;
   private final GroupDisk disk;
@@ -56,6 +59,10 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
   private final SnapshotPolicy snapshotPolicy;
   private long snapshotAppliedBytes;
   private long snapshotNanos;
+
+  /** A later term without a leader counts as a timeout. */
+  private long lastExpectedTerm;
+
   private boolean isTakingSnapshot;
   private boolean isStopped;
 
@@ -68,6 +75,7 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
     snapshotPolicy = new SnapshotPolicy(context.host().settings().snapshotIntervalBytes());
     forcedResumeCount = Terms.getForcedResumeCount(term);
     resumeNumber = Terms.getResumeNumber(term);
+    lastExpectedTerm = term + MAX_LEADERLESS_TERM_COUNT;
     node =
         new RaftNode(
             context.host().runtime(),
@@ -125,11 +133,34 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
       }
       reconciler.reconcile();
     }
-    if (context.backoff().decay(scheduler.getNanoTime())) {
-      node.setElectionTimeout(context.backoff().getTimeout());
-    }
+    countFailedElections();
+    context.backoff().decay(scheduler.getNanoTime());
+    updateElectionTimeout();
     if (isSnapshotDue()) {
       takeSnapshot();
+    }
+  }
+
+  /** JRaft reports only the loss of a leader, and not the timeout of a candidate. */
+  private void countFailedElections() {
+    long term = disk.getLog().getTerm();
+    if (term > lastExpectedTerm) {
+      lastExpectedTerm = term;
+      recordTimeout();
+    }
+  }
+
+  private void recordTimeout() {
+    // A joiner hears nothing between two membership changes, which is no sign of overload.
+    if (node.listVoters().contains(node.getMember())) {
+      context.backoff().recordTimeout(scheduler.getNanoTime());
+      updateElectionTimeout();
+    }
+  }
+
+  void updateElectionTimeout() {
+    if (!isStopped) {
+      node.setElectionTimeout(context.backoff().getTimeout());
     }
   }
 
@@ -210,6 +241,9 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
             node.listVoters().stream().map(Member::getNodeId).sorted().toList());
       }
     }
+    if (leadership.leaderNodeId() != Leadership.NO_LEADER) {
+      lastExpectedTerm = leadership.term() + MAX_LEADERLESS_TERM_COUNT;
+    }
     context.tracker().setLeadership(leadership);
     if (!leadership.isLeader()) {
       proposals.failWaiting();
@@ -241,11 +275,8 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
   public void onTimeout() {
     scheduler.execute(
         () -> {
-          // A joiner hears nothing between two membership changes, which is no sign of overload.
-          if (!isStopped
-              && node.listVoters().contains(node.getMember())
-              && context.backoff().recordTimeout(scheduler.getNanoTime())) {
-            node.setElectionTimeout(context.backoff().getTimeout());
+          if (!isStopped) {
+            recordTimeout();
           }
         });
   }

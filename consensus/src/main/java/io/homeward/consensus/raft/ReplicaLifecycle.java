@@ -8,6 +8,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.Terms;
+import io.homeward.consensus.disk.CopyDetector;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.consensus.disk.LogSummary;
 import io.homeward.consensus.disk.NodeDisk;
@@ -276,6 +277,11 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     Duration electionTimeout = context.backoff().getTimeout();
     return runBlocking(
             () -> {
+              getCopyDetector()
+                  .recordStart(
+                      context.groupId(),
+                      node.getMember(),
+                      Members.fromPeerIds(disk.readSummary().voters()));
               disk.getLog().raiseTerm(term);
               node.start(electionTimeout);
             })
@@ -388,19 +394,26 @@ final class ReplicaLifecycle<C extends MessageLite, R> {
     return Futures.completeOn(scheduler, host.callBlocking(() -> completeReport(report, disk)));
   }
 
-  private static ReplicaReport.Builder completeReport(ReplicaReport.Builder report, GroupDisk disk)
+  private ReplicaReport.Builder completeReport(ReplicaReport.Builder report, GroupDisk disk)
       throws IOException {
     LogSummary summary = disk.readSummary();
     if (!disk.isDamaged()) {
       report.setLineage(disk.getLog().readLineage());
     }
+    List<Member> voters = Members.fromPeerIds(summary.voters());
     return report
-        .setIsPossiblyOld(disk.isTruncated())
+        .setIsPossiblyOld(
+            disk.isTruncated() || getCopyDetector().isPossiblyOld(context.groupId(), voters))
         .setTerm(Math.max(disk.getLog().getTerm(), summary.lastId().getTerm()))
         .setLastLogTerm(summary.lastId().getTerm())
         .setLastLogIndex(summary.lastId().getIndex())
-        .addAllVoters(Members.fromPeerIds(summary.voters()))
+        .addAllVoters(voters)
         .addAllOldVoters(Members.fromPeerIds(summary.oldVoters()));
+  }
+
+  /** Call it only once the disk is open. */
+  private CopyDetector getCopyDetector() {
+    return host.disk().resultNow().getCopyDetector();
   }
 
   private Member drawMember() {

@@ -101,6 +101,10 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
     return current.applier;
   }
 
+  ElectionBackoff getBackoff() {
+    return backoff;
+  }
+
   /** Call it about once a second. */
   void checkForStall() {
     Optional<String> stall = stallDetector.findStall();

@@ -89,6 +89,9 @@ class DivergedCopyTest {
       }
     }
     startNodes();
+    awaitWithTimeout()
+        .until(() -> cluster.getStatus(1).state() == GroupStatus.State.AWAITING_CONSENT);
+    cluster.callAsync(1, ReplicatedGroup::forceResume).join();
     cluster.assertConsistent(FIVE_NODES);
   }
 

@@ -2,9 +2,11 @@ package io.homeward.consensus.raft;
 
 import com.google.protobuf.MessageLite;
 import io.homeward.common.EventLoops;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.common.WallClock;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.Peer;
@@ -39,6 +41,7 @@ final class LoopbackNetwork {
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, WallClock> wallClocks = new ConcurrentHashMap<>();
   private volatile Set<Integer> isolatedNodeIds = Set.of();
+  private final Map<RaftRequest.Kind, Duration> responseDelays = new ConcurrentHashMap<>();
 
   Node startNode(
       int nodeId, Path directory, ConsensusSettings settings, Consumer<Throwable> onFatalError) {
@@ -86,6 +89,10 @@ final class LoopbackNetwork {
     isolatedNodeIds = nodeIds;
   }
 
+  void delayResponses(RaftRequest.Kind kind, Duration delay) {
+    responseDelays.put(kind, delay);
+  }
+
   boolean isIsolated(int nodeId) {
     return isolatedNodeIds.contains(nodeId);
   }
@@ -110,7 +117,15 @@ final class LoopbackNetwork {
             int targetNodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
       Set<Integer> isolated = isolatedNodeIds;
       if (isolated.contains(nodeId) == isolated.contains(targetNodeId)) {
-        return client.callWithPayload(targetNodeId, method, request, options);
+        Duration delay =
+            request.message() instanceof RaftRequest raft
+                ? responseDelays.get(raft.getKind())
+                : null;
+        var response = client.callWithPayload(targetNodeId, method, request, options);
+        return delay == null
+            ? response
+            : response.thenCompose(
+                envelope -> Futures.sleep(getScheduler(), delay).thenApply(_ -> envelope));
       }
       return CompletableFuture.supplyAsync(
           () -> {

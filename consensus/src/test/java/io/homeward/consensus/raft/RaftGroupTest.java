@@ -114,6 +114,7 @@ class RaftGroupTest {
     cluster.callAsync(leader, ReplicatedGroup::destroy).join();
     try (var children = Files.list(cluster.getDirectory(leader))) {
       assertThat(children.map(child -> child.getFileName().toString()))
+          .filteredOn(name -> !name.startsWith("marker-"))
           .containsExactlyInAnyOrder("log", "spare");
     }
   }

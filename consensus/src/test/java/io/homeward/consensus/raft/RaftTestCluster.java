@@ -14,7 +14,9 @@ import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.WitnessReport;
+import io.homeward.consensus.disk.DiskCopies;
 import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.consensus.RaftRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +33,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
 /** One group on real hosts, sockets and disks in this process, with a record of its writes. */
@@ -155,15 +156,16 @@ final class RaftTestCluster implements AutoCloseable {
   }
 
   void backUpDisk(int nodeId) throws IOException {
-    Path source = getDirectory(nodeId);
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, directory.resolve("backup" + nodeId).resolve(source.relativize(file)));
-      }
-    }
+    DiskCopies.copyTree(getDirectory(nodeId), directory.resolve("backup" + nodeId));
   }
 
+  /** Restores the backup so that the node cannot detect it, like a snapshot of the device. */
   void restoreDisk(int nodeId) throws IOException {
+    restoreFileCopy(nodeId);
+    DiskCopies.removeMarkers(getDirectory(nodeId));
+  }
+
+  void restoreFileCopy(int nodeId) throws IOException {
     deleteDisk(nodeId);
     Files.move(directory.resolve("backup" + nodeId), getDirectory(nodeId));
   }
@@ -171,6 +173,10 @@ final class RaftTestCluster implements AutoCloseable {
   /** Cuts {@code nodeIds} off from the others. Writes and reads use only the others. */
   void isolate(Integer... nodeIds) {
     network.isolate(Set.of(nodeIds));
+  }
+
+  void delayResponses(RaftRequest.Kind kind, Duration delay) {
+    network.delayResponses(kind, delay);
   }
 
   <T> CompletableFuture<T> callAsync(

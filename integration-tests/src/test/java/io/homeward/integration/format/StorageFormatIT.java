@@ -171,9 +171,12 @@ class StorageFormatIT {
     Files.writeString(directory.resolve("ca.key"), authority.privateKey());
   }
 
+  /**
+   * A fixture stands for the original disks. With its archived mtimes, it would count as a copy.
+   */
   static void extractArchive(String archivePath, Path directory)
       throws IOException, InterruptedException {
-    Shell.run(directory, "tar -xzf \"$CHECKOUT\"/" + archivePath).assertSuccess();
+    Shell.run(directory, "tar -xzmf \"$CHECKOUT\"/" + archivePath).assertSuccess();
   }
 
   /** A node records its storage directories by their absolute paths. */

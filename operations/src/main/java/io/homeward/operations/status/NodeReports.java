@@ -112,13 +112,30 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
   /** Returns the absent nodes that a group awaits. A restored log can name former voters. */
   List<String> listAwaitedNodeNames(int groupId) {
     Map<Integer, GroupState> replicas = getReplicas(groupId);
+    return streamAwaitedNodeIds(replicas)
+        .filter(nodeId -> !replicas.containsKey(nodeId))
+        .map(this::getNameOrId)
+        .toList();
+  }
+
+  /** Returns the running nodes whose replicas have a disk fault, or do not answer their group. */
+  List<String> listUnresponsiveReplicaNames(int groupId) {
+    Map<Integer, GroupState> replicas = getReplicas(groupId);
+    List<Integer> awaitedNodeIds = streamAwaitedNodeIds(replicas).toList();
+    return replicas.entrySet().stream()
+        .filter(
+            replica ->
+                awaitedNodeIds.contains(replica.getKey())
+                    || !replica.getValue().getDiskFault().isEmpty())
+        .map(replica -> getNameOrId(replica.getKey()))
+        .toList();
+  }
+
+  private static Stream<Integer> streamAwaitedNodeIds(Map<Integer, GroupState> replicas) {
     return replicas.values().stream()
         .filter(replica -> replica.getState().equals(State.AWAITING_VOTERS.name()))
         .flatMap(replica -> replica.getUnavailableNodeIdsList().stream())
-        .filter(nodeId -> !replicas.containsKey(nodeId))
-        .distinct()
-        .map(this::getNameOrId)
-        .toList();
+        .distinct();
   }
 
   private String getNameOrId(int nodeId) {

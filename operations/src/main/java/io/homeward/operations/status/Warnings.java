@@ -66,14 +66,7 @@ final class Warnings {
       if (group.leader() == null && !divergedNodeNames.isEmpty()) {
         warnings.add(describeDivergedGroup(group, divergedNodeNames));
       } else if (group.state().equals(State.AWAITING_VOTERS.name())) {
-        List<String> awaitedNodeNames =
-            group.unavailableVoters().isEmpty()
-                ? reports.listAwaitedNodeNames(group.id())
-                : group.unavailableVoters();
-        warnings.add(
-            awaitedNodeNames.isEmpty()
-                ? describeGroupWithoutLog(group)
-                : describeAwaitingGroup(group, awaitedNodeNames));
+        warnings.add(describeAwaitedVoters(reports, group));
       } else if (group.state().equals(State.AWAITING_WITNESS.name())) {
         warnings.add(describeUnwitnessedGroup(group));
       } else if (group.state().equals(State.AWAITING_CONSENT.name())) {
@@ -173,9 +166,9 @@ final class Warnings {
 
   private static String describeIncompleteGroup(GroupStatus group) {
     return """
-        Group %d may have lost acknowledged writes: at least three of its voters have an empty or \
-        old disk. Restore their disks, or accept the loss with `homeward shard force-resume \
-        --accept-data-loss`.\
+        Group %d may have lost acknowledged writes: at least three of its voters have a disk that \
+        is empty, old or restored from a copy. Start them on their original disks, or accept the \
+        loss of what those disks held with `homeward shard force-resume --accept-data-loss`.\
         """
         .formatted(group.id());
   }
@@ -214,6 +207,29 @@ final class Warnings {
         writes would be lost only if three or more voters have an old disk.\
         """
         .formatted(group.id(), group.region());
+  }
+
+  private static String describeAwaitedVoters(NodeReports reports, GroupStatus group) {
+    List<String> absentNames =
+        group.unavailableVoters().isEmpty()
+            ? reports.listAwaitedNodeNames(group.id())
+            : group.unavailableVoters();
+    if (!absentNames.isEmpty()) {
+      return describeAwaitingGroup(group, absentNames);
+    }
+    List<String> unresponsiveNames = reports.listUnresponsiveReplicaNames(group.id());
+    return unresponsiveNames.isEmpty()
+        ? describeGroupWithoutLog(group)
+        : describeUnresponsiveReplicas(group, unresponsiveNames);
+  }
+
+  private static String describeUnresponsiveReplicas(GroupStatus group, List<String> nodeNames) {
+    return """
+        Group %d resumes by itself once its replicas on %s work. Those nodes run: correct their \
+        disk faults, such as a full disk, and check that the other voters reach them. If a \
+        replica stays stopped after that, restart its node.\
+        """
+        .formatted(group.id(), nodeNames);
   }
 
   private static String describeGroupWithoutLog(GroupStatus group) {

@@ -30,13 +30,36 @@ class GroupWithoutLogWarningTest {
         .doesNotContain("mount their data disks");
   }
 
+  @Test
+  void namesARunningVoterWhoseReplicaDoesNotAnswer() {
+    assertThat(listWarnings(List.of(3)))
+        .singleElement()
+        .asString()
+        .contains("its replicas on [sin-3]")
+        .doesNotContain("mount their data disks", "force-resume");
+  }
+
+  @Test
+  void advisesNoMountingIfTheDisksAreFull() {
+    assertThat(listWarnings(List.of(), "No space left on device"))
+        .singleElement()
+        .asString()
+        .contains("disk faults")
+        .doesNotContain("mount their data disks");
+  }
+
   private static List<String> listWarnings(List<Integer> awaitedNodeIds) {
+    return listWarnings(awaitedNodeIds, "");
+  }
+
+  private static List<String> listWarnings(List<Integer> awaitedNodeIds, String diskFault) {
     NodeStateResponse state =
         NodeStateResponse.newBuilder()
             .addGroups(
                 GroupState.newBuilder()
                     .setGroupId(1)
                     .setState("AWAITING_VOTERS")
+                    .setDiskFault(diskFault)
                     .addAllUnavailableNodeIds(awaitedNodeIds))
             .build();
     var reports =
