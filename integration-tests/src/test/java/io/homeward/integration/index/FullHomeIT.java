@@ -85,6 +85,15 @@ class FullHomeIT {
       Files.createSymbolicLink(source, target);
     }
     CLUSTER.start("sin");
+    // All voters start on copies, which needs consent. The later restart must need none.
+    waitUntil(
+        "all groups to await consent",
+        () ->
+            assertThat(CLUSTER.getStatus().required("groups").valueStream())
+                .map(group -> group.required("state").asText())
+                .containsOnly("AWAITING_CONSENT"));
+    CLUSTER.run("shard", "force-resume", "--accept-data-loss", "--timeout", "3min").assertSuccess();
+    CLUSTER.waitForHealthyGroups();
     CLUSTER.waitUntilReady();
   }
 
