@@ -88,6 +88,11 @@ public final class ClusterMethods {
           Empty.parser(),
           UInt32Value.parser());
 
+  /** Since feature version 4. Opens a replica of the map, which a forced resume makes a voter. */
+  public static final RpcMethod<Empty, Empty> OPEN_MAP_REPLICA =
+      new RpcMethod<>(
+          250, "cluster.openMapReplica", Callers.INDEX_NODES, Empty.parser(), Empty.parser());
+
   public static final RpcMethod<HistoryRequest, HistoryResponse> GET_HISTORY =
       new RpcMethod<>(
           210,

@@ -113,12 +113,13 @@ public final class ClusterNode implements AutoCloseable {
     scheduler = client.getScheduler();
     bootId = random.nextLong(1, Long.MAX_VALUE);
     var transfers = new MapTransfers(copy, client);
-    view = new MapGroupClient(copy, transfers, client);
+    health = new HealthTable(self.getRegion());
+    view = new MapGroupClient(copy, transfers, health, client);
     updater = new MapUpdater(view, scheduler, random);
     deletionRecorder = new DeletionRecorder(view, updater);
     var trust = new MapTrust(environment);
     versionCollector = new MapVersionCollector(copy, view, trust, transfers, client);
-    health = new HealthTable(self.getRegion());
+
     gossip = new MapGossip(self, copy, transfers, environment, health, client, server);
     topology = new Topology(view, updater, health);
     announcer =
@@ -138,7 +139,7 @@ public final class ClusterNode implements AutoCloseable {
     subscriptions.add(mapSearch.start());
     subscriptions.add(scheduler.scheduleRepeatedly(SAVE_RETRY_PERIOD, copy::saveIfUnsaved));
     subscriptions.add(
-        new MapService(self.getId(), copy, trust, versionCollector, groupHost, groups, scheduler)
+        new MapService(self.getId(), copy, trust, versionCollector, groupHost, groups, client)
             .start(server));
     subscriptions.add(
         new Heartbeats(self, copy, gossip, client, health).start(server, this::createReport));
@@ -195,7 +196,7 @@ public final class ClusterNode implements AutoCloseable {
     this.diskUsage = diskUsage;
     var enforcer = new AccessEnforcer(view, updater, shardControl, versionCollector, scheduler);
     var deleter = new BucketDeleter(view, updater, shardControl);
-    var accessKeys = new AccessKeys(view, updater, enforcer, scheduler);
+    var accessKeys = new AccessKeys(view, updater, enforcer, health, scheduler);
     var maintenance = new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer);
     var balancer =
         new LeaderBalancer(self.getId(), view, health, groups, reachability, scheduler, random);

@@ -4,10 +4,12 @@ import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.health.HealthTable;
+import io.homeward.cluster.topology.MapVoterPlanner;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.topology.VoterPlanner;
 import io.homeward.cluster.topology.VoterPlanner.VoterMove;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import java.time.Duration;
@@ -67,12 +69,19 @@ final class MapMaintenance {
             .findSharedSettings()
             .map(shared -> Duration.ofMillis(shared.getVoterReplacementDelayMillis()))
             .orElse(settings.voterReplacementDelay());
+    boolean isMapSpreadEnabled = MapSpread.isEnabled(snapshot);
+    if (isMapSpreadEnabled) {
+      new MapVoterPlanner(snapshot, health)
+          .findMove(replacementDelay)
+          .ifPresent(move -> replaceVoter("move a voter of the map", move));
+    }
     // One at a time, so that each choice of a spare sees the load of the previous ones.
     snapshot.getGroupIds().stream()
+        .filter(id -> id != ClusterSnapshot.MAP_GROUP_ID || !isMapSpreadEnabled)
         .flatMap(id -> planner.findReplacement(id, replacementDelay).stream())
         .findFirst()
         .or(planner::findSpreadingMove)
-        .ifPresent(this::replaceVoter);
+        .ifPresent(move -> replaceVoter("replace a voter", move));
   }
 
   private void abortStalledDeletions(ClusterSnapshot snapshot) {
@@ -92,9 +101,9 @@ final class MapMaintenance {
     deletionRoundCounts = roundCounts;
   }
 
-  private void replaceVoter(VoterMove move) {
+  private void replaceVoter(String taskName, VoterMove move) {
     tasks.startUnlessRunning(
-        "replace a voter",
+        taskName,
         () -> {
           LOG.info("Replacing a voter: {}", move);
           return topology.moveVoter(move.groupId(), move.sourceNodeId(), move.targetNodeId());

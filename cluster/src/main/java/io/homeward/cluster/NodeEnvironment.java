@@ -8,8 +8,8 @@ import java.util.function.IntConsumer;
 /**
  * What a {@link ClusterNode} needs from its process.
  *
- * @param homePeerIds the configured peers in the region of the map group. They are trusted with the
- *     map while this node's map predates them, in case none of its index nodes is left.
+ * @param homePeerIds the configured peers in the first home. They are trusted with the map while
+ *     this node's map predates them, in case none of its index nodes is left.
  * @param raiseFormatVersion durably makes releases below a feature version refuse this node's data
  * @param onFatalError ends the process
  */

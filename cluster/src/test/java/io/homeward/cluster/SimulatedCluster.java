@@ -25,6 +25,7 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.testkit.SimulatedNetwork;
@@ -53,7 +54,7 @@ final class SimulatedCluster {
 
   final SimulatedScheduler scheduler = new SimulatedScheduler();
   final SimulatedNetwork network;
-  final InMemoryConsensus consensus = new InMemoryConsensus(scheduler);
+  final InMemoryConsensus consensus;
   final FakeShards shards;
 
   /** The groups that any replica has been allowed to start from an empty log. */
@@ -77,6 +78,9 @@ final class SimulatedCluster {
   /** When each node's next certificate was issued. */
   final Map<Integer, Long> certificateIssuedSeconds = new TreeMap<>();
 
+  /** The roles that each node's next certificate names. By default it permits any. */
+  final Map<Integer, Set<Role>> certifiedRoles = new TreeMap<>();
+
   final Map<Integer, Throwable> fatalErrors = new TreeMap<>();
 
   private final SplittableRandom random;
@@ -90,7 +94,17 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(ClusterMap initialMap, long seed, Predicate<Node> isStarted) {
+    this(initialMap, seed, isStarted, /* needsMajority= */ false);
+  }
+
+  /** With {@code needsMajority}, groups obey partitions, and wait for the round trips of Raft. */
+  SimulatedCluster(
+      ClusterMap initialMap, long seed, Predicate<Node> isStarted, boolean needsMajority) {
     this.initialMap = initialMap;
+    consensus =
+        needsMajority
+            ? new InMemoryConsensus(scheduler, new RaftNetwork())
+            : new InMemoryConsensus(scheduler);
     random = new SplittableRandom(seed);
     shards = new FakeShards(scheduler, random.split());
     network = new SimulatedNetwork(scheduler, random.split());
@@ -107,7 +121,11 @@ final class SimulatedCluster {
     SimulatedScheduler process = scheduler.createProcess(Duration.ZERO);
     var endpoint = network.addNode(nodeId, process);
     var copy = new MapCopy(stores.computeIfAbsent(nodeId, _ -> new InMemoryMapStore()), initialMap);
-    var identity = new PeerIdentity(nodeId, certificateIssuedSeconds.getOrDefault(nodeId, 0L));
+    var identity =
+        new PeerIdentity(
+            nodeId,
+            certificateIssuedSeconds.getOrDefault(nodeId, 0L),
+            certifiedRoles.getOrDefault(nodeId, Set.of()));
     endpoint.setAuthorization(
         identity, new MapAuthorizer(nodeId, copy::getSnapshot, copy::getFeatureVersion));
     var node =
@@ -254,6 +272,18 @@ final class SimulatedCluster {
     if (options.mayCreate()) {
       creatableGroupIds.add(options.groupId());
       initialVoterIdsByGroupId.put(options.groupId(), options.voterNodeIds());
+    }
+  }
+
+  private final class RaftNetwork implements InMemoryConsensus.Connectivity {
+    @Override
+    public boolean canSend(int sourceNodeId, int targetNodeId) {
+      return !network.isBlocked(sourceNodeId, targetNodeId);
+    }
+
+    @Override
+    public Duration getRoundTrip(int firstNodeId, int secondNodeId) {
+      return Duration.ofMillis(getRegion(firstNodeId).equals(getRegion(secondNodeId)) ? 0 : 180);
     }
   }
 

@@ -18,6 +18,10 @@ public final class Terms {
     return term >>> ELECTION_BITS;
   }
 
+  public static boolean isLastResumeForced(long term) {
+    return getForcedResumeCount(term) > 0 && (int) term >>> ELECTION_BITS == 0;
+  }
+
   public static long getTermAfterResume(long term) {
     return (getResumeNumber(term) + 1) << ELECTION_BITS;
   }

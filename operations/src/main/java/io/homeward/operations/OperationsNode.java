@@ -12,6 +12,7 @@ import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.http.AdminServer;
 import io.homeward.operations.http.HttpReply;
 import io.homeward.operations.online.GroupOperations;
+import io.homeward.operations.online.MapRecovery;
 import io.homeward.operations.online.NodeOperations;
 import io.homeward.operations.online.RegionOperations;
 import io.homeward.operations.online.RollingRestart;
@@ -88,6 +89,7 @@ public final class OperationsNode {
     new NodeOperations(context).registerRoutes(router);
     new RegionOperations(context).registerRoutes(router);
     new GroupOperations(context).registerRoutes(router);
+    new MapRecovery(context).registerRoutes(router);
     new RollingRestart(context).registerRoutes(router);
     Console.registerRoutes(router, context);
     forwarder.serveRequests(rpcServer, router);
@@ -123,7 +125,7 @@ public final class OperationsNode {
             context
                 .cluster()
                 .getGroups()
-                .forceResume(request.getGroupId())
+                .forceResume(request.getGroupId(), request.getVoterNodeIdsList())
                 .thenApply(_ -> ForceResumeResponse.getDefaultInstance()));
   }
 

@@ -119,6 +119,11 @@ final class ConsistencyCheck {
     List<ReplicaKey> retiredKeys = new ArrayList<>();
     CompletableFuture<Void> compared = completedFuture(null);
     for (Shard shard : snapshot.getShards()) {
+      if (!health.isRegionReachable(shard.getHomeRegion())) {
+        // The node is still compared with the shards of the other homes.
+        unreachable.add("shard " + shard.getId());
+        continue;
+      }
       var comparison =
           new ReplicaComparison(storage, router, node.getId(), shard.getId(), verifiesBlocks);
       compared =

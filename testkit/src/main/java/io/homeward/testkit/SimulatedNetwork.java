@@ -100,6 +100,10 @@ public final class SimulatedNetwork {
   }
 
   /** Ends every {@link #block}. */
+  public boolean isBlocked(int sourceNodeId, int targetNodeId) {
+    return blockedDirections.contains(new Direction(sourceNodeId, targetNodeId));
+  }
+
   public void heal() {
     blockedDirections.clear();
   }

@@ -66,7 +66,7 @@ public final class RegionCommands {
   static final class RemoveLostRegion extends RemoveLostCommand {
     @Parameters(
         paramLabel = "REGION",
-        description = "An unreachable region, except the first home.")
+        description = "An unreachable region without a majority of the map's voters.")
     private String name;
 
     @Option(

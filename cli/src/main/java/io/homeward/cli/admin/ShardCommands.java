@@ -2,6 +2,7 @@ package io.homeward.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.GroupId;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,7 +47,10 @@ public final class ShardCommands {
     @Parameters(index = "1", paramLabel = "FROM", description = "A voter of the shard.")
     private String source;
 
-    @Parameters(index = "2", paramLabel = "TO", description = "An index node in the same region.")
+    @Parameters(
+        index = "2",
+        paramLabel = "TO",
+        description = "An index node in the same region, or for a spread map in any.")
     private String target;
 
     @Override
@@ -130,12 +135,23 @@ public final class ShardCommands {
         description = "Confirm that writes which none of the running voters holds are lost.")
     private boolean isLossAccepted;
 
+    @Option(
+        names = "--without-majority",
+        description = "With shard 0: replace the map's voters in regions that are gone for good.")
+    private boolean isWithoutMajority;
+
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
       checkArgument(
           isLossAccepted,
           "An absent voter or a replaced disk may hold the only good copy of an acknowledged write,"
               + " which would be lost. Bring them back if you can, or confirm with --accept-data-loss");
+      if (isWithoutMajority) {
+        checkArgument(
+            Objects.equals(groupId, ClusterSnapshot.MAP_GROUP_ID),
+            "--without-majority needs SHARD=0, because only the cluster map has copies outside its voters");
+        return client.call(AdminMethods.RECOVER_MAP, new Empty());
+      }
       return groupId == null
           ? client.call(AdminMethods.FORCE_RESUME_ALL, new Empty())
           : client.call(AdminMethods.FORCE_RESUME, new GroupId(groupId));

@@ -3,9 +3,11 @@ package io.homeward.cli.admin;
 import static io.homeward.cli.admin.TextTable.formatSize;
 import static io.homeward.cli.admin.TextTable.formatValue;
 
+import com.google.common.base.Joiner;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.ClusterStatus;
 import java.io.PrintWriter;
+import java.util.Map;
 import picocli.CommandLine.Command;
 
 /** Prints the cluster's status. */
@@ -72,12 +74,20 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
     for (ClusterStatus.GroupStatus group : status.groups()) {
       table.addRow(
           group.id() == 0 ? "0 (map)" : group.id(),
-          group.region(),
+          describeRegions(group),
           group.state(),
           group.leader(),
           group.voters(),
           group.unavailableVoters());
     }
     table.print(output);
+  }
+
+  /** Returns, for example, "sin", or "fra 1, sin 2, usw 2" for voters in several regions. */
+  private static String describeRegions(ClusterStatus.GroupStatus group) {
+    Map<String, Integer> voterCounts = group.voterCountsByRegion();
+    return voterCounts == null || voterCounts.size() == 1
+        ? group.region()
+        : Joiner.on(", ").withKeyValueSeparator(' ').join(voterCounts);
   }
 }

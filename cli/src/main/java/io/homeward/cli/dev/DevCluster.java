@@ -228,6 +228,19 @@ final class DevCluster {
     }
   }
 
+  /** With index nodes in three regions, waits until the cluster map survives the loss of each. */
+  void requireMapSpread(Duration timeout) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (StoredMembership.read(ClusterFile.read(directory)).isMapSpreadPending()) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IOException(
+            "the voters of the cluster map are not spread over three regions after %d s; see the logs in %s"
+                .formatted(timeout.toSeconds(), directory));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
   private static void checkRunning(ManagedProcess process) throws IOException {
     if (!process.isRunning()) {
       throw new IOException(process.name() + " exited. " + process.describeLog());

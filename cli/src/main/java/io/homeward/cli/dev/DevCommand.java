@@ -87,6 +87,7 @@ public final class DevCommand implements Callable<Integer> {
         cluster.foundCluster(START_TIMEOUT);
       }
       cluster.requireNodes(membership.listActiveNames(), NodeProbe.Stage.READY, START_TIMEOUT);
+      cluster.requireMapSpread(START_TIMEOUT);
       PrintWriter output = spec.commandLine().getOut();
       output.print(StartupMessage.format(directory, ClusterFile.read(directory), isDetached));
       output.flush();

@@ -4,7 +4,9 @@ import io.homeward.cli.ClusterFile;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.RegionState;
@@ -13,7 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Which nodes of a stopped cluster still belong to it, by the newest map on their disks. */
+/** Which nodes of a local cluster still belong to it, by the newest map on their disks. */
 record StoredMembership(ClusterFile file, ClusterSnapshot snapshot) {
   static StoredMembership read(ClusterFile file) {
     ClusterMap newestMap =
@@ -27,6 +29,14 @@ record StoredMembership(ClusterFile file, ClusterSnapshot snapshot) {
 
   boolean isFounded() {
     return InitialMap.isFounded(snapshot.getMap());
+  }
+
+  /** Returns whether the map's voters have yet to finish a spread that the regions allow. */
+  boolean isMapSpreadPending() {
+    GroupPlacement placement = snapshot.getMap().getMapPlacement();
+    return MapSpread.isPossible(snapshot, _ -> true)
+        && (placement.getLeavingNodeIdsCount() > 0
+            || !MapSpread.survivesAnyRegion(snapshot, placement.getVoterNodeIdsList()));
   }
 
   /** Returns the nodes that have not been removed. */

@@ -148,8 +148,9 @@ public final class ClusterGenerator {
   private void checkFixedSettings(ClusterMap initialMap) {
     String homeRegion = initialMap.getDefaultHomeRegion();
     checkArgument(
-        homeRegion.equals(topology.homeRegion()),
-        "home_region=%s, but the cluster was created with home_region=%s",
+        homeRegion.equals(topology.homeRegion())
+            || topology.nodes().stream().noneMatch(node -> node.region().equals(homeRegion)),
+        "home_region=%s, but the cluster was created with home_region=%s, which still has nodes",
         topology.homeRegion(),
         homeRegion);
     long shardCount =

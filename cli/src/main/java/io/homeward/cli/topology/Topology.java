@@ -13,7 +13,7 @@ import java.util.Set;
 /**
  * An operator's description of a cluster.
  *
- * @param homeRegion the region of the cluster map, and the default home of buckets
+ * @param homeRegion the region that founds the cluster map, and the default home of buckets
  * @param bucket the bucket that the cluster starts with
  * @param shardCount index shards per home region; fixed when the cluster is first generated
  * @param httpsNames if present, nodes serve HTTPS with a certificate of the cluster's authority,

@@ -13,23 +13,30 @@ public final class FailureDomains {
   /** With fewer domains, no placement survives the loss of each. */
   public static final int MIN_DOMAIN_COUNT = 3;
 
+  /** Regions may use the same names for their domains. */
+  private record Domain(String region, String name) {
+    static Domain of(Node node) {
+      return new Domain(node.getRegion(), ClusterSnapshot.getFailureDomain(node));
+    }
+  }
+
   private FailureDomains() {}
 
   public static int countDomains(Collection<Node> nodes) {
-    return (int) nodes.stream().map(ClusterSnapshot::getFailureDomain).distinct().count();
+    return (int) nodes.stream().map(Domain::of).distinct().count();
   }
 
   public static long countInSameDomain(Collection<Node> nodes, Node candidate) {
-    String domain = ClusterSnapshot.getFailureDomain(candidate);
-    return nodes.stream().map(ClusterSnapshot::getFailureDomain).filter(domain::equals).count();
+    Domain domain = Domain.of(candidate);
+    return nodes.stream().map(Domain::of).filter(domain::equals).count();
   }
 
   /** Returns the {@code nodes} that follow the first {@code domainLimit} of their domain. */
   public static List<Node> listExcessNodes(Collection<Node> nodes, int domainLimit) {
-    Multiset<String> domains = HashMultiset.create();
+    Multiset<Domain> domains = HashMultiset.create();
     List<Node> excessNodes = new ArrayList<>();
     for (Node node : nodes) {
-      if (domains.add(ClusterSnapshot.getFailureDomain(node), 1) >= domainLimit) {
+      if (domains.add(Domain.of(node), 1) >= domainLimit) {
         excessNodes.add(node);
       }
     }
@@ -43,7 +50,7 @@ public final class FailureDomains {
 
   /**
    * Returns whether the loss of one domain would leave {@code voterNodeIds} without a majority,
-   * although the active index nodes of their region allow a placement that survives it.
+   * although the active index nodes of their regions allow a placement that survives it.
    */
   public static boolean hasConcentratedVoters(
       ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
@@ -61,7 +68,7 @@ public final class FailureDomains {
         .toList();
   }
 
-  /** Counts the domains of the active index nodes in the region of {@code groupId}. */
+  /** Counts the domains of the active index nodes in the regions of {@code groupId}. */
   public static int countIndexDomains(ClusterSnapshot snapshot, int groupId) {
     return countDomains(listIndexNodes(snapshot, getVoterNodeIds(snapshot, groupId)));
   }
@@ -80,7 +87,8 @@ public final class FailureDomains {
   }
 
   private static List<Node> listIndexNodes(ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
-    return snapshot.getActiveNodes(
-        snapshot.getNode(voterNodeIds.getFirst()).getRegion(), Role.ROLE_INDEX);
+    return MapSpread.countByRegion(snapshot, voterNodeIds).keySet().stream()
+        .flatMap(region -> snapshot.getActiveNodes(region, Role.ROLE_INDEX).stream())
+        .toList();
   }
 }

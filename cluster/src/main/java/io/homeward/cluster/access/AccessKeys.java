@@ -7,6 +7,7 @@ import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
@@ -15,7 +16,10 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Grant;
+import io.homeward.protocol.cluster.Shard;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -39,10 +43,16 @@ public final class AccessKeys {
   private final ClusterView view;
   private final MapUpdater updater;
   private final AccessEnforcer enforcer;
+  private final ClusterHealth health;
   private final Scheduler scheduler;
 
   public AccessKeys(
-      ClusterView view, MapUpdater updater, AccessEnforcer enforcer, Scheduler scheduler) {
+      ClusterView view,
+      MapUpdater updater,
+      AccessEnforcer enforcer,
+      ClusterHealth health,
+      Scheduler scheduler) {
+    this.health = health;
     this.view = view;
     this.updater = updater;
     this.enforcer = enforcer;
@@ -144,7 +154,30 @@ public final class AccessKeys {
     return key.getIsMonitoring()
         ? enforcer.confirmRevocation(List.of(), snapshot.getNodes())
         : enforcer.confirmRevocation(
-            snapshot.getShards(), key.getIsAdmin() ? snapshot.getIndexNodes() : List.of());
+            listConfirmingShards(snapshot, key),
+            key.getIsAdmin() ? snapshot.getIndexNodes() : List.of());
+  }
+
+  /**
+   * Omits an unreachable home in which {@code key} is granted no bucket. A bucket that is created
+   * there later is only in maps that lack the key.
+   */
+  private List<Shard> listConfirmingShards(ClusterSnapshot snapshot, AccessKey key) {
+    List<String> bucketNames = key.getGrantsList().stream().map(Grant::getBucket).toList();
+    if (key.getIsAdmin() || bucketNames.isEmpty() || bucketNames.contains("*")) {
+      return snapshot.getShards();
+    }
+    List<String> homeRegions =
+        bucketNames.stream()
+            .flatMap(name -> snapshot.findBucket(name).stream())
+            .map(Bucket::getHomeRegion)
+            .toList();
+    return snapshot.getShards().stream()
+        .filter(
+            shard ->
+                homeRegions.contains(shard.getHomeRegion())
+                    || health.isRegionReachable(shard.getHomeRegion()))
+        .toList();
   }
 
   /** Lets a repeated revocation find the nodes that must confirm it. */

@@ -10,6 +10,7 @@ import io.homeward.cluster.topology.InitialVoters;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -29,6 +30,9 @@ import java.util.function.Function;
 /** This node's replicas of the map group and of the shards. Any thread may call. */
 public final class LocalGroups implements GroupRegistry {
   private record Replica(Scheduler scheduler, ReplicatedGroup<?, ?> group) {}
+
+  /** Covers two round trips between regions, and the retransmission of a lost packet. */
+  private static final Duration SPREAD_ELECTION_TIMEOUT = Duration.ofMillis(1500);
 
   private final MapCopy copy;
   private final ClusterView view;
@@ -84,9 +88,27 @@ public final class LocalGroups implements GroupRegistry {
     return callGroup(groupId, ReplicatedGroup::verifyFiles);
   }
 
-  /** See {@link ReplicatedGroup#forceResume}: commits that only absent voters hold are lost. */
-  public CompletableFuture<Void> forceResume(int groupId) {
-    return callGroup(groupId, ReplicatedGroup::forceResume);
+  /**
+   * See {@link ReplicatedGroup#forceResume}: commits that only absent voters hold are lost.
+   *
+   * @param voterNodeIds if not empty, the voters of a group that has lost most of its own. They
+   *     include the remaining ones, and have open replicas.
+   */
+  public CompletableFuture<Void> forceResume(int groupId, List<Integer> voterNodeIds) {
+    if (voterNodeIds.isEmpty()) {
+      return callGroup(groupId, ReplicatedGroup::forceResume);
+    }
+    return callGroup(
+        groupId,
+        group -> {
+          group.updateOptions(new GroupOptions(groupId, voterNodeIds, /* mayCreate= */ false));
+          return group
+              .forceResume()
+              .whenComplete(
+                  (_, _) ->
+                      Optional.ofNullable(replicas.get(groupId))
+                          .ifPresent(replica -> updateOptions(groupId, replica)));
+        });
   }
 
   CompletableFuture<Void> transferLeadership(int groupId, int nodeId) {
@@ -112,6 +134,12 @@ public final class LocalGroups implements GroupRegistry {
                     .group()
                     .setEraseDeadline(Duration.ofMillis(shared.getEraseDeadlineMillis())));
     ClusterSnapshot snapshot = view.getSnapshot();
+    if (groupId == ClusterSnapshot.MAP_GROUP_ID) {
+      replica
+          .group()
+          .setMinElectionTimeout(
+              MapSpread.spansRegions(snapshot) ? SPREAD_ELECTION_TIMEOUT : Duration.ZERO);
+    }
     snapshot
         .findPlacement(groupId)
         .ifPresent(

@@ -67,6 +67,13 @@ public final class ReplicaRetention {
             });
   }
 
+  /** Runs a replica that the map does not place here, until its group's leader confirms that. */
+  public void retainReplica(int groupId) {
+    if (storedGroupIds.add(groupId)) {
+      onChange.run();
+    }
+  }
+
   /** Any thread may call it. */
   public void stop() {
     isStopped = true;

@@ -36,6 +36,7 @@ public final class HealthTable implements ClusterHealth {
   private final Map<String, RegionReport> reports = new ConcurrentHashMap<>();
   private final Set<String> reachableRegions = ConcurrentHashMap.newKeySet();
   private final Set<String> silentRegions = ConcurrentHashMap.newKeySet();
+  private final Map<String, Duration> outageDurations = new ConcurrentHashMap<>();
   private final Listeners<Integer> listeners = new Listeners<>();
 
   public HealthTable(String ownRegion) {
@@ -62,6 +63,12 @@ public final class HealthTable implements ClusterHealth {
   @Override
   public boolean isRegionSilent(String region) {
     return silentRegions.contains(region) || !isRegionReachable(region);
+  }
+
+  /** Returns whether no report from {@code region} has arrived for at least {@code duration}. */
+  public boolean isRegionUnreachableFor(String region, Duration duration) {
+    return !isRegionReachable(region)
+        && outageDurations.getOrDefault(region, Duration.ZERO).compareTo(duration) >= 0;
   }
 
   @Override
@@ -127,7 +134,8 @@ public final class HealthTable implements ClusterHealth {
     }
   }
 
-  void publishUnreachable(String region) {
+  void publishUnreachable(String region, int silentRoundCount) {
+    outageDurations.put(region, ROUND_PERIOD.multipliedBy(silentRoundCount));
     RegionReport last = reports.get(region);
     if (reachableRegions.remove(region) && last != null) {
       LOG.warn("region={} is unreachable", region);

@@ -83,7 +83,7 @@ public final class Heartbeats {
           region.startRound();
           healthTable.publishSilence(name, region.isSilent());
           if (!region.isReachable()) {
-            healthTable.publishUnreachable(name);
+            healthTable.publishUnreachable(name, region.getAgeRoundCount());
           }
         });
     wasHub = reportToHubs(snapshot, ownReport);

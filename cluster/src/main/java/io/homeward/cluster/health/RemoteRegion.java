@@ -46,6 +46,10 @@ final class RemoteRegion {
     return relayedAgeRoundCount >= RELAY_TIMEOUT_ROUND_COUNT;
   }
 
+  int getAgeRoundCount() {
+    return ageRoundCount;
+  }
+
   boolean isSilent() {
     return ageRoundCount >= SILENT_ROUND_COUNT;
   }

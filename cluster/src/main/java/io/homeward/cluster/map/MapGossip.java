@@ -69,8 +69,10 @@ public final class MapGossip {
     server.register(
         ClusterMethods.GET_MAP_COPY,
         client.getScheduler(),
-        (sourceNodeId, _) ->
-            completedFuture(MapAccess.getReadableMap(copy.getSnapshot(), sourceNodeId)));
+        (sourceNodeId, _) -> {
+          ClusterMap map = MapAccess.getReadableMap(copy.getSnapshot(), sourceNodeId);
+          return completedFuture(isIndexNode(self.getId()) ? trust.addSenderProof(map) : map);
+        });
     server.register(
         ClusterMethods.OFFER_MAP,
         client.getScheduler(),

@@ -2,14 +2,17 @@ package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
@@ -27,6 +30,9 @@ public final class MapGroupClient implements ClusterView {
   /** The next voter is asked after this long, while the earlier call may still succeed. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(600);
 
+  /** A majority in several regions adds up to three long round trips to a change. */
+  private static final Duration SPREAD_HEDGE_DELAY = Duration.ofSeconds(1);
+
   /** A request that carries a map is hedged later, by its transfer time at this rate. */
   private static final long HEDGE_BYTES_PER_MILLISECOND = 1500;
 
@@ -35,13 +41,16 @@ public final class MapGroupClient implements ClusterView {
 
   private final MapCopy copy;
   private final MapTransfers transfers;
+  private final ClusterHealth health;
   private final RpcClient client;
   private final Scheduler scheduler;
   private int targetNodeId;
   private long nextRefreshNanos;
   private @Nullable CompletableFuture<ClusterSnapshot> unsentRefresh;
 
-  public MapGroupClient(MapCopy copy, MapTransfers transfers, RpcClient client) {
+  public MapGroupClient(
+      MapCopy copy, MapTransfers transfers, ClusterHealth health, RpcClient client) {
+    this.health = health;
     this.transfers = transfers;
     this.copy = copy;
     this.client = client;
@@ -64,7 +73,7 @@ public final class MapGroupClient implements ClusterView {
     return Futures.startOn(scheduler, this::joinUnsentRefresh);
   }
 
-  /** Returns the node that led the map group at the last successful request. */
+  /** Returns the leader of the last successful request, or the voter that forwarded it. */
   public int getLeaderNodeId() {
     return targetNodeId;
   }
@@ -132,8 +141,10 @@ public final class MapGroupClient implements ClusterView {
     if (result.isDone()) {
       return;
     }
-    if (targetNodeId == 0) {
-      targetNodeId = getNextVoter(0);
+    boolean spansRegions = MapSpread.spansRegions(getSnapshot());
+    List<String> unreachableRegions = listUnreachableRegions();
+    if (targetNodeId == 0 || isInRegions(targetNodeId, unreachableRegions)) {
+      targetNodeId = getNextVoter(targetNodeId);
     }
     int nodeId = targetNodeId;
     var nextTarget = new CompletableFuture<Integer>();
@@ -146,13 +157,14 @@ public final class MapGroupClient implements ClusterView {
         });
     Cancellable hedge =
         scheduler.schedule(
-            HEDGE_DELAY.plusMillis(request.getSerializedSize() / HEDGE_BYTES_PER_MILLISECOND),
+            (spansRegions ? SPREAD_HEDGE_DELAY : HEDGE_DELAY)
+                .plusMillis(request.getSerializedSize() / HEDGE_BYTES_PER_MILLISECOND),
             () -> nextTarget.complete(getNextVoter(nodeId)));
     client
         .call(
             nodeId,
             ClusterMethods.ACCESS_MAP,
-            request,
+            request.toBuilder().addAllUnreachableRegions(unreachableRegions).build(),
             new CallOptions(TrafficClass.CONTROL, REQUEST_TIMEOUT))
         .whenComplete(
             (response, failure) -> {
@@ -197,8 +209,28 @@ public final class MapGroupClient implements ClusterView {
 
   /** Returns 0, which no call reaches, while a joining node has no map yet. */
   private int getNextVoter(int nodeId) {
-    List<Integer> nodeIds =
+    List<Integer> hostIds =
         ClusterSnapshot.getHostNodeIds(getSnapshot().getMap().getMapPlacement());
+    List<String> unreachableRegions = listUnreachableRegions();
+    List<Integer> reachableIds =
+        hostIds.stream().filter(id -> !isInRegions(id, unreachableRegions)).toList();
+    List<Integer> nodeIds = reachableIds.isEmpty() ? hostIds : reachableIds;
     return nodeIds.isEmpty() ? 0 : nodeIds.get((nodeIds.indexOf(nodeId) + 1) % nodeIds.size());
+  }
+
+  /** Returns none while all voters are in one region, since no other can replace it. */
+  private List<String> listUnreachableRegions() {
+    ClusterSnapshot snapshot = getSnapshot();
+    return MapSpread.spansRegions(snapshot)
+        ? snapshot.getRegionNames().stream().filter(health::isRegionSilent).toList()
+        : List.of();
+  }
+
+  private boolean isInRegions(int nodeId, List<String> regions) {
+    return getSnapshot()
+        .findNode(nodeId)
+        .map(Node::getRegion)
+        .filter(regions::contains)
+        .isPresent();
   }
 }

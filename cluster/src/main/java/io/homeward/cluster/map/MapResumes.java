@@ -94,6 +94,11 @@ public final class MapResumes {
         && keptVersion - earlier.getVersion() < MIN_VERSION_SKIP;
   }
 
+  /** Returns whether {@code map} descends from a resume that is later than {@code version}. */
+  static boolean hasResumedAfter(ClusterMap map, long version) {
+    return map.getResumesCount() > 0 && map.getResumesList().getLast().getFirstVersion() > version;
+  }
+
   /** Returns whether {@code map} lacks {@code version}, although no forced resume followed it. */
   static boolean isLostWithoutConsent(ClusterMap map, long version) {
     List<MapResume> laterResumes =

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Empty;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.access.MapAccess;
 import io.homeward.cluster.access.MapTrust;
@@ -11,11 +12,14 @@ import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.group.ReplicaRetention;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
+import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -24,10 +28,16 @@ import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
 import io.homeward.protocol.cluster.MapResume;
-import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,16 +55,20 @@ public final class MapService {
   /** A node has many requests in flight, and each response would carry the same map. */
   private static final int MAX_INLINE_MAP_BYTES = 16 << 10;
 
+  private static final CallOptions FORWARD_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
+
   private final int nodeId;
   private final MapCopy copy;
   private final MapTrust trust;
   private final MapVersionCollector survey;
   private final GroupHost host;
   private final GroupRegistry registry;
+  private final RpcClient client;
   private final Scheduler scheduler;
   private final ReplicaRetention retention;
   private @Nullable Replica replica;
-  private boolean isDestroying;
+  private boolean isStopping;
   private boolean hasErasedLog;
   private boolean isRecovering;
 
@@ -65,14 +79,15 @@ public final class MapService {
       MapVersionCollector survey,
       GroupHost host,
       GroupRegistry registry,
-      Scheduler scheduler) {
+      RpcClient client) {
     this.nodeId = nodeId;
     this.copy = copy;
     this.trust = trust;
     this.survey = survey;
     this.host = host;
     this.registry = registry;
-    this.scheduler = scheduler;
+    this.client = client;
+    scheduler = client.getScheduler();
     retention =
         new ReplicaRetention(
             nodeId, copy::getSnapshot, scheduler, _ -> confirmDeparture(), this::followPlacement);
@@ -81,6 +96,13 @@ public final class MapService {
   /** Follows the map until cancelled. The host closes the replica. */
   public Cancellable start(RpcServer server) {
     server.register(ClusterMethods.ACCESS_MAP, scheduler, this::handleRequest);
+    server.register(
+        ClusterMethods.OPEN_MAP_REPLICA,
+        scheduler,
+        (_, _) -> {
+          retention.retainReplica(MAP_GROUP_ID);
+          return completedFuture(Empty.getDefaultInstance());
+        });
     scheduler.execute(this::followPlacement);
     retention.start(host);
     Cancellable subscription = copy.addListener(scheduler, _ -> followPlacement());
@@ -101,7 +123,7 @@ public final class MapService {
     if (isRemoved && copy.getSnapshot().getMap().getAccessKeysCount() > 0) {
       copy.recordRemoval(copy.getSnapshot().getNode(nodeId));
     }
-    if (isRemoved && replica == null && !isDestroying && !hasErasedLog) {
+    if (isRemoved && replica == null && !isStopping && !hasErasedLog) {
       hasErasedLog = true;
       CompletableFuture.allOf(
               host.deleteDivergedCopies(MAP_GROUP_ID),
@@ -117,7 +139,7 @@ public final class MapService {
         !isRemoved
             && placement.getVoterNodeIdsCount() > 0
             && retention.shouldRun(copy.getSnapshot(), MAP_GROUP_ID);
-    if (isHost && replica == null && !isDestroying) {
+    if (isHost && replica == null && !isStopping) {
       var stateMachine = new MapStateMachine(copy);
       ReplicatedGroup<MapReplacement, ClusterMap> group =
           host.openGroup(
@@ -129,32 +151,51 @@ public final class MapService {
               RegionDiscovery.awaitSnapshot(copy::getSnapshot, scheduler)
                   .thenCompose(this::askWitnesses));
       group.addLeadershipListener(_ -> recoverFromResume(opened));
+      group.addLeadershipListener(_ -> scheduler.execute(this::followPlacement));
     } else if (!isHost && replica != null) {
-      Replica former = replica;
-      replica = null;
-      isDestroying = true;
-      former.registration().cancel();
-      former
-          .group()
-          .destroy()
-          .whenComplete(
-              (_, _) -> {
-                isDestroying = false;
-                followPlacement();
-              });
+      stopReplica(replica, ReplicatedGroup::destroy);
+    } else if (replica != null && isSuperseded(replica)) {
+      LOG.warn("The cluster map has resumed on other voters; this replica restarts to join them");
+      stopReplica(replica, ReplicatedGroup::close);
     }
   }
 
-  private CompletableFuture<MapResponse> handleRequest(int sourceNodeId, MapRequest request) {
+  private void stopReplica(
+      Replica former, Function<ReplicatedGroup<?, ?>, CompletableFuture<Void>> stop) {
+    replica = null;
+    isStopping = true;
+    former.registration().cancel();
+    stop.apply(former.group())
+        .whenComplete(
+            (_, _) -> {
+              isStopping = false;
+              followPlacement();
+            });
+  }
+
+  /**
+   * Returns whether this replica leads voters that a forced resume in another region has left out.
+   * Each of their leaders restarts under a new identity, until they have no majority.
+   */
+  private boolean isSuperseded(Replica current) {
+    ClusterMap logged = current.stateMachine().getMap();
+    return current.group().getLeadership().isLeader()
+        && logged.getPlacementTerm() + copy.getSnapshot().getMap().getPlacementTerm() != 0
+        && !needsRecovery(current)
+        && MapResumes.hasResumedAfter(copy.getSnapshot().getMap(), logged.getVersion());
+  }
+
+  private CompletableFuture<MapResponse> handleRequest(int callerNodeId, MapRequest request) {
+    int sourceNodeId =
+        request.getOriginNodeId() != 0 && copy.getSnapshot().hasRole(callerNodeId, Role.ROLE_INDEX)
+            ? request.getOriginNodeId()
+            : callerNodeId;
     Replica current = replica;
-    if (current == null) {
+    if (current == null || isSuperseded(current)) {
       return completedFuture(MapResponse.getDefaultInstance());
     }
     if (!current.group().getLeadership().isLeader()) {
-      return completedFuture(
-          MapResponse.newBuilder()
-              .setLeaderNodeId(current.group().getLeadership().leaderNodeId())
-              .build());
+      return redirectRequest(current.group().getLeadership().leaderNodeId(), sourceNodeId, request);
     }
     if (needsRecovery(current)) {
       recoverFromResume(current);
@@ -173,7 +214,23 @@ public final class MapService {
     return result.thenApply(map -> createResponse(map, sourceNodeId, request));
   }
 
-  /** A witness has a whole copy of the map, which restores the lost commits that it has seen. */
+  /** Names the leader, or forwards the request if its source cannot reach the leader's region. */
+  private CompletableFuture<MapResponse> redirectRequest(
+      int leaderNodeId, int sourceNodeId, MapRequest request) {
+    Optional<String> leaderRegion = copy.getSnapshot().findNode(leaderNodeId).map(Node::getRegion);
+    if (leaderRegion.filter(request.getUnreachableRegionsList()::contains).isEmpty()) {
+      return completedFuture(MapResponse.newBuilder().setLeaderNodeId(leaderNodeId).build());
+    }
+    MapRequest forwarded =
+        request.toBuilder().clearUnreachableRegions().setOriginNodeId(sourceNodeId).build();
+    return client.call(leaderNodeId, ClusterMethods.ACCESS_MAP, forwarded, FORWARD_OPTIONS);
+  }
+
+  /**
+   * A witness has a whole copy of the map, which restores the lost commits that it has seen. Only a
+   * log from before a move between regions must not resume: the later voters may still have a
+   * leader.
+   */
   private CompletableFuture<WitnessReport> askWitnesses(ClusterSnapshot snapshot) {
     String region = snapshot.getNode(nodeId).getRegion();
     return survey
@@ -181,7 +238,9 @@ public final class MapService {
         .thenApply(
             answers ->
                 new WitnessReport(
-                    LogPosition.getDefaultInstance(),
+                    LogPositions.create(
+                        copy.getSnapshot().getMap().getPlacementTerm(),
+                        copy.getSnapshot().getMap().getPlacementIndex()),
                     snapshot.areWitnessesSufficient(
                         region, answers.nodes(), answers.informedNodes())));
   }
@@ -247,10 +306,17 @@ public final class MapService {
             .setMap(MapResumes.repeatRevocations(map, resume, abandoned)));
   }
 
-  /** Judges the change against the map that it expects, which is the only one it can replace. */
+  /**
+   * Judges the change against the map that it expects, which is the only one it can replace. If
+   * this replica has that map, the proposal itself confirms the leadership, which saves a round
+   * trip.
+   */
   private CompletableFuture<ClusterMap> replaceIfPermitted(
       Replica current, int sourceNodeId, MapReplacement replacement) {
-    return readMap(current)
+    ClusterMap logged = current.stateMachine().getMap();
+    boolean isExpected =
+        InitialMap.isFounded(logged) && replacement.getExpectedVersion() == logged.getVersion();
+    return (isExpected ? completedFuture(logged) : readMap(current))
         .thenCompose(
             map -> {
               if (!InitialMap.isFounded(map)
@@ -263,8 +329,24 @@ public final class MapService {
                       new ClusterSnapshot(map), replacement.getMap(), sourceNodeId),
                   "nodeId=%s may not make this change of the cluster map",
                   sourceNodeId);
-              return proposeSigned(current, replacement.toBuilder());
+              return proposeSigned(
+                  current,
+                  replacement.toBuilder().setMap(recordMove(current, map, replacement.getMap())));
             });
+  }
+
+  /** Returns {@code next} with the lowest position of its entry, if it moves spread voters. */
+  private static ClusterMap recordMove(Replica current, ClusterMap previous, ClusterMap next) {
+    if (next.getMapPlacement().equals(previous.getMapPlacement())
+        || !(MapSpread.spansRegions(new ClusterSnapshot(previous))
+            || MapSpread.spansRegions(new ClusterSnapshot(next)))) {
+      return next;
+    }
+    GroupStatus status = current.group().getStatus();
+    return next.toBuilder()
+        .setPlacementTerm(status.leadership().term())
+        .setPlacementIndex(status.appliedIndex() + 1)
+        .build();
   }
 
   private static CompletableFuture<ClusterMap> readMap(Replica current) {

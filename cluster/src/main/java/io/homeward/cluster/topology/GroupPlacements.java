@@ -27,15 +27,18 @@ public final class GroupPlacements {
         .build();
   }
 
-  /** Prefers a failure domain that {@code voters} lack, and then the node with fewest groups. */
   static Optional<Node> chooseVoter(
       ClusterMapOrBuilder map, List<Node> voters, List<Node> candidates) {
     return candidates.stream()
         .filter(candidate -> !voters.contains(candidate))
-        .min(
-            Comparator.comparingLong((Node candidate) -> countInSameDomain(voters, candidate))
-                .thenComparingLong(candidate -> countGroups(map, candidate.getId()))
-                .thenComparingInt(Node::getId));
+        .min(getCandidateOrder(map, voters));
+  }
+
+  /** Puts a failure domain that {@code voters} lack first, and then the node with fewest groups. */
+  static Comparator<Node> getCandidateOrder(ClusterMapOrBuilder map, List<Node> voters) {
+    return Comparator.comparingLong((Node candidate) -> countInSameDomain(voters, candidate))
+        .thenComparingLong(candidate -> countGroups(map, candidate.getId()))
+        .thenComparingInt(Node::getId);
   }
 
   /** Returns the number of shards in which {@code nodeId} is a voter. */

@@ -6,6 +6,7 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -14,6 +15,7 @@ import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.Role;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /** The changes of {@link Topology} to nodes. Each throws a {@code ClusterException} to refuse. */
@@ -74,7 +76,8 @@ final class NodeChanges {
     if (node.getRolesList().contains(Role.ROLE_STORAGE)) {
       requireNodes(snapshot, node.getRegion(), Role.ROLE_STORAGE, Topology.MIN_STORAGE_NODE_COUNT);
     }
-    if (!snapshot.getHostedGroupIds(nodeId).isEmpty()) {
+    if (snapshot.getHostedGroupIds(nodeId).stream()
+        .anyMatch(id -> id != ClusterSnapshot.MAP_GROUP_ID || !MapSpread.isEnabled(snapshot))) {
       requireNodes(snapshot, node.getRegion(), Role.ROLE_INDEX, GroupPlacements.VOTER_COUNT);
     }
   }
@@ -109,10 +112,17 @@ final class NodeChanges {
       GroupPlacement placement,
       int nodeId) {
     boolean isRunning = !health.isDown(nodeId);
+    // Only a node's own region reports it as down, and the map has voters in others.
+    IntPredicate isAbsent =
+        id ->
+            health.isDown(id)
+                || (groupId == ClusterSnapshot.MAP_GROUP_ID
+                    && MapSpread.spansRegions(snapshot)
+                    && !health.isRegionReachable(snapshot.getNode(id).getRegion()));
     List<String> absentNames =
         ClusterSnapshot.getHostNodeIds(placement).stream()
             .filter(
-                id -> id == nodeId || snapshot.isRemoved(id) || (isRunning && health.isDown(id)))
+                id -> id == nodeId || snapshot.isRemoved(id) || (isRunning && isAbsent.test(id)))
             .map(id -> snapshot.getNode(id).getName())
             .toList();
     require(

@@ -7,6 +7,7 @@ import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.topology.VoterPlanner.VoterMove;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -33,12 +34,20 @@ final class PlacementChanges {
         voters.contains(source.getId()),
         Reason.INVALID_ARGUMENT,
         "node=%s is no voter of group=%d".formatted(source.getName(), move.groupId()));
+    boolean mayChangeRegion =
+        move.groupId() == ClusterSnapshot.MAP_GROUP_ID && MapSpread.isEnabled(snapshot);
+    List<Node> candidates =
+        mayChangeRegion
+            ? MapSpread.listCandidates(snapshot)
+            : snapshot.getActiveNodes(source.getRegion(), Role.ROLE_INDEX);
     require(
-        snapshot.getActiveNodes(source.getRegion(), Role.ROLE_INDEX).contains(target)
-            && !voters.contains(target.getId()),
+        candidates.contains(target) && !voters.contains(target.getId()),
         Reason.INVALID_ARGUMENT,
-        "node=%s must be an active index node of region=%s that is no voter of group=%d"
-            .formatted(target.getName(), source.getRegion(), move.groupId()));
+        "node=%s must be an active index node of %s that is no voter of group=%d"
+            .formatted(
+                target.getName(),
+                mayChangeRegion ? "an active region" : "region=" + source.getRegion(),
+                move.groupId()));
     require(
         health.getHealth(target.getId()).isAlive(),
         Reason.UNAVAILABLE,

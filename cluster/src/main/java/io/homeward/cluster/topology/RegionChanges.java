@@ -7,13 +7,16 @@ import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
+import java.util.Comparator;
 import java.util.List;
 
 /** The changes of {@link Topology} to regions. Each throws a {@code ClusterException} to refuse. */
@@ -49,7 +52,8 @@ final class RegionChanges {
     }
   }
 
-  static void setRegionState(ClusterMap.Builder map, String region, RegionState state) {
+  static void setRegionState(
+      ClusterMap.Builder map, HealthTable health, String region, RegionState state) {
     var snapshot = new ClusterSnapshot(map.build());
     int index = getRegionIndex(map, region);
     RegionState current = map.getRegions(index).getState();
@@ -67,6 +71,12 @@ final class RegionChanges {
         state != RegionState.REGION_STATE_REMOVED || current == RegionState.REGION_STATE_DRAINING,
         Reason.INVALID_ARGUMENT,
         "region=%s must drain before it is removed".formatted(region));
+    if (Topology.isFinal(state)) {
+      requireMapQuorumWithout(snapshot, region);
+      if (region.equals(map.getDefaultHomeRegion())) {
+        map.setDefaultHomeRegion(chooseDefaultHome(snapshot, health, region));
+      }
+    }
     map.setRegions(index, map.getRegions(index).toBuilder().setState(state));
     if (state != RegionState.REGION_STATE_ACTIVE) {
       Revocations.withdrawAllPrincipals(map);
@@ -82,10 +92,35 @@ final class RegionChanges {
   private static void requireRemovableHome(
       ClusterSnapshot snapshot, String region, RegionState state) {
     require(
-        state == RegionState.REGION_STATE_LOST
-            && !region.equals(snapshot.getMap().getDefaultHomeRegion()),
+        state == RegionState.REGION_STATE_LOST && snapshot.getHomeRegionNames().size() > 1,
         Reason.INVALID_ARGUMENT,
         "region=%s is a home region, which cannot be removed".formatted(region));
+  }
+
+  /** Leaving nodes count as absent voters, since their successors may not vote yet. */
+  private static void requireMapQuorumWithout(ClusterSnapshot snapshot, String region) {
+    GroupPlacement placement = snapshot.getMap().getMapPlacement();
+    List<String> voterNames =
+        ClusterSnapshot.getHostNodeIds(placement).stream()
+            .map(snapshot::getNode)
+            .filter(node -> node.getRegion().equals(region))
+            .map(Node::getName)
+            .toList();
+    require(
+        2 * voterNames.size() < placement.getVoterNodeIdsCount(),
+        // Spread voters leave an unreachable region by themselves.
+        MapSpread.spansRegions(snapshot) ? Reason.UNAVAILABLE : Reason.INVALID_ARGUMENT,
+        "region=%s cannot be removed, because the cluster map has no quorum without its voters %s"
+            .formatted(region, voterNames));
+  }
+
+  /** Returns the first remaining home that is reachable, or else the first. */
+  private static String chooseDefaultHome(
+      ClusterSnapshot snapshot, HealthTable health, String removedRegion) {
+    return snapshot.getHomeRegionNames().stream()
+        .filter(name -> !name.equals(removedRegion))
+        .min(Comparator.comparing(name -> !health.isRegionReachable(name)))
+        .orElseThrow();
   }
 
   private static int getRegionIndex(ClusterMap.Builder map, String name) {

@@ -75,12 +75,13 @@ public final class Topology {
    * Moves a region to {@code state}; a home can only become {@code LOST}. Any state but {@code
    * ACTIVE} raises the required map version, so that the region's gateways cannot commit without
    * knowing of it. {@code LOST} and {@code REMOVED} are final, and remove the region's nodes.
+   * Another home succeeds the default one.
    */
   public CompletableFuture<ClusterSnapshot> setRegionState(String region, RegionState state) {
-    return update(map -> RegionChanges.setRegionState(map, region, state));
+    return update(map -> RegionChanges.setRegionState(map, health, region, state));
   }
 
-  /** Replaces one voter of a group by a live index node of the same region. */
+  /** Replaces one voter of a group by a live index node, for a shard in the same region. */
   public CompletableFuture<ClusterSnapshot> moveVoter(
       int groupId, int sourceNodeId, int targetNodeId) {
     return update(

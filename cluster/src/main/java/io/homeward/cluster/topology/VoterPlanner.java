@@ -15,7 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides which voter moves to which node. */
+/** Decides which voter moves to which node of its region. */
 public final class VoterPlanner {
   /** At most this many live voters leave at once, so that most intended voters have the data. */
   private static final int MAX_LEAVING_COUNT = 2;

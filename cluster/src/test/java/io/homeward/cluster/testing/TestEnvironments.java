@@ -2,10 +2,13 @@ package io.homeward.cluster.testing;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.homeward.cluster.NodeEnvironment;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeSignature;
 import io.homeward.rpc.auth.NodeSigner;
 import io.homeward.rpc.auth.PeerIdentity;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.Set;
 
@@ -35,7 +38,11 @@ public final class TestEnvironments {
       return NodeSignature.newBuilder()
           .setNodeId(getIdentity.nodeId())
           .setCertificate(
-              ByteString.copyFromUtf8(Long.toString(getIdentity.certificateIssuedSeconds())))
+              Node.newBuilder()
+                  .setCertificateIssuedSeconds(getIdentity.certificateIssuedSeconds())
+                  .addAllRoles(getIdentity.certifiedRoles())
+                  .build()
+                  .toByteString())
           .setValue(computeChecksum(content, getIdentity.nodeId()))
           .build();
     }
@@ -43,10 +50,20 @@ public final class TestEnvironments {
     @Override
     public Optional<PeerIdentity> verifySignature(byte[] content, NodeSignature signature) {
       return signature.getValue().equals(computeChecksum(content, signature.getNodeId()))
-          ? Optional.of(
-              new PeerIdentity(
-                  signature.getNodeId(), Long.parseLong(signature.getCertificate().toStringUtf8())))
+          ? Optional.of(parseIdentity(signature))
           : Optional.empty();
+    }
+
+    private static PeerIdentity parseIdentity(NodeSignature signature) {
+      try {
+        Node certificate = Node.parseFrom(signature.getCertificate());
+        return new PeerIdentity(
+            signature.getNodeId(),
+            certificate.getCertificateIssuedSeconds(),
+            Set.copyOf(certificate.getRolesList()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     private static ByteString computeChecksum(byte[] content, int nodeId) {

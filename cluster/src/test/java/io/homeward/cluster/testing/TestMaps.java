@@ -38,6 +38,26 @@ public final class TestMaps {
         .build();
   }
 
+  /**
+   * Like {@link #createMap}, but every region is a home. Each after the first has a bucket named
+   * like {@code clips-usw}, and bucket ids count from 1.
+   */
+  public static ClusterMap createMapOfHomes(int nodesPerRegion, int shardCount, String... regions) {
+    ClusterMap.Builder map = createMap(nodesPerRegion, shardCount, regions).toBuilder();
+    for (String region : List.of(regions).subList(1, regions.length)) {
+      map.getNodesBuilderList().stream()
+          .filter(node -> node.getRegion().equals(region))
+          .forEach(node -> node.addRoles(Role.ROLE_INDEX));
+      InitialMap.addShards(map, region, shardCount, InitialMap.getIndexNodes(map, region));
+      map.addBuckets(
+          Bucket.newBuilder()
+              .setId(map.getBucketsCount() + 1)
+              .setName(BUCKET_NAME + "-" + region)
+              .setHomeRegion(region));
+    }
+    return map.build();
+  }
+
   /** Returns a node named like {@code usw-1}. */
   public static Node createNode(int nodeId, String region, int number, boolean hasIndexRole) {
     Node.Builder node =

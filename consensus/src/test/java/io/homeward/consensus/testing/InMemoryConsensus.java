@@ -28,6 +28,11 @@ public final class InMemoryConsensus {
   @FunctionalInterface
   public interface Connectivity {
     boolean canSend(int sourceNodeId, int targetNodeId);
+
+    /** A commit or a read waits for the round trips from the leader to a majority. */
+    default Duration getRoundTrip(int firstNodeId, int secondNodeId) {
+      return Duration.ZERO;
+    }
   }
 
   private static final Duration DEFAULT_COMMIT_DELAY = Duration.ofMillis(2);

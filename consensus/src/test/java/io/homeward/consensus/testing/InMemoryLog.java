@@ -143,13 +143,28 @@ final class InMemoryLog {
   /** Returns the index that {@code command} will have, unless its leader is deposed first. */
   long append(LeaderClock clock, long epochMillis, MessageLite command) {
     long index = committedEntries.size() + proposals.size() + 1L;
+    Duration delay = commitDelay.plus(getQuorumRoundTrip(leaderNodeId));
     proposals.add(
         new Proposal(
             new Entry(new EntryContext(term, index, clock.stampMillis(), epochMillis), command),
-            scheduler.getNanoTime() + commitDelay.toNanos(),
+            scheduler.getNanoTime() + delay.toNanos(),
             hasQuorum(leaderNodeId)));
-    scheduler.schedule(commitDelay, this::commitDueProposals);
+    scheduler.schedule(delay, this::commitDueProposals);
     return index;
+  }
+
+  /** Returns the round trip from {@code nodeId} to the nearest majority, or zero without one. */
+  Duration getQuorumRoundTrip(int nodeId) {
+    if (connectivity == null) {
+      return Duration.ZERO;
+    }
+    return voters.getNodeIds().stream()
+        .filter(voter -> areConnected(nodeId, voter))
+        .map(voter -> connectivity.getRoundTrip(nodeId, voter))
+        .sorted()
+        .skip(voters.getNodeIds().size() / 2)
+        .findFirst()
+        .orElse(Duration.ZERO);
   }
 
   /** Returns whether {@code nodeId} exchanges messages with a majority of the voters. */

@@ -158,7 +158,8 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
 
   @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
-    return confirmLeadership(HEARTBEAT_ROUND_TRIP).thenApply(_ -> query.apply(store));
+    return confirmLeadership(HEARTBEAT_ROUND_TRIP.plus(log.getQuorumRoundTrip(nodeId)))
+        .thenApply(_ -> query.apply(store));
   }
 
   /** Waits until this replica has a quorum in the current term, or knows that it does not lead. */

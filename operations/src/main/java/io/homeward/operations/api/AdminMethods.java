@@ -60,6 +60,8 @@ public final class AdminMethods {
       new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupId.class, Progress.class);
   public static final AdminMethod<Empty, Progress> FORCE_RESUME_ALL =
       new AdminMethod<>("/api/groups/force-resume-all", RECOVERY, Empty.class, Progress.class);
+  public static final AdminMethod<Empty, Progress> RECOVER_MAP =
+      new AdminMethod<>("/api/groups/recover-map", RECOVERY, Empty.class, Progress.class);
   public static final AdminMethod<VoterMove, Progress> MOVE_VOTER =
       new AdminMethod<>("/api/groups/move", CHANGE, VoterMove.class, Progress.class);
   public static final AdminMethod<NewRegion, Progress> ADD_REGION =

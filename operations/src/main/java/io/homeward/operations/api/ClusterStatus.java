@@ -78,6 +78,7 @@ public record ClusterStatus(
   /**
    * One consensus group.
    *
+   * @param region that of the voters, or the default home if they are in several
    * @param state HEALTHY, DEGRADED, MOVING, NO_LEADER, AWAITING_VOTERS, AWAITING_WITNESS or
    *     AWAITING_CONSENT
    * @param voters the intended voters
@@ -86,6 +87,7 @@ public record ClusterStatus(
    * @param hasLostCommits whether it resumed without a commit that a node has witnessed, and no
    *     operator has accepted that
    * @param forcedResumeCount how often an operator has accepted a loss; null without a leader
+   * @param voterCountsByRegion counts {@code voters}; null in an answer of an earlier release
    */
   public record GroupStatus(
       int id,
@@ -97,7 +99,8 @@ public record ClusterStatus(
       List<String> unavailableVoters,
       List<String> leavingNodes,
       boolean hasLostCommits,
-      @Nullable Integer forcedResumeCount) {
+      @Nullable Integer forcedResumeCount,
+      @Nullable Map<String, Integer> voterCountsByRegion) {
     public static final String HEALTHY = "HEALTHY";
   }
 

@@ -78,15 +78,15 @@ public final class AdminForwarder {
         reply.getStatusCode(), reply.getContentType(), reply.getBody().toByteArray());
   }
 
-  /** Prefers the region of the map group, and nodes that are not about to stop. */
+  /** Prefers live nodes, then the default home, and then nodes that are not about to stop. */
   private int chooseIndexNode() {
     ClusterSnapshot snapshot = cluster.getView().getSnapshot();
-    String mapRegion = snapshot.getMap().getDefaultHomeRegion();
+    String defaultHome = snapshot.getMap().getDefaultHomeRegion();
     return snapshot.getIndexNodes().stream()
         .min(
             Comparator.comparing(
                     (Node node) -> !cluster.getHealth().getHealth(node.getId()).isAlive())
-                .thenComparing(node -> !node.getRegion().equals(mapRegion))
+                .thenComparing(node -> !node.getRegion().equals(defaultHome))
                 .thenComparing(Node::getIsRestartImminent)
                 .thenComparing(Node::getState))
         .orElseThrow()

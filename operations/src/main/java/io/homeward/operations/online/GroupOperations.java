@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Futures;
 import io.homeward.common.Units;
 import io.homeward.operations.OperationsContext;
@@ -32,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The steps that move index replicas and extents, and resume a group by force. They block. */
 public final class GroupOperations {
-  private static final CallOptions RESUME_OPTIONS =
+  static final CallOptions RESUME_OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(20));
 
   /** A node with less than this fraction of its share is reported as unbalanced. */
@@ -139,6 +140,12 @@ public final class GroupOperations {
           "A move to node=%s would put a majority of the voters of shard=%s into one failure domain",
           move.to(),
           move.groupId());
+      checkArgument(
+          MapSpread.survivesAnyRegion(context.getSnapshot(), movedVoters)
+              || !MapSpread.survivesAnyRegion(context.getSnapshot(), voters)
+              || move.groupId() != ClusterSnapshot.MAP_GROUP_ID,
+          "A move to node=%s would put a majority of the map's voters into one region",
+          move.to());
       context.cluster().getTopology().moveVoter(move.groupId(), sourceNodeId, targetNodeId).join();
     }
     return getPlacement(move.groupId()).getLeavingNodeIdsList().contains(sourceNodeId)
@@ -177,8 +184,14 @@ public final class GroupOperations {
     if (resumableIds.isEmpty()) {
       throw new AdminException(
           AdminException.UNAVAILABLE,
-          "A majority of the voters of shard=%d must run, but %s do not answer"
-              .formatted(leaderless.getFirst().id(), leaderless.getFirst().unavailableVoters()));
+          "A majority of the voters of shard=%d must run, but %s do not answer%s"
+              .formatted(
+                  leaderless.getFirst().id(),
+                  leaderless.getFirst().unavailableVoters(),
+                  leaderless.getFirst().id() == ClusterSnapshot.MAP_GROUP_ID
+                          && MapSpread.spansRegions(reports.snapshot())
+                      ? ". If they are gone for good, run `homeward shard force-resume 0 --accept-data-loss --without-majority`"
+                      : ""));
     }
     return resumableIds;
   }

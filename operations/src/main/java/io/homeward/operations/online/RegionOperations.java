@@ -169,13 +169,11 @@ public final class RegionOperations {
             .formatted(message, silentHomes);
   }
 
-  /** A home serves its buckets without the first one, so no region may still reach it. */
+  /** A home serves its buckets without the map's leader, so no region may still reach it. */
   static void checkHomeRemoval(NodeReports reports, LostRemoval removal) {
     String name = removal.name();
     checkArgument(
-        reports.getStates(name).isEmpty()
-            && reports.states().values().stream()
-                .noneMatch(state -> state.containsRoundTripMicrosByRegion(name)),
+        !reports.isRegionReached(name),
         "region=%s is a home region that a node has reached in the last seconds, so it cannot be removed",
         name);
     List<String> silentRegions =

@@ -3,6 +3,7 @@ package io.homeward.operations.status;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.consensus.Terms;
 import io.homeward.operations.OperationsContext;
@@ -66,6 +67,15 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
     return snapshot.getNodes(region).stream()
         .flatMap(node -> findState(node.getId()).stream())
         .toList();
+  }
+
+  /**
+   * Returns whether {@code region} has answered, or any node has reached it in the last seconds.
+   */
+  public boolean isRegionReached(String region) {
+    return !getStates(region).isEmpty()
+        || states.values().stream()
+            .anyMatch(state -> state.containsRoundTripMicrosByRegion(region));
   }
 
   /** Describes each storage directory that is absent, hangs or returns errors. */
@@ -202,9 +212,13 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
                   replica -> replica != null && replica.getState().equals(State.JOINING.name()));
       state = unavailable.isEmpty() && !hasJoiningReplica ? GroupStatus.HEALTHY : "DEGRADED";
     }
+    Map<String, Integer> voterCounts =
+        MapSpread.countByRegion(snapshot, placement.getVoterNodeIdsList());
     return new GroupStatus(
         groupId,
-        snapshot.getNode(placement.getVoterNodeIds(0)).getRegion(),
+        voterCounts.size() > 1
+            ? snapshot.getMap().getDefaultHomeRegion()
+            : snapshot.getNode(placement.getVoterNodeIds(0)).getRegion(),
         state,
         leader.map(found -> snapshot.getNode(found.getKey()).getName()).orElse(null),
         leader.map(found -> found.getValue().getAppliedIndex()).orElse(null),
@@ -212,7 +226,8 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         getNames(unavailable),
         getNames(placement.getLeavingNodeIdsList()),
         !listLossWitnessIds(groupId).isEmpty(),
-        leader.map(found -> Terms.getForcedResumeCount(found.getValue().getTerm())).orElse(null));
+        leader.map(found -> Terms.getForcedResumeCount(found.getValue().getTerm())).orElse(null),
+        voterCounts);
   }
 
   /** Describes one direction of a link from the reports of the nodes at both of its ends. */

@@ -87,6 +87,7 @@ public final class StatusCollector {
                     replication.totals(),
                     snapshot.isAccessEnforced()),
                 Warnings.listLostBucketWarnings(snapshot),
+                Warnings.listMapSpreadWarnings(snapshot),
                 DiskWarnings.listWarnings(reports, context.cluster().getHealth()),
                 Warnings.listSpreadWarnings(
                     replication.totals().map(Totals::concentratedExtentCount).orElse(0L),

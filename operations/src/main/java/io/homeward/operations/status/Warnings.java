@@ -1,6 +1,7 @@
 package io.homeward.operations.status;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
@@ -115,6 +116,16 @@ final class Warnings {
                 "All objects of bucket %s were lost with region %s. Delete the bucket to free its name."
                     .formatted(bucket.getName(), bucket.getHomeRegion()))
         .toList();
+  }
+
+  static List<String> listMapSpreadWarnings(ClusterSnapshot snapshot) {
+    List<Integer> voterIds = snapshot.getMap().getMapPlacement().getVoterNodeIdsList();
+    return MapSpread.isPossible(snapshot, _ -> true)
+            && !MapSpread.survivesAnyRegion(snapshot, voterIds)
+        ? List.of(
+            "One region has a majority of the cluster map's voters: %s. They move as soon as three regions have running index nodes."
+                .formatted(MapSpread.countByRegion(snapshot, voterIds)))
+        : List.of();
   }
 
   static List<String> listSpreadWarnings(

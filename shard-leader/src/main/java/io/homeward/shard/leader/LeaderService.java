@@ -1,6 +1,9 @@
 package io.homeward.shard.leader;
 
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
@@ -107,6 +110,17 @@ final class LeaderService implements AutoCloseable {
           .verifySession(command.getWrite().getSessionId())
           .thenCompose(verdict -> serveWrite(command.getWrite(), verdict));
     }
+    if (isAheadOfRegion(command)) {
+      // An empty response makes the caller send the command again.
+      return Futures.completeOn(
+              loop.router().getScheduler(), loop.router().getClusterView().refresh())
+          .exceptionally(_ -> null)
+          .thenCompose(
+              _ ->
+                  isClosed || isAheadOfRegion(command)
+                      ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()))
+                      : serveRequest(request));
+    }
     return group
         .propose(command)
         .thenApply(
@@ -117,6 +131,17 @@ final class LeaderService implements AutoCloseable {
               }
               return createResponse(result);
             });
+  }
+
+  /**
+   * Returns whether {@code command} requires a map that this region may lack. If the region were
+   * then cut off from the map's leader, the shard would refuse its gateways until the partition
+   * ends.
+   */
+  private boolean isAheadOfRegion(Command command) {
+    ClusterSnapshot snapshot = loop.router().getClusterView().getSnapshot();
+    return command.getMinimumMapVersion() > snapshot.getVersion()
+        && MapSpread.spansRegions(snapshot);
   }
 
   /** An empty response makes the caller send the write again. */

@@ -2,6 +2,7 @@ package io.homeward.shard.leader.recovery;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReplicatedGroup;
@@ -158,12 +159,12 @@ public final class ResumeRecovery implements Cancellable {
   }
 
   /**
-   * Returns the newest map. Another home falls back to this node's copy, because it must resume
-   * without the map's region. Only this step is retried, because each repetition of the earlier
-   * ones uses up session epochs.
+   * Returns the newest map. Unless it {@link #awaitsMapLeader}, a home falls back to this node's
+   * copy, because it must resume without the map's voters. Only this step is retried, because each
+   * repetition of the earlier ones uses up session epochs.
    */
   private CompletableFuture<ClusterSnapshot> repeatAttempts() {
-    if (!isInMapRegion()) {
+    if (!awaitsMapLeader()) {
       return buckets.repeatAttempts().exceptionally(_ -> view.getSnapshot());
     }
     var newest = new CompletableFuture<ClusterSnapshot>();
@@ -171,8 +172,16 @@ public final class ResumeRecovery implements Cancellable {
     return newest;
   }
 
-  private boolean isInMapRegion() {
+  /**
+   * A region with all the map's voters waits for their leader. Once they are spread, the first home
+   * waits only after a forced resume, which is expected to have lost commits.
+   */
+  private boolean awaitsMapLeader() {
     ClusterSnapshot snapshot = view.getSnapshot();
+    if (MapSpread.spansRegions(snapshot)) {
+      return shard.getHomeRegion().equals(snapshot.getMap().getDefaultHomeRegion())
+          && Terms.isLastResumeForced(group.getLeadership().term());
+    }
     List<Integer> voterNodeIds = snapshot.getMap().getMapPlacement().getVoterNodeIdsList();
     return snapshot.getNodes(shard.getHomeRegion()).stream()
         .anyMatch(node -> voterNodeIds.contains(node.getId()));
