@@ -1,7 +1,6 @@
 package io.homeward.simulation;
 
 import io.homeward.cluster.testing.TestMaps;
-import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.shard.api.ExtentRows;
@@ -17,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Injects random faults that end by themselves. At most two disks lose data between repairs. */
 final class FaultInjector {
@@ -31,7 +31,9 @@ final class FaultInjector {
     /** All faults, at feature version 3 and during the rise from it. */
     UPGRADE,
     /** Shards lose commits, while messages from before the loss are still on their way. */
-    LOST_COMMITS
+    LOST_COMMITS,
+    /** All faults in three homes, of which one is destroyed. */
+    LOST_REGION
   }
 
   /** Every fault ends within this time. */
@@ -69,36 +71,72 @@ final class FaultInjector {
           case EXPIRED_SESSIONS -> List.of(this::dropRenewals, this::pauseNode);
           case LATE_WORKERS -> List.of(this::delayRelocation);
           case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
-          case ALL, CHANGING_DEADLINES, UPGRADE ->
-              List.of(
-                  this::restartNode,
-                  this::restartNode,
-                  this::replaceDisk,
-                  this::flipBits,
-                  this::failWrites,
-                  this::fillDisk,
-                  this::toggleShipHomeFirst,
-                  this::pauseNode,
-                  this::pauseNode,
-                  this::cutPowerOfRegion,
-                  this::partitionRegions,
-                  this::isolateNode,
-                  this::isolateLeader,
-                  this::delayNode,
-                  this::delayLink,
-                  this::delayLink,
-                  this::delayStep,
-                  this::delayStep,
-                  this::delayRelocation,
-                  this::dropRenewals,
-                  this::disturbMessages,
-                  this::electLeader,
-                  this::removeQuorum);
+          case ALL, CHANGING_DEADLINES, UPGRADE -> listAllFaults();
+          case LOST_REGION ->
+              Stream.concat(
+                      listAllFaults().stream(),
+                      Stream.<Runnable>of(this::isolateRegion, this::cutLink))
+                  .toList();
         };
+  }
+
+  private List<Runnable> listAllFaults() {
+    return List.of(
+        this::restartNode,
+        this::restartNode,
+        this::replaceDisk,
+        this::flipBits,
+        this::failWrites,
+        this::fillDisk,
+        this::toggleShipHomeFirst,
+        this::pauseNode,
+        this::pauseNode,
+        this::cutPowerOfRegion,
+        this::partitionRegions,
+        this::isolateNode,
+        this::isolateLeader,
+        this::delayNode,
+        this::delayLink,
+        this::delayLink,
+        this::delayStep,
+        this::delayStep,
+        this::delayRelocation,
+        this::dropRenewals,
+        this::disturbMessages,
+        this::electLeader,
+        this::removeQuorum);
   }
 
   void injectFault() {
     cluster.choose(faults).run();
+  }
+
+  /**
+   * Injects a fault that restarts no node. With a region lost and its voters not yet replaced, the
+   * restart of another voter of the map would need an operator's consent.
+   */
+  void injectNetworkFault() {
+    cluster
+        .<Runnable>choose(
+            List.of(
+                this::pauseNode,
+                this::isolateNode,
+                this::isolateLeader,
+                this::isolateRegion,
+                this::cutLink,
+                this::delayLink,
+                this::delayStep,
+                this::disturbMessages,
+                this::electLeader))
+        .run();
+  }
+
+  void destroyRegion(String region) {
+    record("destroy " + region);
+    cluster.invariants.recordRegionLoss(region);
+    cluster.nodes.stream()
+        .filter(node -> node.self.getRegion().equals(region))
+        .forEach(SimulatedNode::destroy);
   }
 
   /**
@@ -200,6 +238,23 @@ final class FaultInjector {
           String region = cluster.getRegion(message.sourceNodeId());
           return !region.equals(cluster.getRegion(message.targetNodeId()))
               && (!isOneWay || region.equals(source));
+        });
+  }
+
+  private void isolateRegion() {
+    String region = chooseNode().self.getRegion();
+    dropMessages("isolate " + region, cluster.createIsolation(region));
+  }
+
+  /** Cuts two of three regions off from each other, while both reach the third. */
+  private void cutLink() {
+    String third = chooseNode().self.getRegion();
+    dropMessages(
+        "cut the link opposite " + third,
+        message -> {
+          String source = cluster.getRegion(message.sourceNodeId());
+          String target = cluster.getRegion(message.targetNodeId());
+          return !source.equals(target) && !source.equals(third) && !target.equals(third);
         });
   }
 
@@ -347,10 +402,10 @@ final class FaultInjector {
   }
 
   private SimulatedNode chooseNode() {
-    return cluster.choose(cluster.nodes);
+    return cluster.choose(cluster.nodes.stream().filter(node -> !node.isDestroyed()).toList());
   }
 
   private int chooseGroupId() {
-    return ClusterSnapshot.MAP_GROUP_ID + random.nextInt(cluster.initialMap.getShardsCount() + 1);
+    return cluster.choose(cluster.getNewestSnapshot().getGroupIds());
   }
 }

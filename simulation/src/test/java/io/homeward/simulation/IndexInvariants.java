@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
@@ -35,6 +36,7 @@ final class IndexInvariants {
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
   private final BooleanSupplier mayHaveLostBytes;
+  private final IntFunction<String> getHomeRegion;
   private final Map<Integer, ReferenceShard> shardsById = new TreeMap<>();
   private final Set<Long> issuedExtentIds = new HashSet<>();
 
@@ -42,6 +44,10 @@ final class IndexInvariants {
   private final Set<Long> unprotectedExtentIds = new HashSet<>();
 
   private Consumer<Command> commandListener = _ -> {};
+  private final Set<String> lostRegions = new HashSet<>();
+
+  /** The extents that were in a region at its loss. Their rows may move home without the bytes. */
+  private final Set<Long> exposedExtentIds = new HashSet<>();
 
   /** {@code isReplicaWritten} tells whether a replica of a location has reached its disk. */
   IndexInvariants(
@@ -49,7 +55,9 @@ final class IndexInvariants {
       KeyHistories histories,
       VersionHistories versions,
       BiPredicate<ExtentLocation, Replica> isReplicaWritten,
-      BooleanSupplier mayHaveLostBytes) {
+      BooleanSupplier mayHaveLostBytes,
+      IntFunction<String> getHomeRegion) {
+    this.getHomeRegion = getHomeRegion;
     this.mayHaveLostBytes = mayHaveLostBytes;
     this.violations = violations;
     this.histories = histories;
@@ -94,12 +102,33 @@ final class IndexInvariants {
 
   /** From now on, the writes and extents so far must only give no wrong answer. */
   void rollBackShard(int shardId, int keptCommitCount) {
-    var rolledBack = new ReferenceShard(shardId);
+    var rolledBack = new ReferenceShard(shardId, getHomeRegion.apply(shardId));
     getShard(shardId).replayTo(rolledBack, keptCommitCount);
     shardsById.put(shardId, rolledBack);
     unprotectedExtentIds.addAll(issuedExtentIds);
     histories.recordLoss(this::lookUp);
     versions.recordLoss(shardId, rolledBack);
+  }
+
+  /** From now on, the extents that are still in {@code region} may be reported as lost. */
+  void recordRegionLoss(String region) {
+    lostRegions.add(region);
+    listExtents().stream()
+        .filter(row -> ExtentRows.getRegion(row).equals(region))
+        .forEach(row -> exposedExtentIds.add(ExtentRows.getId(row)));
+  }
+
+  /** Forgets a shard of a home that has been removed as lost. */
+  void removeShard(int shardId) {
+    shardsById.remove(shardId);
+  }
+
+  boolean isInLostRegion(long extentId) {
+    return exposedExtentIds.contains(extentId)
+        || findExtent(extentId)
+            .map(ExtentRows::getRegion)
+            .filter(lostRegions::contains)
+            .isPresent();
   }
 
   /** Returns whether a key refers to bytes that are not live, which only lost commits may cause. */
@@ -178,6 +207,7 @@ final class IndexInvariants {
     violations.check(
         !command.getCatalog().hasMarkUnreadable()
             || mayHaveLostBytes.getAsBoolean()
+            || isInLostRegion(command.getCatalog().getMarkUnreadable().getExtentId())
             || unprotectedExtentIds.contains(
                 command.getCatalog().getMarkUnreadable().getExtentId()),
         "An extent is reported as lost after at most two losses: %s",
@@ -275,7 +305,8 @@ final class IndexInvariants {
   }
 
   private ReferenceShard getShard(int shardId) {
-    return shardsById.computeIfAbsent(shardId, ReferenceShard::new);
+    return shardsById.computeIfAbsent(
+        shardId, id -> new ReferenceShard(id, getHomeRegion.apply(id)));
   }
 
   private static Range<Long> createRange(long offset, long length) {

@@ -71,6 +71,11 @@ final class KeyHistories {
                     List.of())));
   }
 
+  /** Forgets the keys of a bucket whose home has been removed as lost. */
+  void removeBucket(long bucketId) {
+    listKeys(bucketId).forEach(versionsByKey::remove);
+  }
+
   /** Checks that {@code versionNumber} was current at some time since {@code startedNanos}. */
   void checkRead(ObjectKey key, long versionNumber, long startedNanos) {
     List<Long> candidates = new ArrayList<>(List.of(ABSENT));

@@ -32,9 +32,8 @@ final class ReferenceShard {
   private final List<Map.Entry<EntryContext, Command>> entries = new ArrayList<>();
   private final List<CommandResult> results = new ArrayList<>();
 
-  ReferenceShard(int shardId) {
-    stateMachine =
-        new ShardStateMachine(new ExtentCatalog(shardId, SimulatedCluster.HOME_REGION), _ -> {});
+  ReferenceShard(int shardId, String homeRegion) {
+    stateMachine = new ShardStateMachine(new ExtentCatalog(shardId, homeRegion), _ -> {});
   }
 
   boolean hasApplied(EntryContext context) {

@@ -3,8 +3,11 @@ package io.homeward.simulation;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -25,10 +28,19 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Two regions of production nodes in virtual time. The seed decides their shape. */
+/** Regions of production nodes in virtual time. The seed decides their size. */
 final class SimulatedCluster {
+  /** Which regions exist. */
+  enum Layout {
+    /** The home sin, and usw without an index. */
+    TWO_REGIONS,
+    /** sin, usw and fra are homes with one bucket each, and share the map's voters. */
+    THREE_HOMES
+  }
+
   static final String HOME_REGION = "sin";
   static final String NEARBY_REGION = "usw";
+  static final String THIRD_REGION = "fra";
 
   final SimulatedScheduler timeline = new SimulatedScheduler();
   final Violations violations = new Violations();
@@ -39,8 +51,9 @@ final class SimulatedCluster {
           histories,
           new VersionHistories(timeline, violations, histories::getWrite),
           this::isReplicaWritten,
-          this::mayHaveLostBytes);
-  final InMemoryConsensus consensus = new InMemoryConsensus(timeline, this::canSendRaftMessage);
+          this::mayHaveLostBytes,
+          this::getHomeRegion);
+  final InMemoryConsensus consensus = new InMemoryConsensus(timeline, new RaftNetwork());
   final List<SimulatedNode> nodes = new ArrayList<>();
 
   /** A message that any of these matches is lost. */
@@ -61,11 +74,20 @@ final class SimulatedCluster {
   private ClusterSnapshot newestSnapshot;
 
   SimulatedCluster(long seed, RemovedFence removedFence) {
-    this(seed, removedFence, /* hasMixedDeadlines= */ false, FeatureVersion.LATEST);
+    this(
+        seed,
+        removedFence,
+        /* hasMixedDeadlines= */ false,
+        FeatureVersion.LATEST,
+        Layout.TWO_REGIONS);
   }
 
   SimulatedCluster(
-      long seed, RemovedFence removedFence, boolean hasMixedDeadlines, int featureVersion) {
+      long seed,
+      RemovedFence removedFence,
+      boolean hasMixedDeadlines,
+      int featureVersion,
+      Layout layout) {
     this.hasMixedDeadlines = hasMixedDeadlines;
     this.removedFence = removedFence;
     // Consecutive seeds give Random similar first values.
@@ -75,7 +97,15 @@ final class SimulatedCluster {
     network.setExtraDelay(this::getExtraDelay);
     network.setDropFilter(this::inspectMessage);
     ClusterMap map =
-        TestMaps.createMap(random.nextInt(5, 9), random.nextInt(1, 5), HOME_REGION, NEARBY_REGION);
+        layout == Layout.TWO_REGIONS
+            ? TestMaps.createMap(
+                random.nextInt(5, 9), random.nextInt(1, 5), HOME_REGION, NEARBY_REGION)
+            : TestMaps.createMapOfHomes(
+                random.nextInt(5, 7),
+                random.nextInt(1, 3),
+                HOME_REGION,
+                NEARBY_REGION,
+                THIRD_REGION);
     initialMap = FeatureVersion.setVersion(map.toBuilder(), featureVersion).build();
     newestSnapshot = new ClusterSnapshot(initialMap);
     usesNearbyCoding = random.nextBoolean();
@@ -92,6 +122,15 @@ final class SimulatedCluster {
     return getNode(nodeId).self.getRegion();
   }
 
+  /** Also accepts the shard id 0 of an absent extent id. */
+  String getHomeRegion(int shardId) {
+    return initialMap.getShardsList().stream()
+        .filter(shard -> shard.getId() == shardId)
+        .map(Shard::getHomeRegion)
+        .findAny()
+        .orElse(HOME_REGION);
+  }
+
   List<SimulatedNode.NodeProcess> listProcesses() {
     return nodes.stream().map(SimulatedNode::findProcess).filter(Objects::nonNull).toList();
   }
@@ -106,6 +145,20 @@ final class SimulatedCluster {
     return newestSnapshot;
   }
 
+  /** Returns whether the map's voters have settled where they survive the loss of any region. */
+  boolean isMapSpread() {
+    GroupPlacement placement = getNewestSnapshot().getMap().getMapPlacement();
+    return placement.getLeavingNodeIdsCount() == 0
+        && MapSpread.survivesAnyRegion(getNewestSnapshot(), placement.getVoterNodeIdsList());
+  }
+
+  /** Returns a rule for {@link #dropRules} that cuts {@code region} off from all others. */
+  Predicate<Message> createIsolation(String region) {
+    return message ->
+        getRegion(message.sourceNodeId()).equals(region)
+            != getRegion(message.targetNodeId()).equals(region);
+  }
+
   <T> T choose(List<T> options) {
     return options.get(random.nextInt(options.size()));
   }
@@ -115,9 +168,15 @@ final class SimulatedCluster {
   }
 
   private Duration getDelay(int sourceNodeId, int targetNodeId) {
-    return getRegion(sourceNodeId).equals(getRegion(targetNodeId))
-        ? Duration.ofNanos(300_000)
-        : Duration.ofMillis(90);
+    String source = getRegion(sourceNodeId);
+    String target = getRegion(targetNodeId);
+    if (source.equals(target)) {
+      return Duration.ofNanos(300_000);
+    }
+    if (!source.equals(THIRD_REGION) && !target.equals(THIRD_REGION)) {
+      return Duration.ofMillis(90);
+    }
+    return Duration.ofMillis(source.equals(HOME_REGION) || target.equals(HOME_REGION) ? 80 : 70);
   }
 
   private Duration getExtraDelay(Message message) {
@@ -126,14 +185,6 @@ final class SimulatedCluster {
       delay = delay.plus(rule.apply(message));
     }
     return delay;
-  }
-
-  /** Partitions and pauses cut consensus off like every other protocol. */
-  private boolean canSendRaftMessage(int sourceNodeId, int targetNodeId) {
-    var probe =
-        new Message(
-            sourceNodeId, targetNodeId, "consensus.raft", true, RaftRequest.getDefaultInstance());
-    return !getNode(sourceNodeId).isPaused() && !isDropped(probe);
   }
 
   private boolean inspectMessage(Message message) {
@@ -172,6 +223,25 @@ final class SimulatedCluster {
           snapshot.findBucket(live.getKey().bucketId()).isPresent(),
           "P1: %s exists, but its bucket was deleted",
           live.getKey());
+    }
+  }
+
+  private final class RaftNetwork implements InMemoryConsensus.Connectivity {
+    /** Partitions and pauses cut consensus off like every other protocol. */
+    @Override
+    public boolean canSend(int sourceNodeId, int targetNodeId) {
+      var probe =
+          new Message(
+              sourceNodeId, targetNodeId, "consensus.raft", true, RaftRequest.getDefaultInstance());
+      return !getNode(sourceNodeId).isPaused() && !isDropped(probe);
+    }
+
+    /** The model's commit delay includes a round trip within a region. */
+    @Override
+    public Duration getRoundTrip(int firstNodeId, int secondNodeId) {
+      return getRegion(firstNodeId).equals(getRegion(secondNodeId))
+          ? Duration.ZERO
+          : getDelay(firstNodeId, secondNodeId).multipliedBy(2);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.NodeEnvironment;
+import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.map.MapCopy;
@@ -59,7 +60,9 @@ final class SimulatedNode {
       ClusterView view,
       Gateway gateway,
       BucketClient buckets,
-      ReplicationAdmin admin) {}
+      ReplicationAdmin admin,
+      ClusterNode member,
+      AccessKeys accessKeys) {}
 
   // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
   static final ExtentSettings EXTENT_SETTINGS =
@@ -90,6 +93,7 @@ final class SimulatedNode {
   private @Nullable NodeProcess process;
   private long pausedUntilNanos;
   private boolean isRunning;
+  private boolean isDestroyed;
 
   SimulatedNode(Node self, SimulatedCluster cluster) {
     this.self = self;
@@ -140,9 +144,19 @@ final class SimulatedNode {
     }
   }
 
+  /** Ends the node and its disk for good. */
+  void destroy() {
+    crash();
+    isDestroyed = true;
+  }
+
+  boolean isDestroyed() {
+    return isDestroyed;
+  }
+
   /** Starts a process whose clocks are off by up to three minutes either way. */
   void start(DiskState diskState) {
-    if (isRunning) {
+    if (isRunning || isDestroyed) {
       return;
     }
     isRunning = true;
@@ -231,7 +245,9 @@ final class SimulatedNode {
             view,
             gateway,
             services.buckets(),
-            new ReplicationAdmin(rpc, router, view, member.getHealth()));
+            new ReplicationAdmin(rpc, router, view, member.getHealth()),
+            member,
+            services.accessKeys());
   }
 
   private void startIndex(

@@ -2,24 +2,30 @@ package io.homeward.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
+import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.relocation.FsckReport;
+import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -36,7 +42,10 @@ final class Simulation {
   private final long seed;
   private final FaultInjector.Mix mix;
   private final SimulatedCluster cluster;
-  private final Workload workload;
+
+  /** One for each home. */
+  private final List<Workload> workloads;
+
   private final VersionWorkload versionWorkload;
   private final FaultInjector faults;
   private boolean usesVersions;
@@ -49,9 +58,15 @@ final class Simulation {
             seed,
             removedFence,
             mix == FaultInjector.Mix.CHANGING_DEADLINES,
-            mix == FaultInjector.Mix.UPGRADE ? FeatureVersion.V3 : FeatureVersion.LATEST);
-    workload = new Workload(cluster);
-    versionWorkload = new VersionWorkload(cluster, workload);
+            mix == FaultInjector.Mix.UPGRADE ? FeatureVersion.V3 : FeatureVersion.LATEST,
+            mix == FaultInjector.Mix.LOST_REGION
+                ? SimulatedCluster.Layout.THREE_HOMES
+                : SimulatedCluster.Layout.TWO_REGIONS);
+    workloads =
+        cluster.initialMap.getBucketsList().stream()
+            .map(bucket -> new Workload(cluster, bucket))
+            .toList();
+    versionWorkload = new VersionWorkload(cluster, workloads.getFirst());
     faults = new FaultInjector(cluster, mix);
   }
 
@@ -70,12 +85,11 @@ final class Simulation {
       if (usesVersions) {
         await(versionWorkload.createBucket());
       }
-      if (mix == FaultInjector.Mix.LOST_COMMITS) {
-        runWithLostCommits();
-      } else if (mix == FaultInjector.Mix.UPGRADE) {
-        runUpgrade(upgrade);
-      } else {
-        runWithinToleratedLosses();
+      switch (mix) {
+        case LOST_COMMITS -> runWithLostCommits();
+        case LOST_REGION -> runWithLostRegion();
+        case UPGRADE -> runUpgrade(upgrade);
+        default -> runWithinToleratedLosses();
       }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
@@ -90,7 +104,7 @@ final class Simulation {
     return "seed=%d successCount=%d virtualSeconds=%d nextRandom=%x"
         .formatted(
             seed,
-            workload.getSuccessCount(),
+            workloads.stream().mapToInt(Workload::getSuccessCount).sum(),
             Duration.ofNanos(cluster.timeline.getNanoTime()).toSeconds(),
             cluster.random.nextInt());
   }
@@ -98,20 +112,20 @@ final class Simulation {
   /** Runs an episode at feature version 3, and lets the version rise during the next. */
   private void runUpgrade(HeldUpgrade upgrade) {
 
-    runEpisode();
+    runEpisode(faults::injectFault);
     awaitRecovery();
     readEverything();
     assertThat(upgrade.hasRisen()).as("the held version has risen").isFalse();
 
     cluster.timeline.schedule(Duration.ofMillis(cluster.random.nextInt(20_000)), upgrade::release);
-    runEpisode();
+    runEpisode(faults::injectFault);
     awaitCondition(upgrade::hasRisen, () -> "The feature version did not rise");
     awaitRecovery();
     readEverything();
     deleteEverything();
   }
 
-  private void startRandomRequests() {
+  private void startRandomRequests(Workload workload) {
     workload.startRandomRequest();
     if (usesVersions) {
       versionWorkload.startRandomRequest();
@@ -120,7 +134,7 @@ final class Simulation {
 
   private void runWithinToleratedLosses() {
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
-      runEpisode();
+      runEpisode(faults::injectFault);
       awaitRecovery();
       readEverything();
     }
@@ -128,11 +142,74 @@ final class Simulation {
   }
 
   /**
+   * One of three homes is destroyed in the second episode, and removed after it. Only its buckets,
+   * and the objects whose bytes were still there, may be lost.
+   */
+  private void runWithLostRegion() {
+    runEpisode(faults::injectFault);
+    awaitRecovery();
+    readEverything();
+    awaitCondition(cluster::isMapSpread, () -> "The map's voters are not spread");
+
+    String region = cluster.choose(cluster.getNewestSnapshot().getHomeRegionNames());
+    CompletableFuture<Void> loss =
+        Futures.sleep(cluster.timeline, Duration.ofMillis(cluster.random.nextInt(30_000)))
+            .thenCompose(_ -> destroyOnceMapIsSpread(region));
+    runEpisode(faults::injectNetworkFault);
+    await(loss);
+    removeLostHome(region);
+    deleteLostObjects();
+    awaitRecovery();
+    readEverything();
+
+    runEpisode(faults::injectFault);
+    awaitRecovery();
+    readEverything();
+    deleteEverything();
+  }
+
+  /** The voters leave a region that is cut off, and another then has their majority. */
+  private CompletableFuture<Void> destroyOnceMapIsSpread(String region) {
+    if (!cluster.isMapSpread()) {
+      return Futures.sleep(cluster.timeline, REQUEST_INTERVAL)
+          .thenCompose(_ -> destroyOnceMapIsSpread(region));
+    }
+    faults.destroyRegion(region);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Does what an operator does. Every step must succeed at its first attempt. */
+  private void removeLostHome(String region) {
+    runFor(FaultInjector.MAX_FAULT_DURATION);
+    SimulatedNode.NodeProcess process = cluster.choose(cluster.listProcesses());
+    AccessKey key = await(process.accessKeys().createKey(TestMaps.ADMIN_KEY));
+    ClusterSnapshot snapshot = await(process.member().removeLostHome(region));
+    await(process.accessKeys().revokeKey(key.getId()));
+    snapshot.getLostShards().forEach(shard -> cluster.invariants.removeShard(shard.getId()));
+    for (String name : snapshot.listBucketNames(region)) {
+      cluster.histories.removeBucket(snapshot.findBucket(name).orElseThrow().getId());
+      await(process.buckets().deleteBucket(name));
+    }
+  }
+
+  /**
+   * Reads each object with bytes in the lost region, which must fail or be right, and deletes it.
+   */
+  private void deleteLostObjects() {
+    for (var live : cluster.histories.listLiveVersions()) {
+      if (live.getValue().fragments().stream()
+          .anyMatch(fragment -> cluster.invariants.isInLostRegion(fragment.getExtentId()))) {
+        await(readObject(live.getKey()).exceptionally(_ -> null));
+        deleteObject(live.getKey());
+      }
+    }
+  }
+
+  /**
    * The shards fall back to one state twice. Only later writes must survive, but no read may lie.
    */
   private void runWithLostCommits() {
-    Cancellable load =
-        cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, this::startRandomRequests);
+    Cancellable load = startLoad();
     runFor(Duration.ofMillis(cluster.random.nextInt(10_000)));
     Map<Integer, Integer> commitCounts =
         Maps.toMap(
@@ -160,12 +237,27 @@ final class Simulation {
         .isEqualTo(danglingCount + cluster.invariants.countDanglingVersions());
   }
 
-  private void runEpisode() {
+  /** Sends requests to the homes in turn, except one that has been removed. */
+  private Cancellable startLoad() {
+    Iterator<Workload> turns = Iterators.cycle(listRemainingWorkloads());
+    return cluster.timeline.scheduleRepeatedly(
+        REQUEST_INTERVAL, () -> startRandomRequests(turns.next()));
+  }
+
+  private List<Workload> listRemainingWorkloads() {
+    return workloads.stream()
+        .filter(
+            workload ->
+                !cluster.getNewestSnapshot().isRegionLost(workload.getBucket().getHomeRegion()))
+        .toList();
+  }
+
+  private void runEpisode(Runnable injectFault) {
     Duration faultInterval = Duration.ofMillis(cluster.random.nextInt(700, 4000));
     List<Cancellable> timers =
         List.of(
-            cluster.timeline.scheduleRepeatedly(REQUEST_INTERVAL, this::startRandomRequests),
-            cluster.timeline.scheduleRepeatedly(faultInterval, faults::injectFault),
+            startLoad(),
+            cluster.timeline.scheduleRepeatedly(faultInterval, injectFault),
             cluster.timeline.scheduleRepeatedly(
                 Duration.ofSeconds(2), () -> cluster.choose(cluster.nodes).takeBackup()));
     runFor(EPISODE_DURATION);
@@ -176,7 +268,8 @@ final class Simulation {
   private void awaitQuiescence() {
     // Messages that were delayed at the end of a fault arrive later still.
     runFor(FaultInjector.MAX_FAULT_DURATION.multipliedBy(2));
-    awaitCondition(workload::isIdle, () -> "A request was never answered");
+    awaitCondition(
+        () -> workloads.stream().allMatch(Workload::isIdle), () -> "A request was never answered");
   }
 
   private void awaitExtentsAtHome() {
@@ -198,12 +291,14 @@ final class Simulation {
 
   private void readEverything() {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
-    for (KeyHistories.ObjectKey key : listLiveKeys()) {
-      if (key.bucketId() == TestMaps.BUCKET_ID) {
-        reads.add(readObject(key));
+    for (Workload workload : listRemainingWorkloads()) {
+      for (KeyHistories.ObjectKey key : listLiveKeys()) {
+        if (key.bucketId() == workload.getBucket().getId()) {
+          reads.add(readObject(key));
+        }
       }
+      reads.add(workload.send(workload.getBucket().getName(), CheckedClient::listObjects));
     }
-    reads.add(workload.send(TestMaps.BUCKET_NAME, CheckedClient::listObjects));
     reads.forEach(this::await);
     if (usesVersions) {
       await(versionWorkload.readEverything());
@@ -211,15 +306,21 @@ final class Simulation {
   }
 
   private CompletableFuture<Void> readObject(KeyHistories.ObjectKey key) {
-    return workload.send(
-        TestMaps.BUCKET_NAME, client -> client.readObject(key.name(), new ByteSelection.All()));
+    return send(key, client -> client.readObject(key.name(), new ByteSelection.All()));
+  }
+
+  private void deleteObject(KeyHistories.ObjectKey key) {
+    await(send(key, client -> client.deleteObject(key.name())));
+  }
+
+  private CompletableFuture<Void> send(
+      KeyHistories.ObjectKey key, Function<CheckedClient, CompletableFuture<Void>> request) {
+    Bucket bucket = cluster.getNewestSnapshot().findBucket(key.bucketId()).orElseThrow();
+    return workloads.getFirst().send(bucket.getName(), request);
   }
 
   private void deleteEverything() {
-    for (KeyHistories.ObjectKey key : listLiveKeys()) {
-      Bucket bucket = cluster.getNewestSnapshot().findBucket(key.bucketId()).orElseThrow();
-      await(workload.send(bucket.getName(), client -> client.deleteObject(key.name())));
-    }
+    listLiveKeys().forEach(this::deleteObject);
     if (usesVersions) {
       await(versionWorkload.deleteEverything());
     }
@@ -240,10 +341,12 @@ final class Simulation {
     return cluster.invariants.listExtents().stream()
         .filter(row -> ExtentRows.getLiveBytes(row) > 0)
         .filter(
-            row ->
-                row.getSessionId() != 0
-                    || !ExtentRows.getRegion(row).equals(SimulatedCluster.HOME_REGION))
+            row -> row.getSessionId() != 0 || !ExtentRows.getRegion(row).equals(getHomeRegion(row)))
         .findFirst();
+  }
+
+  private String getHomeRegion(ExtentRow row) {
+    return cluster.getHomeRegion(ExtentIds.getShardId(ExtentRows.getId(row)));
   }
 
   private long countLiveExtentBytes() {
@@ -261,6 +364,7 @@ final class Simulation {
 
   private List<String> listReplicaFiles() {
     return cluster.nodes.stream()
+        .filter(node -> !node.isDestroyed())
         .flatMap(
             node ->
                 node.getDisk().getFileNames().stream()

@@ -16,6 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final int MAX_SEEDS_PER_REMOVED_FENCE = 200;
 
+  /** These runs take several times as long, so there are fewer by default. */
+  static LongStream listSeedsForThreeHomes() {
+    return listSeeds().limit(Long.getLong("simulation.seedCount", 4));
+  }
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 6));
@@ -44,6 +49,12 @@ class SimulationTest {
   @ValueSource(longs = {1, 2})
   void usesNothingNewBeforeTheFeatureVersionRises(long seed) {
     System.out.println(new Simulation(seed, Mix.UPGRADE, RemovedFence.NONE).run());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeedsForThreeHomes")
+  void survivesTheLossOfOneOfThreeHomes(long seed) {
+    System.out.println(new Simulation(seed, Mix.LOST_REGION, RemovedFence.NONE).run());
   }
 
   @Test

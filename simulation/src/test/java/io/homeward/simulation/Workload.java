@@ -8,6 +8,7 @@ import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.RequestDeadline;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
@@ -22,8 +23,6 @@ import java.util.function.Function;
 
 /** Starts random requests at random gateways, on a few busy keys and many quiet ones. */
 final class Workload {
-  /** A bucket that is created, written to and deleted all the time. */
-  static final String SCRATCH_BUCKET_NAME = "scratch";
 
   private static final WriteCondition NO_CONDITION = WriteCondition.getDefaultInstance();
 
@@ -31,10 +30,17 @@ final class Workload {
 
   private final SimulatedCluster cluster;
   private final Random random;
+  private final Bucket bucket;
+
+  /** A bucket with the same home that is created, written to and deleted all the time. */
+  private final String scratchBucketName;
+
   private final List<Request> requests = new ArrayList<>();
   private int successCount;
 
-  Workload(SimulatedCluster cluster) {
+  Workload(SimulatedCluster cluster, Bucket bucket) {
+    this.bucket = bucket;
+    scratchBucketName = bucket.getName().replace(TestMaps.BUCKET_NAME, "scratch");
     this.cluster = cluster;
     random = cluster.random;
   }
@@ -79,12 +85,16 @@ final class Workload {
     return requests.isEmpty();
   }
 
+  Bucket getBucket() {
+    return bucket;
+  }
+
   int getSuccessCount() {
     return successCount;
   }
 
   private <T> CompletableFuture<T> send(Function<CheckedClient, CompletableFuture<T>> request) {
-    return send(TestMaps.BUCKET_NAME, request);
+    return send(bucket.getName(), request);
   }
 
   private <T> CompletableFuture<T> sendToProcess(
@@ -158,12 +168,14 @@ final class Workload {
                   process
                       .gateway()
                       .createBucket(
-                          SCRATCH_BUCKET_NAME, "", new RequestDeadline(process.scheduler())));
-      case 1 -> send(SCRATCH_BUCKET_NAME, client -> client.deleteObject("key"));
+                          scratchBucketName,
+                          bucket.getHomeRegion(),
+                          new RequestDeadline(process.scheduler())));
+      case 1 -> send(scratchBucketName, client -> client.deleteObject("key"));
       case 2 -> putIntoScratchBucket();
       default -> {
         send(
-            SCRATCH_BUCKET_NAME,
+            scratchBucketName,
             client ->
                 client
                     .getStore()
@@ -177,7 +189,7 @@ final class Workload {
   /** The object is deleted soon, so that the bucket is mostly empty. */
   private void putIntoScratchBucket() {
     send(
-        SCRATCH_BUCKET_NAME,
+        scratchBucketName,
         client ->
             client
                 .putObject("key", 100, NO_CONDITION, Duration.ZERO)
