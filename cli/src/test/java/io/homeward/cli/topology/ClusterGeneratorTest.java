@@ -138,6 +138,22 @@ class ClusterGeneratorTest {
     assertThat(generate(TOPOLOGY).hasPlainAdminEndpoint()).isTrue();
   }
 
+  @Test
+  void acceptsAnotherHomeRegionOnlyOnceTheFirstHasNoNodes() throws IOException {
+    String firstHome =
+        TOPOLOGY
+            .replace(", host:", ", roles: [gateway, storage, index], host:")
+            .replaceAll(".*usw-1.*\n", "");
+    String secondHome = firstHome.replace("sin", "fra").replace("127.0.1.", "127.0.3.");
+    String secondNodes = secondHome.substring(secondHome.indexOf("  - "));
+    generate(firstHome + secondNodes);
+
+    assertThatThrownBy(
+            () -> generate(firstHome.replace("home_region: sin", "home_region: fra") + secondNodes))
+        .hasMessageContaining("created with home_region=sin, which still has nodes");
+    assertThat(generate(secondHome).homeRegion()).isEqualTo("fra");
+  }
+
   private ClusterFile generate(String topology) throws IOException {
     Path file = Files.writeString(directory.resolve("topology.yaml"), topology);
     return new ClusterGenerator(getOutputDirectory(), YamlFiles.read(file, Topology.class))
