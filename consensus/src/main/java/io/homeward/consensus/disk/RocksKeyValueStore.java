@@ -1,6 +1,7 @@
 package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.RateLimiter;
 import io.homeward.consensus.store.EntryCursor;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
@@ -25,6 +26,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -36,6 +38,12 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   /** To the time of the last {@link #eraseDeletedRows}. */
   private static final byte[] ERASURE_TIME_KEY = {Keys.RESERVED_PREFIX, 1};
 
+  /** A snapshot's cursor that passes more deleted rows in one step starts a flush. */
+  private static final long MAX_SKIPPED_ROW_COUNT = 10_000;
+
+  private static final double MAX_SCAN_FLUSHES_PER_SECOND = 0.1;
+
+  private final RateLimiter scanFlushes = RateLimiter.create(MAX_SCAN_FLUSHES_PER_SECOND);
   private final Path directory;
   private final Consumer<DiskException> onFailure;
   private final RocksDB database;
@@ -236,6 +244,20 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     return new UncheckedIOException(failure);
   }
 
+  /**
+   * Compaction removes runs of tombstones only from table files, and a quiet store could keep them
+   * in its memtables until the next erasure. See journal/decisions/version-rows-and-usage.md.
+   */
+  private void flushTombstones() {
+    if (scanFlushes.tryAcquire()) {
+      try (var flush = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+        database.flush(flush);
+      } catch (RocksDBException e) {
+        throw reportFailure(e);
+      }
+    }
+  }
+
   private void addChange(byte[] key, byte @Nullable [] value) {
     try {
       if (value == null) {
@@ -268,7 +290,11 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     @Override
     public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
       return RocksKeyValueStore.this.openCursor(
-          startKey, endKey, new ReadOptions().setSnapshot(snapshot));
+          startKey,
+          endKey,
+          new ReadOptions()
+              .setSnapshot(snapshot)
+              .setMaxSkippableInternalKeys(MAX_SKIPPED_ROW_COUNT));
     }
 
     @Override
@@ -281,7 +307,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final class RocksCursor extends EntryCursor {
     private final Slice upperBound;
     private final ReadOptions readOptions;
-    private final RocksIterator iterator;
+    private RocksIterator iterator;
 
     RocksCursor(byte[] startKey, byte[] endKey, ReadOptions ownedOptions) {
       super(startKey, endKey);
@@ -294,13 +320,33 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     @Override
     protected Map.@Nullable Entry<byte[], byte[]> findCeiling(byte[] key) {
       iterator.seek(key);
-      return readEntry();
+      return hasReachedSkipLimit() ? seekWithoutLimit(key) : readEntry();
     }
 
     @Override
     protected Map.@Nullable Entry<byte[], byte[]> findHigher(byte[] currentKey) {
       iterator.next();
-      return readEntry();
+      return hasReachedSkipLimit() ? seekWithoutLimit(Keys.getSuccessor(currentKey)) : readEntry();
+    }
+
+    private boolean hasReachedSkipLimit() {
+      if (iterator.isValid() || readOptions.maxSkippableInternalKeys() == 0) {
+        return false;
+      }
+      try {
+        iterator.status();
+        return false;
+      } catch (RocksDBException e) {
+        return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete;
+      }
+    }
+
+    /** Only a snapshot's cursor has a limit, so the new iterator sees the same rows. */
+    private Map.@Nullable Entry<byte[], byte[]> seekWithoutLimit(byte[] key) {
+      flushTombstones();
+      iterator.close();
+      iterator = database.newIterator(readOptions.setMaxSkippableInternalKeys(0));
+      return findCeiling(key);
     }
 
     private Map.@Nullable Entry<byte[], byte[]> readEntry() {

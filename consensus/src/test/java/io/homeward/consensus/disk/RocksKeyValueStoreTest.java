@@ -1,7 +1,9 @@
 package io.homeward.consensus.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Ints;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
@@ -10,7 +12,10 @@ import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -48,6 +53,35 @@ class RocksKeyValueStoreTest {
         assertThat(closing).isNotDone();
       }
       closing.join();
+    }
+  }
+
+  @Test
+  void scanPassesRunsOfTombstonesAndHasThemFlushed(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      KeyValueBatch batch = store.createBatch();
+      for (int index = 0; index < 45_000; index++) {
+        if (index % 15_000 == 14_000) {
+          batch.put(Ints.toByteArray(index), new byte[1]);
+        } else {
+          batch.delete(Ints.toByteArray(index));
+        }
+      }
+      store.write(batch);
+
+      // The first cursor meets the first run in its seek, and the second one in a step.
+      for (int startIndex : new int[] {0, 14_000}) {
+        List<Integer> indexes = new ArrayList<>();
+        try (var snapshot = store.openSnapshot();
+            var cursor = snapshot.openCursor(Ints.toByteArray(startIndex), new byte[] {1})) {
+          for (; cursor.isValid(); cursor.next()) {
+            indexes.add(Ints.fromByteArray(cursor.getKey()));
+          }
+        }
+        assertThat(indexes).containsExactly(14_000, 29_000, 44_000);
+      }
+      await().atMost(Duration.ofMinutes(1)).until(() -> store.getSizeBytes() > 0);
     }
   }
 
