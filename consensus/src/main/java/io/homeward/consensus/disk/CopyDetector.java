@@ -107,12 +107,17 @@ public final class CopyDetector {
     renewMarker();
   }
 
-  /** A log without a marker is new or from an earlier release, unless the directory has one. */
+  /**
+   * A log without a marker is new or from an earlier release, unless the directory has one. A log
+   * that reopens with this process's last record needs none, since a clean-up job may have deleted
+   * it together with the file whose loss closed the log.
+   */
   private boolean hasOriginalMarker(CopyRecord stored) {
     try {
-      return stored.hasMarker()
-          ? markers.hasOriginal(stored.getMarker())
-          : markers.listMarkers().isEmpty();
+      if (markers.listMarkers().isEmpty()) {
+        return !stored.hasMarker() || (log != null && stored.equals(record));
+      }
+      return stored.hasMarker() && markers.hasOriginal(stored.getMarker());
     } catch (IOException e) {
       LOG.warn("Cannot read the markers in directory={}", markers.directory(), e);
       return false;

@@ -79,6 +79,19 @@ class CopyDetectorTest {
   }
 
   @Test
+  void acceptsTheReopenedLogAfterAllEmptyFilesAreDeleted() throws IOException {
+    try (var disk = openDisk()) {
+      Files.delete(getMarker(directory));
+      Files.delete(directory.resolve("log/LOCK"));
+
+      disk.getLogOpener().openLog();
+
+      assertThat(disk.getCopyDetector().isPossiblyOld(GROUP_ID, List.of())).isFalse();
+    }
+    assertThat(reopenAndDetectCopy()).isFalse();
+  }
+
+  @Test
   void writesNothingWhileTheLogIsIdle() throws IOException {
     try (var disk = openDisk()) {
       Path marker = getMarker(directory);
