@@ -2,6 +2,7 @@ package io.homeward.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.homeward.server.DataDirectory;
 import io.homeward.server.DiskFormatter;
@@ -54,6 +55,20 @@ class DiskCommandsTest {
     assertThat(root.resolve("disk b/.new-disk")).exists();
     assertThat(root.resolve("journal/.new-disk")).exists();
     assertThat(root.resolve("a")).doesNotExist();
+  }
+
+  @Test
+  void givesTheMarkerToTheNodesUserIfThatAlreadyOwnsTheDirectory() throws IOException {
+    assumeThat(Files.getAttribute(root, "unix:uid")).as("only root changes owners").isEqualTo(0);
+    int nodeUserId = 65534;
+    Files.setAttribute(NodeConfig.read(configFile).tls().privateKeyFile(), "unix:uid", nodeUserId);
+    Files.setAttribute(Files.createDirectory(root.resolve("a")), "unix:uid", nodeUserId);
+
+    assertThat(formatDirectories("a", "journal")).isZero();
+
+    for (String name : new String[] {"a", "a/.new-disk", "journal", "journal/.new-disk"}) {
+      assertThat(Files.getAttribute(root.resolve(name), "unix:uid")).as(name).isEqualTo(nodeUserId);
+    }
   }
 
   @Test

@@ -124,12 +124,14 @@ public final class DiskFormatter {
     DurableFiles.createDirectories(path);
     Path marker = FormatMarker.getFile(path);
     new FormatMarker(config.dataDirectory()).writeMarker(path);
-    if (Files.getAttribute(marker, "unix:uid").equals(0)
-        && Files.getAttribute(path, "unix:uid").equals(0)) {
-      // Only root can write to a new file system. The node runs as the owner of its private key.
+    if (isOwnedByRoot(marker)) {
+      // The node runs as the owner of its private key, and must read the marker.
       UserPrincipal nodeUser = Files.getOwner(config.tls().privateKeyFile());
       Files.setOwner(marker, nodeUser);
-      Files.setOwner(path, nodeUser);
+      if (isOwnedByRoot(path)) {
+        // Only root can write to a new file system.
+        Files.setOwner(path, nodeUser);
+      }
       DurableFiles.syncPath(path);
     }
     return new Result(
@@ -137,5 +139,9 @@ public final class DiskFormatter {
         MountPoints.listCurrentMountPoints(path).stream().findFirst().orElse(Path.of("/")),
         path.toFile().getUsableSpace(),
         Files.getOwner(path));
+  }
+
+  private static boolean isOwnedByRoot(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:uid").equals(0);
   }
 }
