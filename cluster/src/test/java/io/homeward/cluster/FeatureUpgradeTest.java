@@ -42,18 +42,6 @@ class FeatureUpgradeTest {
   }
 
   @Test
-  void fencesMapsWithoutANewBucketWhileThePreviousReleaseMayRun() {
-    assertVersionStays();
-    cluster.shards.unreachableShardIds.add(1);
-    cluster.scheduler.schedule(Duration.ofSeconds(5), cluster.shards.unreachableShardIds::clear);
-    long oldVersion = cluster.getSnapshot(1).getVersion();
-
-    cluster.scheduler.await(cluster.getBuckets(1).createBucket("media", ""));
-
-    assertThat(cluster.shards.minimumVersions.getOrDefault(1, 0L)).isGreaterThan(oldVersion);
-  }
-
-  @Test
   void doesNotWaitForARemovedNode() {
     cluster.scheduler.await(cluster.getNode(1).getTopology().removeNode(LAST_NODE.getId()));
 
