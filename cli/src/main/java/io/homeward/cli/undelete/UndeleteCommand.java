@@ -126,7 +126,10 @@ public final class UndeleteCommand implements Callable<Integer> {
               .equals("Enabled"),
           "The versioning of bucket=%s must be enabled. If it never was, no earlier versions exist.",
           bucket);
-      Instant startTime = getClusterTime(client).minusNanos(System.nanoTime() - startNanos);
+      // Read before the request: its duration must not make a write before the start count as
+      // newer.
+      long elapsedNanos = System.nanoTime() - startNanos;
+      Instant startTime = getClusterTime(client).minusNanos(elapsedNanos);
       return restoreKeys(client, asOf, until.isBefore(startTime) ? until : startTime);
     }
   }
