@@ -2,7 +2,8 @@
 
 ## Version ids
 
-An id is the shard's version number XOR the bucket's id, in hexadecimal after a `v`. The bare number
+An id is the shard's version number XOR the bucket's id and a [fingerprint of the key](../bugs/version-id-selected-another-key.md),
+in hexadecimal after a `v`. The bare number
 would let an id from a deleted bucket delete another version in its successor, since shards count from 1.
 A random id would need a second index.
 

@@ -28,7 +28,8 @@ class VersionReadTest {
     assertThat(fixture.index.lastLookup.hasVersionId()).isFalse();
     assertThat(fixture.index.lastLookup.getReturnsDeleteMarker()).isFalse();
     assertThat(fixture.index.lastLookupBucket.principalId()).isZero();
-    assertThatThrownBy(() -> readVersion(fixture.getAccess(), VersionNames.formatNumber(1, 7)))
+    assertThatThrownBy(
+            () -> readVersion(fixture.getAccess(), VersionNames.formatNumber(1, "key", 7)))
         .hasMessageContaining("feature version 4");
   }
 
@@ -41,12 +42,23 @@ class VersionReadTest {
             map.setFeatureVersion(FeatureVersion.V4)
                 .setBuckets(0, map.getBuckets(0).toBuilder().setId(newBucketId)));
 
-    readVersion(outdatedAccess, VersionNames.formatNumber(newBucketId, 7));
+    readVersion(outdatedAccess, VersionNames.formatNumber(newBucketId, "key", 7));
     assertThat(fixture.index.lastLookup.getVersionId().getNumber()).isEqualTo(7);
 
-    readVersion(fixture.getAccess(), VersionNames.formatNumber(outdatedAccess.bucket().getId(), 7));
+    readVersion(
+        fixture.getAccess(), VersionNames.formatNumber(outdatedAccess.bucket().getId(), "key", 7));
     assertThat(fixture.index.lastLookup.getVersionId().getNumber())
         .isGreaterThanOrEqualTo(newBucketId);
+  }
+
+  @Test
+  void decodesTheNameOfAnotherKeyToAnotherNumber() {
+    fixture.view.update(map -> map.setFeatureVersion(FeatureVersion.V4));
+    BucketAccess access = fixture.getAccess();
+
+    readVersion(access, VersionNames.formatNumber(access.bucket().getId(), "other", 7));
+
+    assertThat(fixture.index.lastLookup.getVersionId().getNumber()).isGreaterThan(1L << 40);
   }
 
   private void readVersion(BucketAccess access, String versionName) {

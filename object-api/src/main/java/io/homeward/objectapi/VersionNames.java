@@ -1,5 +1,8 @@
 package io.homeward.objectapi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.VersionId;
@@ -8,8 +11,8 @@ import java.util.regex.Pattern;
 
 /**
  * Converts between the index's version numbers and the version ids that clients see. Each shard
- * counts from 1, so the bucket's id is mixed in: a name from a deleted bucket must not select a
- * version in its successor.
+ * counts from 1, so the bucket's id and the key are mixed in: a name from a deleted bucket or from
+ * another key must not select a version.
  */
 public final class VersionNames {
   /** Selects the current version. */
@@ -31,36 +34,52 @@ public final class VersionNames {
     return name;
   }
 
+  /** Like {@link #checkSyntax}, for a request that has a versionId, which S3 requires to be set. */
+  public static String checkExplicitName(String name) {
+    if (name.equals(CURRENT)) {
+      throw new ObjectStoreException(Reason.INVALID_VERSION_ID, "versionId must not be empty");
+    }
+    return checkSyntax(name);
+  }
+
   public static boolean isNumbered(String name) {
     return !name.equals(CURRENT) && !name.equals(NULL);
   }
 
   /** {@code name} must not be {@link #CURRENT}. */
-  public static VersionId parseName(long bucketId, String name) {
+  public static VersionId parseName(long bucketId, String key, String name) {
     if (name.equals(NULL)) {
       return VersionId.getDefaultInstance();
     }
-    long number = HexFormat.fromHexDigitsToLong(checkSyntax(name), 1, name.length()) ^ bucketId;
+    long number =
+        HexFormat.fromHexDigitsToLong(checkSyntax(name), 1, name.length())
+            ^ computeMask(bucketId, key);
     if (number == 0) {
       throw createInvalid(name);
     }
     return VersionId.newBuilder().setNumber(number).build();
   }
 
-  public static String formatNumber(long bucketId, long number) {
-    return 'v' + HexFormat.of().toHexDigits(number ^ bucketId);
+  public static String formatNumber(long bucketId, String key, long number) {
+    return 'v' + HexFormat.of().toHexDigits(number ^ computeMask(bucketId, key));
   }
 
   /** Returns {@code info} with its version_name, which stays empty for the null version. */
-  public static ObjectInfo addName(long bucketId, ObjectInfo info) {
+  public static ObjectInfo addName(long bucketId, String key, ObjectInfo info) {
     return info.getHasVersionId()
-        ? info.toBuilder().setVersionName(formatNumber(bucketId, info.getVersion())).build()
+        ? info.toBuilder().setVersionName(formatNumber(bucketId, key, info.getVersion())).build()
         : info;
   }
 
   /** Returns the name of a version that an {@link ObjectStore} has returned. */
   public static String getName(ObjectInfo info) {
     return info.getHasVersionId() ? info.getVersionName() : NULL;
+  }
+
+  /** Clients store the names, so this function must never change. */
+  private static long computeMask(long bucketId, String key) {
+    long fingerprint = Hashing.farmHashFingerprint64().hashBytes(key.getBytes(UTF_8)).asLong();
+    return bucketId ^ (fingerprint & Long.MAX_VALUE);
   }
 
   private static ObjectStoreException createInvalid(String name) {

@@ -165,7 +165,9 @@ public final class LostKeyFinder {
   static LostKey createLostKey(Bucket bucket, FoundKey key, @Nullable Boolean mayRecover) {
     long number = key.getVersionId().getNumber();
     String versionId =
-        number == 0 ? VersionNames.NULL : VersionNames.formatNumber(bucket.getId(), number);
+        number == 0
+            ? VersionNames.NULL
+            : VersionNames.formatNumber(bucket.getId(), key.getKey(), number);
     return new LostKey(
         bucket.getName(),
         key.getKey(),

@@ -60,7 +60,7 @@ final class ObjectLocator {
     var bucketRef = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
     var request = LookupRequest.newBuilder().setKey(name.key()).setIncludeFragments(true);
     if (!name.versionId().equals(VersionNames.CURRENT)) {
-      request.setVersionId(parseVersionId(name.versionId(), snapshot, bucket));
+      request.setVersionId(parseVersionId(name, snapshot, bucket));
     }
     LookupResult page = lookUpObject(name, bucketRef, request.build());
     long size = page.getInfo().getSize();
@@ -89,13 +89,14 @@ final class ObjectLocator {
     return new ObjectLocation(state, size, bucket.getHomeRegion(), extents);
   }
 
-  private static VersionId parseVersionId(String id, ClusterSnapshot snapshot, Bucket bucket) {
+  private static VersionId parseVersionId(
+      ObjectName name, ClusterSnapshot snapshot, Bucket bucket) {
     checkArgument(
         snapshot.featureVersion() >= FeatureVersion.V4,
         "versionId=%s needs feature version 4. Finish the upgrade first.",
-        id);
+        name.versionId());
     try {
-      return VersionNames.parseName(bucket.getId(), id);
+      return VersionNames.parseName(bucket.getId(), name.key(), name.versionId());
     } catch (ObjectStoreException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }

@@ -30,7 +30,7 @@ class LostKeyFinderTest {
 
     key.setIsNoncurrent(true).getVersionIdBuilder().setNumber(5);
     assertThat(LostKeyFinder.createLostKey(bucket.build(), key.build(), null))
-        .isEqualTo(new LostKey("clips", "key", VersionNames.formatNumber(9, 5), true, null));
+        .isEqualTo(new LostKey("clips", "key", VersionNames.formatNumber(9, "key", 5), true, null));
   }
 
   @ParameterizedTest

@@ -245,7 +245,7 @@ final class VersionWorkload {
   private String getName(Version version) {
     return version.getId() == 0
         ? VersionNames.NULL
-        : VersionNames.formatNumber(histories.bucketId, version.getId());
+        : VersionNames.formatNumber(histories.bucketId, version.key, version.getId());
   }
 
   private ClientWrite getWrite(String tag) {

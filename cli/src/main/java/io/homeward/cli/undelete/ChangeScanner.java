@@ -74,7 +74,11 @@ final class ChangeScanner {
     if (isKeyFinished) {
       return;
     }
-    if (!version.modifiedTime().isAfter(asOf)) {
+    if (version.wasSupersededBy(asOf)) {
+      // Its successor is from asOf or earlier, and was not listed.
+      consumer.accept(new KeyChange(newest, null, /* isTargetDestroyed= */ true, List.of()));
+      isKeyFinished = true;
+    } else if (!version.modifiedTime().isAfter(asOf)) {
       finishKey(version.isDeleteMarker() ? null : version);
     } else if (version.isDeleteMarker()
         && !version.versionId().equals("null")
@@ -89,7 +93,11 @@ final class ChangeScanner {
   private void finishKey(@Nullable ListedVersion target) {
     if (newest != null && !isKeyFinished && (target != null || !newest.isDeleteMarker())) {
       consumer.accept(
-          new KeyChange(newest, target, needsCopy ? List.of() : List.copyOf(markerIds)));
+          new KeyChange(
+              newest,
+              target,
+              /* isTargetDestroyed= */ false,
+              needsCopy ? List.of() : List.copyOf(markerIds)));
     }
     isKeyFinished = true;
   }

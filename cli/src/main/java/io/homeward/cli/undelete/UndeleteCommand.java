@@ -190,7 +190,7 @@ public final class UndeleteCommand implements Callable<Integer> {
   private Outcome restoreKey(VersionRestorer restorer, KeyChange change, Instant until) {
     ListedVersion target = change.target();
     if (target == null) {
-      return Outcome.NO_EARLIER_VERSION;
+      return change.isTargetDestroyed() ? Outcome.VERSION_DESTROYED : Outcome.NO_EARLIER_VERSION;
     }
     if (change.newest().etag().equals(target.etag()) && restorer.isCurrentCopyOf(target)) {
       return Outcome.UNCHANGED;

@@ -15,6 +15,7 @@ final class UndeleteReport {
     WOULD_RESTORE("to restore"),
     UNCHANGED("with the same content as then"),
     NO_EARLIER_VERSION("kept because they had no object then"),
+    VERSION_DESTROYED("kept because their version of that time is destroyed"),
     NEWER_WRITE("skipped because of a newer write"),
     FAILED("failed");
 
@@ -64,7 +65,9 @@ final class UndeleteReport {
   }
 
   synchronized boolean hasUnrestoredKeys() {
-    return counts.containsKey(Outcome.NEWER_WRITE) || counts.containsKey(Outcome.FAILED);
+    return counts.containsKey(Outcome.VERSION_DESTROYED)
+        || counts.containsKey(Outcome.NEWER_WRITE)
+        || counts.containsKey(Outcome.FAILED);
   }
 
   synchronized String formatSummary() {

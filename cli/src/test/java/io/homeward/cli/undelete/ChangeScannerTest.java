@@ -49,11 +49,27 @@ class ChangeScannerTest {
 
   private static ListedVersion createObject(String key, long millis) {
     return new ListedVersion(
-        key, "v" + millis, "" + millis, Instant.ofEpochMilli(millis), false, "etag", "", "");
+        key,
+        "v" + millis,
+        "" + millis,
+        Instant.ofEpochMilli(millis),
+        Instant.ofEpochMilli(Long.MAX_VALUE),
+        false,
+        "etag",
+        "",
+        "");
   }
 
   private static ListedVersion createMarker(String key, String versionId, long millis) {
     return new ListedVersion(
-        key, versionId, "" + millis, Instant.ofEpochMilli(millis), true, "", "", "");
+        key,
+        versionId,
+        "" + millis,
+        Instant.ofEpochMilli(millis),
+        Instant.ofEpochMilli(Long.MAX_VALUE),
+        true,
+        "",
+        "",
+        "");
   }
 }

@@ -25,12 +25,12 @@ public record VersionAccess(GatewayContext context) {
   }
 
   /** Call it for each attempt, because the bucket may have been created again since the last. */
-  public Optional<VersionId> resolveName(BucketRef bucket, String versionName) {
+  public Optional<VersionId> resolveName(BucketRef bucket, String key, String versionName) {
     if (versionName.equals(VersionNames.CURRENT)) {
       return Optional.empty();
     }
     if (isSupported()) {
-      return Optional.of(VersionNames.parseName(bucket.bucketId(), versionName));
+      return Optional.of(VersionNames.parseName(bucket.bucketId(), key, versionName));
     }
     if (VersionNames.isNumbered(versionName)) {
       throw Failures.createUnavailable(

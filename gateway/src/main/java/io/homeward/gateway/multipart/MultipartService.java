@@ -77,7 +77,7 @@ public final class MultipartService {
                       return index
                           .completeUpload(
                               sessionId, bucket, key, completion, isRecent ? replicas : List.of())
-                          .thenApply(info -> VersionNames.addName(bucket.bucketId(), info));
+                          .thenApply(info -> VersionNames.addName(bucket.bucketId(), key, info));
                     }));
   }
 

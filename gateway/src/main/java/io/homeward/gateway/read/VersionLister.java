@@ -19,7 +19,9 @@ public record VersionLister(IndexClient index, IndexAccess indexAccess, VersionA
         versions.restrictAccess(access),
         bucket -> {
           ListQuery.Builder continued = query.toBuilder();
-          versions.resolveName(bucket, versionMarker).ifPresent(continued::setStartAfterVersion);
+          versions
+              .resolveName(bucket, query.getStartAfter(), versionMarker)
+              .ifPresent(continued::setStartAfterVersion);
           return (versions.isSupported()
                   ? index.listVersions(bucket, continued.build())
                   : index.listObjects(bucket, query))
@@ -31,13 +33,15 @@ public record VersionLister(IndexClient index, IndexAccess indexAccess, VersionA
   private static ListPage addNames(BucketRef bucket, ListPage page) {
     ListPage.Builder named = page.toBuilder();
     for (ListedObject.Builder object : named.getObjectsBuilderList()) {
-      object.setInfo(VersionNames.addName(bucket.bucketId(), object.getInfo()));
+      object.setInfo(VersionNames.addName(bucket.bucketId(), object.getKey(), object.getInfo()));
     }
     return named
         .setNextVersionMarker(
             page.hasNextStartAfterVersion()
                 ? VersionNames.formatNumber(
-                    bucket.bucketId(), page.getNextStartAfterVersion().getNumber())
+                    bucket.bucketId(),
+                    page.getNextStartAfter(),
+                    page.getNextStartAfterVersion().getNumber())
                 : VersionNames.NULL)
         .build();
   }

@@ -29,7 +29,7 @@ record VersionLookup(IndexClient index, VersionAccess versions) {
       return CompletableFuture.failedFuture(createPublicDenial());
     }
     try {
-      versions.resolveName(bucket, versionName).ifPresent(request::setVersionId);
+      versions.resolveName(bucket, request.getKey(), versionName).ifPresent(request::setVersionId);
     } catch (ObjectStoreException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -41,18 +41,18 @@ record VersionLookup(IndexClient index, VersionAccess versions) {
                 response.payload().release();
                 throw createPublicDenial();
               }
-              return describeVersion(bucket, versionName, response);
+              return describeVersion(bucket, request.getKey(), versionName, response);
             });
   }
 
   private static Envelope<LookupResult> describeVersion(
-      BucketRef bucket, String versionName, Envelope<LookupResult> response) {
+      BucketRef bucket, String key, String versionName, Envelope<LookupResult> response) {
     ObjectInfo stored = response.message().getInfo();
     boolean isNamed = !versionName.equals(VersionNames.CURRENT);
     if (!isNamed && !stored.getHasVersionId() && !stored.getIsDeleteMarker()) {
       return response;
     }
-    ObjectInfo info = VersionNames.addName(bucket.bucketId(), stored);
+    ObjectInfo info = VersionNames.addName(bucket.bucketId(), key, stored);
     if (info.getIsDeleteMarker()) {
       throw isNamed
           ? ObjectStoreException.createForDeleteMarker(

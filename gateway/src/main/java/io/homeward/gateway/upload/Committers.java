@@ -41,7 +41,7 @@ public final class Committers {
                   .build(),
               content.sinceLastByte());
       return new PendingWrite<>(
-          write.answer().thenApply(stored -> VersionNames.addName(bucket.bucketId(), stored)),
+          write.answer().thenApply(stored -> VersionNames.addName(bucket.bucketId(), key, stored)),
           write.resolution());
     };
   }

@@ -97,7 +97,7 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
     DeleteObject.Builder delete =
         DeleteObject.newBuilder().setKey(deletion.key()).setCondition(deletion.condition());
     versions
-        .resolveName(bucket, deletion.versionName())
+        .resolveName(bucket, deletion.key(), deletion.versionName())
         .ifPresent(
             versionId ->
                 delete
@@ -115,7 +115,7 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
     }
     return new DeletionResult(
         result.getHasVersionId()
-            ? VersionNames.formatNumber(bucketId, result.getVersion())
+            ? VersionNames.formatNumber(bucketId, deletion.key(), result.getVersion())
             : VersionNames.NULL,
         /* isDeleteMarker= */ true);
   }

@@ -128,6 +128,43 @@ class VersioningIT {
   }
 
   @Test
+  void selectsNoVersionByTheIdOfAnotherKey() {
+    VersionedBucket bucket = createVersionedBucket("ids").withClient(CLUSTER.getClient("sin"));
+    String versionId = bucket.putText("k", "kept");
+    List<String> otherIds = new ArrayList<>();
+    // Each shard numbers its versions by itself, so these reach the number that "k" has.
+    for (int index = 0; index < 200; index++) {
+      otherIds.add(bucket.putText("other-" + index, ""));
+    }
+
+    otherIds.forEach(otherId -> bucket.deleteVersion("k", otherId));
+
+    assertThat(bucket.listVersionIds("k")).containsExactly(versionId);
+    assertThat(otherIds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesAnEmptyVersionId() {
+    VersionedBucket bucket = createVersionedBucket("empty-id");
+    bucket.putText("k", "kept");
+
+    assertFails("InvalidArgument", () -> bucket.getText("k", ""));
+    assertFails("InvalidArgument", () -> bucket.deleteVersion("k", ""));
+    assertFails(
+        "InvalidArgument",
+        () ->
+            client.copyObject(
+                request ->
+                    request
+                        .sourceBucket("empty-id")
+                        .sourceKey("k")
+                        .sourceVersionId("")
+                        .destinationBucket("empty-id")
+                        .destinationKey("other")));
+    assertThat(bucket.getText("k", null)).isEqualTo("kept");
+  }
+
+  @Test
   void copiesVersions() {
     VersionedBucket bucket = createVersionedBucket("copies");
     String first = bucket.putText("k", "first");
@@ -356,6 +393,29 @@ class VersioningIT {
     List<String> versionIds = bucket.listVersionIds("");
     CLUSTER.run("undelete", "undelete", "--prefix", "in/", "--as-of", asOf).assertSuccess();
     assertThat(bucket.listVersionIds("")).isEqualTo(versionIds);
+  }
+
+  @Test
+  void undeleteRestoresNoPredecessorOfADestroyedVersion() {
+    VersionedBucket bucket = createVersionedBucket("gaps").withClient(CLUSTER.getClient("sin"));
+    List<String> keys = List.of("by-id", "null-object", "null-marker", "intact");
+    keys.forEach(key -> bucket.putText(key, "old"));
+    String destroyedId = bucket.putText("by-id", "destroyed");
+    bucket.setStatus(SUSPENDED);
+    bucket.putText("null-object", "destroyed");
+    bucket.deleteVersion("null-marker", null);
+    String asOf = markTime();
+    keys.forEach(key -> bucket.putText(key, "new"));
+    bucket.deleteVersion("by-id", destroyedId);
+    bucket.setStatus(ENABLED);
+
+    CommandResult result = CLUSTER.run("undelete", "gaps", "--as-of", asOf);
+
+    assertThat(keys)
+        .map(key -> bucket.getText(key, null))
+        .containsExactly("new", "new", "new", "old");
+    assertThat(result.errors()).contains("1 restored, 3 kept because their version");
+    assertThat(result.exitCode()).isOne();
   }
 
   @Test

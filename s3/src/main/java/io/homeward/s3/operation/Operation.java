@@ -189,7 +189,7 @@ enum Operation {
       throw S3Error.INVALID_ARGUMENT.createException("The parameter %s has several values", name);
     }
     if (name.equals("versionId")) {
-      VersionNames.checkSyntax(parameter.value());
+      VersionNames.checkExplicitName(parameter.value());
     }
   }
 

@@ -4,7 +4,7 @@ package io.homeward.s3.wire;
  * What {@code homeward undelete} needs beyond S3's API. Every signature covers names with "x-amz-".
  */
 public final class Extensions {
-  /** A parameter of ListObjectVersions that adds the three elements below. */
+  /** A parameter of ListObjectVersions that adds the four elements below. */
   public static final String EXACT_VERSIONS = "x-amz-homeward-exact-versions";
 
   /** The gateway's time, once per page. */
@@ -12,6 +12,9 @@ public final class Extensions {
 
   /** LastModified has only whole seconds. */
   public static final String MODIFIED_MILLIS_ELEMENT = "LastModifiedMillis";
+
+  /** When a version became noncurrent, or 0. The next in the listing may have a later date. */
+  public static final String SUPERSEDED_MILLIS_ELEMENT = "SupersededMillis";
 
   /** Identifies a version within its key, even if its id is "null". */
   public static final String SEQUENCE_ELEMENT = "Sequence";

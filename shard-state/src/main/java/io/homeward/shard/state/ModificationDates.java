@@ -56,7 +56,8 @@ final class ModificationDates {
   static ObjectRow markSuperseded(ObjectRow row, ObjectRow successor) {
     ObjectRow.Builder marked = row.toBuilder();
     ObjectInfo.Builder info = marked.getInfoBuilder().clearRestoredMillis();
-    if (!isLaterSecond(successor.getInfo().getLastModifiedMillis(), info.getLastModifiedMillis())) {
+    info.setSupersededMillis(successor.getInfo().getLastModifiedMillis());
+    if (!isLaterSecond(info.getSupersededMillis(), info.getLastModifiedMillis())) {
       info.setIsDateAmbiguous(true);
     }
     return marked.build();
@@ -67,6 +68,7 @@ final class ModificationDates {
     ObjectRow.Builder marked = row.toBuilder();
     marked
         .getInfoBuilder()
+        .clearSupersededMillis()
         .setRestoredMillis(Math.max(time.nowMillis(), getLatestMillis(successor.getInfo())));
     return marked.build();
   }

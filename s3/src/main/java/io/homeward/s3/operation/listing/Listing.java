@@ -237,7 +237,8 @@ public final class Listing {
     if (isExact) {
       document
           .add(Extensions.SEQUENCE_ELEMENT, info.getVersion())
-          .add(Extensions.MODIFIED_MILLIS_ELEMENT, info.getLastModifiedMillis());
+          .add(Extensions.MODIFIED_MILLIS_ELEMENT, info.getLastModifiedMillis())
+          .add(Extensions.SUPERSEDED_MILLIS_ELEMENT, info.getSupersededMillis());
     }
     document.addAccount("Owner").close();
   }

@@ -261,7 +261,8 @@ public final class CopyOperations {
     String versionName =
         versionIndex < 0
             ? VersionNames.CURRENT
-            : header.substring(versionIndex + VERSION_QUERY.length());
+            : VersionNames.checkExplicitName(
+                header.substring(versionIndex + VERSION_QUERY.length()));
     String path = UriEncoding.decode(versionIndex < 0 ? header : header.substring(0, versionIndex));
     int bucketIndex = path.startsWith("/") ? 1 : 0;
     int slashIndex = path.indexOf('/', bucketIndex);
@@ -272,7 +273,7 @@ public final class CopyOperations {
     return new Source(
         path.substring(bucketIndex, slashIndex),
         S3Request.checkKeyLength(path.substring(slashIndex + 1)),
-        VersionNames.checkSyntax(versionName));
+        versionName);
   }
 
   private static ByteSelection parseSourceRange(HttpHeaders headers) {
