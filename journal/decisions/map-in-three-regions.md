@@ -23,6 +23,10 @@ Single runs on a busy machine, with 15 processes and round trips of 140 to 180 m
 At 500 ms the three remaining voters had a second election 8 s after the first, without a fault. An idle leader's
 last contact is up to two round trips and a heartbeat interval old, which is 460 ms. So a spread map has at least 1.5 s.
 
+In one run at 1.5 s there was no second election, but the first took about 8 s and four terms. The likely cause is split votes:
+a candidate needs all three remaining voters, and JRaft's random delay of 300 ms is only two round trips. A delay that grows with the
+timeout has not been tried.
+
 ## What the spread would have weakened
 
 Each was found by reading the code that assumed one region.
