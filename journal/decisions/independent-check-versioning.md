@@ -24,6 +24,7 @@ All three came from reading the code, and are fixed.
 | Deletes by id with the default actions, singly and in batches, and outside a key's prefix | 403 |
 | An old version through a public policy (get, part, attributes, ACL, tags, copy), or by extending a presigned URL of SigV2 or SigV4 | Refused, or the current version |
 | undelete of 96 keys: names with `..`, `//`, `?`, control characters and 1,024 bytes; null versions; multipart objects with five checksum algorithms, gaps in part numbers and empty parts; 150 markers; 1,100 overwrites | Bytes, ETags, checksums and metadata were as before, and a second run changed nothing |
+| The usage of one of the six buckets, whose rows were written before the command existed | Objects, versions, markers and bytes equalled the model's |
 
 ## Seen and left
 
