@@ -32,4 +32,9 @@ detection of lost write-ahead files:
 by a birth time after its mtime. Both need `shard mark-restored`, and otherwise rely on the witnesses, as the expected failures
 in `LateWitnessTest` and `RegionDiscoveryTest` show. Tests of the witnesses remove the markers from their restored disks.
 
-**Tests.** `CopyDetectorTest` and `RestoredCopyTest`.
+**Tests.** `CopyDetectorTest` and `RestoredCopyTest`. Two older tests failed because their set-up copied all five voters.
+`FullHomeIT` moves them to small devices, and now consents once. `BootstrapIT` stands for disks that are unmounted and return, so it
+now moves the directories, and still requires a resume without consent.
+
+**Format.** The marker and its record are written before feature version 4, as are the log's write counts, so that the protection
+begins with the first start. Release 0.3.0 ignores both, and rollbacks to it were run with them.

@@ -45,8 +45,9 @@ class BootstrapIT {
     CLUSTER.kill("sin");
     Map<String, Path> volumes = new TreeMap<>();
     for (String name : CLUSTER.listNodeNames("sin")) {
-      volumes.put(name, CLUSTER.copyDataDirectory(name));
-      CLUSTER.wipe(name);
+      // Like an unmount, a move keeps the inodes. Copies would need consent when they return.
+      Path directory = CLUSTER.getDataDirectory(name);
+      volumes.put(name, Files.move(directory, directory.resolveSibling(name + "-unmounted")));
     }
     CLUSTER.start("sin");
 
@@ -95,7 +96,10 @@ class BootstrapIT {
                 .getClientWithoutRetries("usw")
                 .getObject(request -> request.bucket(BUCKET).key("pending-0")));
 
-    volumes.forEach(CLUSTER::restoreDataDirectory);
+    for (Map.Entry<String, Path> volume : volumes.entrySet()) {
+      CLUSTER.wipe(volume.getKey());
+      Files.move(volume.getValue(), CLUSTER.getDataDirectory(volume.getKey()));
+    }
     CLUSTER.start("sin");
     CLUSTER.waitUntilReady();
     for (int number = 0; number < OBJECT_COUNT; number++) {
