@@ -49,3 +49,13 @@ A revocation cannot be confirmed by a home that does not answer, and that home m
 the home returns or is removed, unless the key has no grant there.
 
 After a power cut of two regions, the map waits for voters in both, where it used to need only the first home and one witness.
+
+## Two new tests that were changed after they failed
+
+A model that wrote neither read both changes.
+
+- Seed 4 of the three-home simulation reported an extent as lost whose row had moved home. That is documented: after its region's
+  loss a home prefix becomes the placement. Every extent that was in the region at its loss is now exempt. That is slightly too
+  wide, since it includes one whose copy had just completed.
+- `logsNoMinimumMapVersionThatItsRegionLacks` waited 2 s for gossip, and now waits 6 s. It still fails without its fix. The
+  wait is real: a revocation just before a partition can give that key's requests a 503 for a few seconds.
