@@ -11,6 +11,7 @@ import io.homeward.cluster.bootstrap.MapSearch;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.bucket.BucketService;
 import io.homeward.cluster.bucket.DeletionRecorder;
+import io.homeward.cluster.group.FailedReplicas;
 import io.homeward.cluster.group.InboundReachability;
 import io.homeward.cluster.group.LeaderBalancer;
 import io.homeward.cluster.group.LocalGroups;
@@ -32,6 +33,7 @@ import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
@@ -47,6 +49,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +84,7 @@ public final class ClusterNode implements AutoCloseable {
   private final NodeAnnouncer announcer;
   private final FeatureUpgrade upgrade;
   private final LocalGroups groups;
+  private final FailedReplicas failedReplicas;
   private final DeletionRecorder deletionRecorder;
   private final OrphanedLogEraser orphanedLogEraser;
   private final InboundReachability reachability;
@@ -132,6 +136,7 @@ public final class ClusterNode implements AutoCloseable {
             scheduler, snapshot -> raiseFormatVersion.accept(snapshot.featureVersion())));
     raiseFormatVersion.accept(copy.getSnapshot().featureVersion());
     groups = new LocalGroups(copy, view, topology);
+    failedReplicas = new FailedReplicas(groups);
     orphanedLogEraser = new OrphanedLogEraser(self.getId(), view, groups, groupHost);
     reachability = new InboundReachability(self.getId(), view, client, server);
     founding = new Bootstrap(copy, view, client, server, random);
@@ -296,6 +301,10 @@ public final class ClusterNode implements AutoCloseable {
         .setIsStorageFailed(disk.isStorageFailed())
         .setFreeBytes(disk.freeBytes())
         .setStoredBytes(disk.storedBytes())
+        .putAllFailureSecondsByGroupId(
+            copy.getFeatureVersion() >= FeatureVersion.V4
+                ? failedReplicas.measureFailures(scheduler.getNanoTime())
+                : Map.of())
         .addAllLedGroupIds(groups.getLedGroupIds());
   }
 }

@@ -66,6 +66,9 @@ final class SimulatedCluster {
   /** The nodes that have removed deleted entries from their log's files. */
   final Set<Integer> erasedLogNodeIds = new TreeSet<>();
 
+  /** The running nodes whose replicas report an unusable disk. */
+  final Set<Integer> failedDiskNodeIds = new TreeSet<>();
+
   final Map<Integer, Integer> deletedCopyGroupIdsByNodeId = new TreeMap<>();
 
   /** The survey of witnesses that each node's replica of the map would run before a resume. */
@@ -257,6 +260,9 @@ final class SimulatedCluster {
             (_, method, arguments) -> {
               if (arguments != null && arguments[0] instanceof GroupOptions newOptions) {
                 recordOptions(newOptions);
+              }
+              if (method.getName().equals("isDiskUnusable")) {
+                return failedDiskNodeIds.contains(nodeId);
               }
               if (method.getName().equals("setCommitWitness")) {
                 witnessCollectorsByNodeId.put(

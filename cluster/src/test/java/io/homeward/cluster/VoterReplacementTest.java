@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two voters of the map group are decommissioned together, and their spares are destroyed. */
+/** Spares replace voters of the map group that are decommissioned or have a failed disk. */
 class VoterReplacementTest {
   private static final int TIMEOUT_SECONDS = 300;
 
@@ -31,11 +31,7 @@ class VoterReplacementTest {
     assertThat(getPlacement().getVoterNodeIdsList())
         .doesNotContainAnyElementsOf(decommissionedNodeIds);
 
-    int laterNodeId =
-        getPlacement().getVoterNodeIdsList().stream()
-            .filter(nodeId -> nodeId != observerNodeId)
-            .findFirst()
-            .orElseThrow();
+    int laterNodeId = getFollowerNodeId();
     cluster.killNode(laterNodeId);
     awaitPlacementWithout(List.of(laterNodeId));
   }
@@ -63,6 +59,55 @@ class VoterReplacementTest {
 
     assertThat(cluster.awaitFailure(getTopology().moveVoter(0, observerNodeId, spareNodeId)))
         .isEqualTo(ClusterException.Reason.UNAVAILABLE);
+  }
+
+  @Test
+  void replacesRunningVoterWhoseDiskStaysUnusable() {
+    int failedNodeId = failDiskOfFollower(6);
+
+    awaitPlacementWithout(List.of(failedNodeId));
+  }
+
+  @Test
+  void keepsVoterWhoseDiskRecoversWithinTheReplacementDelay() {
+    int failedNodeId = failDiskOfFollower(6);
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+    cluster.failedDiskNodeIds.clear();
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    cluster.failedDiskNodeIds.add(failedNodeId);
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(getPlacement().getVoterNodeIdsList()).contains(failedNodeId);
+  }
+
+  @Test
+  void nodeWithUnusableDiskIsNoSpare() {
+    int failedNodeId = failDiskOfFollower(6);
+    awaitPlacementWithout(List.of(failedNodeId));
+    int killedNodeId = getFollowerNodeId();
+    cluster.killNode(killedNodeId);
+    cluster.scheduler.runFor(Duration.ofMinutes(2));
+
+    assertThat(getPlacement().getVoterNodeIdsList()).contains(killedNodeId);
+
+    cluster.failedDiskNodeIds.clear();
+    cluster.restartNode(failedNodeId);
+    awaitPlacementWithout(List.of(killedNodeId));
+  }
+
+  private int failDiskOfFollower(int nodeCount) {
+    cluster = new SimulatedCluster(TestMaps.createMap(nodeCount, 1, "sin"), 1);
+    observerNodeId = cluster.consensus.getLeaderNodeId(0);
+    int nodeId = getFollowerNodeId();
+    cluster.failedDiskNodeIds.add(nodeId);
+    return nodeId;
+  }
+
+  private int getFollowerNodeId() {
+    return getPlacement().getVoterNodeIdsList().stream()
+        .filter(nodeId -> nodeId != observerNodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The spares die just before they are chosen, so they still count as alive but never join. */

@@ -68,6 +68,14 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether a disk that fails or hangs keeps this replica out of its group. A replica that
+   * is being rebuilt has a usable disk. Any thread may call it.
+   */
+  default boolean isDiskUnusable() {
+    return false;
+  }
+
   /** Reads all of this replica's files and describes any damage, which starts its rebuild. */
   default CompletableFuture<Optional<String>> verifyFiles() {
     return CompletableFuture.completedFuture(findDiskFault());

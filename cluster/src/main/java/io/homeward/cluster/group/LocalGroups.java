@@ -83,6 +83,11 @@ public final class LocalGroups implements GroupRegistry {
     return callGroup(groupId, group -> completedFuture(group.findDiskFault()));
   }
 
+  boolean isDiskUnusable(int groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica != null && replica.group().isDiskUnusable();
+  }
+
   /** See {@link ReplicatedGroup#verifyFiles}. */
   public CompletableFuture<Optional<String>> verifyFiles(int groupId) {
     return callGroup(groupId, ReplicatedGroup::verifyFiles);

@@ -29,7 +29,10 @@ public final class HealthTable implements ClusterHealth {
 
   private static final Logger LOG = LoggerFactory.getLogger(HealthTable.class);
 
-  private record Entry(NodeHealth health, List<Integer> ledGroupIds) {}
+  private record Entry(
+      NodeHealth health,
+      List<Integer> ledGroupIds,
+      Map<Integer, Integer> failureSecondsByGroupId) {}
 
   private final String ownRegion;
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
@@ -53,6 +56,22 @@ public final class HealthTable implements ClusterHealth {
   public List<Integer> getLedGroupIds(int nodeId) {
     Entry entry = entries.get(nodeId);
     return entry == null || !entry.health().isAlive() ? List.of() : entry.ledGroupIds();
+  }
+
+  /** Returns whether the node is alive, and no disk has recently failed one of its replicas. */
+  public boolean canHostReplicas(int nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry != null && entry.health().isAlive() && entry.failureSecondsByGroupId().isEmpty();
+  }
+
+  /** Returns whether the replica's node has been down, or its disk unusable, for that long. */
+  public boolean isReplicaAbsentFor(int nodeId, int groupId, Duration duration) {
+    Entry entry = entries.get(nodeId);
+    if (entry == null || !entry.health().isAlive()) {
+      return getHealth(nodeId).isDownFor(duration);
+    }
+    Integer seconds = entry.failureSecondsByGroupId().get(groupId);
+    return seconds != null && Duration.ofSeconds(seconds).compareTo(duration) >= 0;
   }
 
   @Override
@@ -113,8 +132,8 @@ public final class HealthTable implements ClusterHealth {
         && reachableRegions.contains(partial.getRegion())
         && previous.getNodesList().stream()
             .filter(node -> !listedNodeIds.contains(node.getNodeId()))
-            .map(node -> getHealth(node.getNodeId()))
-            .allMatch(health -> health.isAlive() && !health.disk().isIndexFull());
+            .map(NodeReport::getNodeId)
+            .allMatch(nodeId -> canHostReplicas(nodeId) && !getHealth(nodeId).disk().isIndexFull());
   }
 
   /** Requires {@link #agreesWithOmissions}. */
@@ -172,7 +191,9 @@ public final class HealthTable implements ClusterHealth {
                 node.getIsIndexFull(),
                 node.getIsStorageFailed(),
                 List.of()));
-    entries.put(node.getNodeId(), new Entry(health, node.getLedGroupIdsList()));
+    entries.put(
+        node.getNodeId(),
+        new Entry(health, node.getLedGroupIdsList(), node.getFailureSecondsByGroupIdMap()));
     if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {
       if (previous.isAlive() && liveness == Liveness.DOWN) {
         LOG.warn("nodeId={} is down", node.getNodeId());

@@ -42,6 +42,7 @@ final class PartialReports {
     return node.getBootId() != 0
         && node.getSilentRoundCount() <= MAX_HEALTHY_SILENT_ROUND_COUNT
         && !node.getIsIndexFull()
-        && !node.getIsStorageFailed();
+        && !node.getIsStorageFailed()
+        && node.getFailureSecondsByGroupIdCount() == 0;
   }
 }

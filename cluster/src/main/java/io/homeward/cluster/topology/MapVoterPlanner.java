@@ -34,7 +34,7 @@ public final class MapVoterPlanner {
     return voters.stream()
         .filter(voter -> !candidates.contains(voter) || isAbsentFor(voter, downDuration))
         .filter(this::mayLeave)
-        .min(Comparator.comparing(this::isAlive))
+        .min(Comparator.comparing(this::canHostReplicas))
         .or(this::findExcessVoter)
         .flatMap(this::findSpare);
   }
@@ -44,14 +44,14 @@ public final class MapVoterPlanner {
    * of any other voter would end its majority. They move back when their region returns.
    */
   private boolean isAbsentFor(Node voter, Duration duration) {
-    return health.getHealth(voter.getId()).isDownFor(duration)
+    return health.isReplicaAbsentFor(voter.getId(), MAP_GROUP_ID, duration)
         || health.isRegionUnreachableFor(voter.getRegion(), duration);
   }
 
   /** Finds none unless the spread can be completed, and never the leader, to avoid an election. */
   private Optional<Node> findExcessVoter() {
-    if (!voters.stream().allMatch(this::isAlive)
-        || !MapSpread.isPossible(snapshot, this::isAlive)) {
+    if (!voters.stream().allMatch(this::canHostReplicas)
+        || !MapSpread.isPossible(snapshot, this::canHostReplicas)) {
       return Optional.empty();
     }
     return voters.stream()
@@ -68,7 +68,7 @@ public final class MapVoterPlanner {
   private Optional<VoterMove> findSpare(Node source) {
     List<Node> others = voters.stream().filter(voter -> !voter.equals(source)).toList();
     return MapSpread.listCandidates(snapshot).stream()
-        .filter(node -> !voters.contains(node) && isAlive(node))
+        .filter(node -> !voters.contains(node) && canHostReplicas(node))
         .min(
             Comparator.comparingLong((Node node) -> countInRegion(others, node))
                 .thenComparing(node -> !node.getRegion().equals(source.getRegion()))
@@ -77,11 +77,11 @@ public final class MapVoterPlanner {
   }
 
   private boolean mayLeave(Node voter) {
-    return new VoterPlanner(snapshot, health).mayLeave(placement, voter.getId());
+    return new VoterPlanner(snapshot, health).mayLeave(MAP_GROUP_ID, placement, voter.getId());
   }
 
-  private boolean isAlive(Node node) {
-    return health.getHealth(node.getId()).isAlive();
+  private boolean canHostReplicas(Node node) {
+    return health.canHostReplicas(node.getId());
   }
 
   private static long countInRegion(List<Node> nodes, Node member) {

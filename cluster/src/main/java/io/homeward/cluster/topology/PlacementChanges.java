@@ -53,7 +53,7 @@ final class PlacementChanges {
         Reason.UNAVAILABLE,
         "node=%s does not answer".formatted(target.getName()));
     require(
-        new VoterPlanner(snapshot, health).mayLeave(placement, source.getId()),
+        new VoterPlanner(snapshot, health).mayLeave(move.groupId(), placement, source.getId()),
         Reason.UNAVAILABLE,
         "group=%d has not finished its earlier moves".formatted(move.groupId()));
     setPlacement(

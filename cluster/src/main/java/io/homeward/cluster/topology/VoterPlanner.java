@@ -33,7 +33,7 @@ public final class VoterPlanner {
     this.health = health;
   }
 
-  /** Finds a spare for a voter that is leaving the cluster, or down for {@code downDuration}. */
+  /** Finds a spare for a voter that is leaving the cluster, or absent for {@code downDuration}. */
   public Optional<VoterMove> findReplacement(int groupId, Duration downDuration) {
     GroupPlacement placement = getPlacement(groupId);
     boolean hasLeader = hasLeader(groupId, placement);
@@ -46,9 +46,9 @@ public final class VoterPlanner {
         .filter(
             nodeId ->
                 snapshot.getNode(nodeId).getState() != NodeState.NODE_STATE_ACTIVE
-                    || health.getHealth(nodeId).isDownFor(minDownDuration))
-        .filter(nodeId -> mayLeave(placement, nodeId))
-        .min(Comparator.comparing(nodeId -> health.getHealth(nodeId).isAlive()))
+                    || health.isReplicaAbsentFor(nodeId, groupId, minDownDuration))
+        .filter(nodeId -> mayLeave(groupId, placement, nodeId))
+        .min(Comparator.comparing(health::canHostReplicas))
         .flatMap(nodeId -> findMove(groupId, placement, nodeId));
   }
 
@@ -56,13 +56,14 @@ public final class VoterPlanner {
    * A dead voter of an established group may always leave: the earlier moves may be waiting for it
    * to catch up.
    */
-  boolean mayLeave(GroupPlacement placement, int nodeId) {
+  boolean mayLeave(int groupId, GroupPlacement placement, int nodeId) {
     if (!placement.getIsEstablished()) {
       return InitialVoters.mayOmitNode(snapshot, placement, nodeId);
     }
     return placement.getLeavingNodeIdsCount() < MAX_LEAVING_COUNT
         || snapshot.getNode(nodeId).getState() == NodeState.NODE_STATE_REMOVED
-        || !health.getHealth(nodeId).isAlive();
+        || !health.getHealth(nodeId).isAlive()
+        || health.isReplicaAbsentFor(nodeId, groupId, Duration.ZERO);
   }
 
   /**
@@ -88,7 +89,7 @@ public final class VoterPlanner {
         .filter(
             groupId ->
                 getPlacement(groupId).getVoterNodeIdsList().stream()
-                    .allMatch(nodeId -> health.getHealth(nodeId).isAlive()))
+                    .allMatch(health::canHostReplicas))
         .flatMap(groupId -> listMoves(groupId).stream())
         .filter(move -> getDomainGain(move) > 0)
         .max(
@@ -142,7 +143,7 @@ public final class VoterPlanner {
             .getActiveNodes(snapshot.getNode(sourceNodeId).getRegion(), Role.ROLE_INDEX)
             .stream()
             .filter(node -> !placement.getVoterNodeIdsList().contains(node.getId()))
-            .filter(node -> health.getHealth(node.getId()).isAlive())
+            .filter(node -> health.canHostReplicas(node.getId()))
             .toList();
     return GroupPlacements.chooseVoter(
             snapshot.getMap(), getOtherVoters(placement, sourceNodeId), spares)

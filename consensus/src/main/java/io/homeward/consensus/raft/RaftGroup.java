@@ -279,6 +279,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   }
 
   @Override
+  public boolean isDiskUnusable() {
+    return supervisor.isDiskUnusable();
+  }
+
+  @Override
   public CompletableFuture<Optional<String>> verifyFiles() {
     return supervisor.verifyFiles();
   }

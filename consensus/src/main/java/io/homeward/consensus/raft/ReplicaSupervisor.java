@@ -56,7 +56,7 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
   private volatile Attempt current;
 
   /** The failure since which the replica has not been a voter. */
-  private @Nullable DiskException lastFailure;
+  private volatile @Nullable DiskException lastFailure;
 
   private int failureCount;
   private boolean wasStalled;
@@ -119,6 +119,12 @@ final class ReplicaSupervisor<C extends MessageLite, R> {
 
   Optional<String> findFault() {
     return findFailure().or(stallDetector::findStall);
+  }
+
+  /** Any thread may call it. */
+  boolean isDiskUnusable() {
+    return (lastFailure != null && current.lifecycle.findRunning() == null)
+        || stallDetector.findStall().isPresent();
   }
 
   private Optional<String> findFailure() {

@@ -2,6 +2,7 @@ package io.homeward.consensus.raft;
 
 import static io.homeward.consensus.raft.RaftTestCluster.FIVE_NODES;
 import static io.homeward.consensus.raft.RaftTestCluster.awaitWithTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusSettings;
@@ -59,11 +60,13 @@ class DeviceProbeTest {
 
       try {
         awaitWithTimeout().until(readFault, fault -> fault.contains("index's rows"));
+        assertThat(group.isDiskUnusable()).isTrue();
       } finally {
         repair.execute();
       }
 
       awaitWithTimeout().until(readFault, String::isEmpty);
+      assertThat(group.isDiskUnusable()).isFalse();
     } finally {
       network.stopNode(node);
     }

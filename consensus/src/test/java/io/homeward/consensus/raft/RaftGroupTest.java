@@ -176,6 +176,7 @@ class RaftGroupTest {
     for (int nodeId : damaged) {
       assertThat(hasDiskFault(nodeId)).isTrue();
       assertThat(cluster.getStatus(nodeId).state()).isNotIn(State.LEADER, State.FOLLOWER);
+      assertThat(isDiskUnusable(nodeId)).isTrue();
     }
 
     for (Path obstacle : obstacles) {
@@ -183,6 +184,13 @@ class RaftGroupTest {
     }
     cluster.awaitVoters(FIVE_NODES);
     cluster.assertConsistent(FIVE_NODES);
+    assertThat(damaged).noneMatch(this::isDiskUnusable);
+  }
+
+  private boolean isDiskUnusable(int nodeId) {
+    return cluster
+        .callAsync(nodeId, group -> CompletableFuture.completedFuture(group.isDiskUnusable()))
+        .join();
   }
 
   private boolean hasDiskFault(int nodeId) {
