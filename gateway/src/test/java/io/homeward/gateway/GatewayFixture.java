@@ -17,6 +17,7 @@ import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.objectapi.BucketAccess;
@@ -123,7 +124,8 @@ final class GatewayFixture {
                   random,
                   meters,
                   linkState,
-                  memory);
+                  memory,
+                  new ContentKeys(view, /* encryptsByDefault= */ false));
           gateways.add(
               new Gateway(
                   sharedWriteLoad,

@@ -9,6 +9,7 @@ import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.operations.console.UploadActivityCollector;
@@ -171,7 +172,8 @@ final class NodeRoles {
             loop.random(),
             services.meters(),
             linkState,
-            memory),
+            memory,
+            new ContentKeys(view, /* encryptsByDefault= */ false)),
         buckets,
         new ShardedIndexClient(loop.router(), services.meters()),
         loop.catalog(),

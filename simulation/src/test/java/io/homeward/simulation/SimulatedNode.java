@@ -16,6 +16,7 @@ import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.protocol.cluster.Node;
@@ -233,7 +234,8 @@ final class SimulatedNode {
                 cluster.random,
                 METERS,
                 new SharedLinkState(),
-                MemoryBudgets.create(GatewaySettings.DEFAULTS)),
+                MemoryBudgets.create(GatewaySettings.DEFAULTS),
+                new ContentKeys(view, /* encryptsByDefault= */ false)),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,

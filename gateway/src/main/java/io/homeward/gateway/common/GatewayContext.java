@@ -3,6 +3,7 @@ package io.homeward.gateway.common;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Scheduler;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.random.RandomGenerator;
@@ -24,7 +25,8 @@ public record GatewayContext(
     RandomGenerator random,
     MeterRegistry meters,
     SharedLinkState linkState,
-    MemoryBudgets memory) {
+    MemoryBudgets memory,
+    ContentKeys keys) {
   public Scheduler getScheduler() {
     return rpc.getScheduler();
   }
