@@ -190,12 +190,14 @@ public final class NodeRuntime implements AutoCloseable {
     EventLoops listingLoops = startLoops("listing", 1);
     // A node with one event loop has too few cores to gain from further threads.
     boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
-    EventLoops replicaLoops = hasStorageThreads ? startLoops("storage", 1) : eventLoops;
+    // Small uploads, their replicas and their commits share one thread, which then rarely sleeps.
+    EventLoopScheduler dataLoop = eventLoops.getScheduler(0);
+    EventLoopScheduler datagramLoop =
+        config.hasRole(NodeRole.INDEX) ? startLoops("quic", 1).getScheduler(0) : dataLoop;
     EventLoops copyLoops = hasStorageThreads ? startLoops("copy", 1) : eventLoops;
     Optional<StorageDirectories> storageDirectories = Optional.empty();
     if (config.hasRole(NodeRole.STORAGE)) {
-      var directories =
-          new StorageDirectories(directory, config.storage(), replicaLoops.getScheduler(0));
+      var directories = new StorageDirectories(directory, config.storage(), dataLoop);
       shutdown.add("storage directories", directories).openDirectories(mapCopy.getHistoryId());
       mapStore.setHistoryListener(historyId -> bindHistory(directories, historyId));
       storageDirectories = Optional.of(directories);
@@ -204,15 +206,14 @@ public final class NodeRuntime implements AutoCloseable {
     RpcNodeOptions rpcOptions = createRpcOptions();
     var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot, mapCopy::getFeatureVersion);
     RpcNode rpc =
-        shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
+        shutdown.add(
+            "RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, datagramLoop, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
     }
     if (hasStorageThreads) {
-      rpc.setServingLoop(TrafficClass.SMALL_WRITE, replicaLoops.getScheduler(0));
-    }
-    if (hasStorageThreads) {
+      rpc.setServingLoop(TrafficClass.SMALL_WRITE, dataLoop);
       // Megabyte frames and their encryption must not delay requests and commits.
       EventLoopScheduler bulkLoop = startLoops("bulk", 1).getScheduler(0);
       rpc.setServingLoop(TrafficClass.WRITE, bulkLoop);
@@ -280,7 +281,7 @@ public final class NodeRuntime implements AutoCloseable {
         storageDirectories,
         eventLoops,
         loops,
-        replicaLoops.getScheduler(0),
+        dataLoop,
         (hasStorageThreads
                 ? createNodeLoops(copyLoops.getSchedulers(), rpc, cluster, topology)
                 : loops)

@@ -20,6 +20,8 @@ import io.netty.handler.codec.quic.QuicCodecBuilder;
 import io.netty.handler.codec.quic.QuicCongestionControlAlgorithm;
 import io.netty.handler.codec.quic.QuicServerCodecBuilder;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -49,6 +51,7 @@ final class QuicSockets {
   private final RpcNodeOptions options;
   private final EventLoop eventLoop;
   private final IntSupplier rpcPort;
+  private final List<Channel> sockets = new ArrayList<>();
   private @Nullable Channel clientSocket;
   private boolean isClientOpened;
   private boolean isServerOpened;
@@ -101,6 +104,14 @@ final class QuicSockets {
         .connect();
   }
 
+  /** No socket is bound afterwards. */
+  void close() {
+    isServerOpened = true;
+    isClientOpened = true;
+    clientSocket = null;
+    sockets.forEach(Channel::close);
+  }
+
   private void bindSocket(
       int port, Supplier<ChannelHandler> createCodec, Consumer<Channel> onBound) {
     if (!Quic.isAvailable()) {
@@ -115,6 +126,7 @@ final class QuicSockets {
             .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_SIZE)
             .handler(createInitializer(Channel.class, socket -> addHandlers(socket, createCodec)))
             .bind(options.listenAddress().getAddress(), port);
+    sockets.add(binding.channel());
     binding.addListener(
         _ -> {
           if (binding.isSuccess()) {

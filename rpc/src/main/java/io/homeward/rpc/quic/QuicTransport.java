@@ -2,7 +2,6 @@ package io.homeward.rpc.quic;
 
 import io.homeward.common.Cancellable;
 import io.homeward.common.EventLoopScheduler;
-import io.homeward.common.EventLoops;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.auth.PeerIdentity;
@@ -59,8 +58,7 @@ public final class QuicTransport implements AutoCloseable {
 
   private record QueuedMessage(QuicSession session, Message message) {}
 
-  private final EventLoops eventLoops = new EventLoops("quic", 1);
-  private final EventLoopScheduler scheduler = eventLoops.getScheduler(0);
+  private final EventLoopScheduler scheduler;
   private final PeerAuthorizer authorizer;
   private final MeterRegistry meters;
   private final QuicMetrics metrics;
@@ -74,18 +72,21 @@ public final class QuicTransport implements AutoCloseable {
   private final Set<QuicSession> sessions = new HashSet<>();
   private final Set<QuicSession> busySessions = new LinkedHashSet<>();
   private final Set<String> measuredRegions = new HashSet<>();
+  private Cancellable checkTimer = () -> {};
   private boolean isStarted;
   private int handshakeCount;
   private long nextBatchNanos = System.nanoTime();
   private @Nullable Cancellable timer;
   private long timerNanos;
 
-  /** Starts no thread and binds no socket before they are needed. */
+  /** Runs on {@code scheduler}, and binds no socket before it is needed. */
   public QuicTransport(
       RpcNodeOptions options,
+      EventLoopScheduler scheduler,
       IntSupplier rpcPort,
       PeerAuthorizer authorizer,
       MeterRegistry meters) {
+    this.scheduler = scheduler;
     this.authorizer = authorizer;
     this.meters = meters;
     metrics = QuicMetrics.register(meters);
@@ -131,11 +132,15 @@ public final class QuicTransport implements AutoCloseable {
     return path == null ? null : path.findUsableSession();
   }
 
-  /** Must not run on an event loop. */
   @Override
   public void close() {
-    execute(() -> List.copyOf(sessions).forEach(QuicSession::close));
-    eventLoops.close();
+    execute(
+        () -> {
+          checkTimer.cancel();
+          isStarted = true;
+          List.copyOf(sessions).forEach(QuicSession::close);
+          sockets.close();
+        });
   }
 
   PeerAuthorizer getAuthorizer() {
@@ -217,7 +222,7 @@ public final class QuicTransport implements AutoCloseable {
   private void startChecks() {
     if (!isStarted) {
       isStarted = true;
-      scheduler.scheduleRepeatedly(Duration.ofSeconds(1), this::checkSessions);
+      checkTimer = scheduler.scheduleRepeatedly(Duration.ofSeconds(1), this::checkSessions);
       checkSessions();
     }
   }

@@ -63,6 +63,17 @@ public final class RpcNode implements RpcServer, AutoCloseable {
       PeerAuthorizer authorizer,
       EventLoops eventLoops,
       MeterRegistry metrics) {
+    this(options, peers, authorizer, eventLoops, eventLoops.getScheduler(0), metrics);
+  }
+
+  /** A call that starts on {@code datagramLoop} and travels in a datagram wakes no other thread. */
+  public RpcNode(
+      RpcNodeOptions options,
+      PeerDirectory peers,
+      PeerAuthorizer authorizer,
+      EventLoops eventLoops,
+      EventLoopScheduler datagramLoop,
+      MeterRegistry metrics) {
     this.authorizer = authorizer;
     handlers = new HandlerRegistry(authorizer);
     this.options = options;
@@ -70,7 +81,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     this.eventLoops = eventLoops;
     socketTuning = new SocketTuning("bbr", metrics);
     options.tls().registerExpiryGauge(metrics);
-    quic = new QuicTransport(options, this::getPort, authorizer, metrics);
+    quic = new QuicTransport(options, datagramLoop, this::getPort, authorizer, metrics);
     // It ends last, because connections on the other loops may still call it.
     eventLoops
         .getGroup()

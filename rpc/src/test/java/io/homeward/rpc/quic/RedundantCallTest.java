@@ -249,9 +249,12 @@ class RedundantCallTest {
 
   private QuicTransport createTransport(
       int port, PemCredentials credentials, MeterRegistry meters) {
+    var loops = new EventLoops("quic", 1);
+    resources.add(loops);
     var transport =
         new QuicTransport(
             createOptions(CLIENT_ID, "usw", port, credentials),
+            loops.getScheduler(0),
             () -> port,
             PeerAuthorizer.CERTIFICATE_ONLY,
             meters);
