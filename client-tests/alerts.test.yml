@@ -49,6 +49,17 @@ tests:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: An index file on a was damaged or not writable.}
       - {alertname: HomewardIndexDiskFault, eval_time: 65m, exp_alerts: []}
+  - name: Dropped lines of the access log are reported for a while
+    interval: 1m
+    input_series:
+      - {series: 'homeward_s3_access_log_dropped_lines_total{instance="a"}', values: 0x3 7x30}
+    alert_rule_test:
+      - alertname: HomewardAccessLogIncomplete
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: The access log of a drops lines; its disk is full or slow.}
+      - {alertname: HomewardAccessLogIncomplete, eval_time: 30m, exp_alerts: []}
   - name: Only the certificate that expires within 180 days is reported
     interval: 1m
     input_series:

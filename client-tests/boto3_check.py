@@ -1,6 +1,7 @@
 """Checks boto3 with its default settings. Takes a directory of files; see client-tests/run."""
 
 import io
+import json
 import os
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from typing import Any
 
 import boto3
 from botocore.config import Config
+from botocore.exceptions import ClientError
 
 BUCKET = "clips"
 
@@ -66,6 +68,32 @@ def check_presigning(client: Any, file: Path, expected_parameter: str) -> None:
     client.delete_object(**parameters)
 
 
+def check_temporary_credentials(endpoint: str, file: Path) -> None:
+    statement = {
+        "Effect": "Allow",
+        "Action": ["s3:Get*", "s3:PutObject", "s3:DeleteObject", "s3:ListBucket"],
+        "Resource": [f"arn:aws:s3:::{BUCKET}", f"arn:aws:s3:::{BUCKET}/presigned/*"],
+    }
+    credentials = boto3.client("sts", endpoint_url=endpoint).assume_role(
+        RoleArn="arn:aws:iam::000000000000:role/uploader",
+        RoleSessionName="phone",
+        Policy=json.dumps({"Version": "2012-10-17", "Statement": [statement]}),
+    )["Credentials"]
+    session = boto3.Session(
+        credentials["AccessKeyId"], credentials["SecretAccessKey"], credentials["SessionToken"]
+    )
+    client = session.client("s3", endpoint_url=endpoint)
+    check_presigning(client, file, "AWSAccessKeyId=")
+    version_4 = session.client("s3", endpoint_url=endpoint, config=Config(signature_version="s3v4"))
+    check_presigning(version_4, file, "X-Amz-Security-Token=")
+    try:
+        client.put_object(Bucket=BUCKET, Key="outside", Body=b"")
+    except ClientError as error:
+        assert error.response["Error"]["Code"] == "AccessDenied", error
+    else:
+        raise AssertionError("The session wrote outside its prefix")
+
+
 def main() -> None:
     files = sorted(Path(sys.argv[1]).iterdir())
     thumbnail = next(file for file in files if file.suffix == ".jpg")
@@ -77,6 +105,7 @@ def main() -> None:
         "s3", endpoint_url=upload_endpoint, config=Config(signature_version="s3v4")
     )
     check_presigning(version_4, thumbnail, "X-Amz-Signature=")
+    check_temporary_credentials(upload_endpoint, thumbnail)
 
 
 if __name__ == "__main__":

@@ -98,6 +98,10 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "A storage disk of {{ $labels.instance }} is absent, hangs or returns errors."}
+      - alert: HomewardAccessLogIncomplete
+        expr: increase(homeward_s3_access_log_dropped_lines_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The access log of {{ $labels.instance }} drops lines; its disk is full or slow."}
       - alert: HomewardNodeDown
         expr: max by (node) (homeward_cluster_node_alive) == 0
         for: 5m

@@ -36,6 +36,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>sts</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.homeward</groupId>
       <artifactId>homeward-testkit</artifactId>
       <scope>test</scope>

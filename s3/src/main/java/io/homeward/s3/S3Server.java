@@ -10,6 +10,8 @@ import io.homeward.common.PayloadAllocator;
 import io.homeward.common.WaitStage;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.console.UploadActivity;
+import io.homeward.s3.accesslog.AccessLog;
+import io.homeward.s3.accesslog.RotatingFile;
 import io.homeward.s3.activity.UploadActivities;
 import io.homeward.s3.activity.UploadTracker;
 import io.homeward.s3.dispatch.RequestDispatcher;
@@ -41,6 +43,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +77,7 @@ public final class S3Server implements AutoCloseable {
 
   private final EventLoops eventLoops;
   private final Timer acceptWait;
+  private final Optional<AccessLog> accessLog;
   private final Map<EventLoop, ConnectionGroup> groupsByLoop = new LinkedHashMap<>();
   private final LoopBalancer balancer;
   private final List<UploadTracker> uploadTrackers = new ArrayList<>();
@@ -90,6 +94,14 @@ public final class S3Server implements AutoCloseable {
         stores.size() == loopCount, "storeCount=%s must be loopCount=%s", stores.size(), loopCount);
     this.eventLoops = eventLoops;
     acceptWait = WaitStage.ACCEPT.register(meters);
+    accessLog =
+        settings
+            .accessLog()
+            .map(
+                file ->
+                    new RotatingFile(
+                        file, settings.accessLogMaxBytes(), settings.accessLogFileCount()))
+            .map(file -> new AccessLog(file, meters));
     var connectionCount = new AtomicInteger();
     Gauge.builder("homeward.s3.connections", connectionCount::get)
         .description("Open S3 client connections")
@@ -106,7 +118,7 @@ public final class S3Server implements AutoCloseable {
       var uploadTracker = new UploadTracker(scheduler, meters);
       var dispatcher =
           new RequestDispatcher(
-              stores.get(index), scheduler, settings.domains(), uploadTracker, meters);
+              stores.get(index), scheduler, settings.domains(), uploadTracker, accessLog, meters);
       uploadTrackers.add(uploadTracker);
       groupsByLoop.put(
           scheduler.eventLoop(),
@@ -160,6 +172,7 @@ public final class S3Server implements AutoCloseable {
   public void close() {
     closeListeners();
     groupsByLoop.values().forEach(ConnectionGroup::close);
+    accessLog.ifPresent(AccessLog::close);
   }
 
   /** Leaves a quarter of the file descriptors to extents, the index and internal connections. */

@@ -3,9 +3,11 @@ package io.homeward.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.InetAddresses;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -18,13 +20,19 @@ import java.util.stream.Stream;
  *     response bytes that wait for a client; 0 selects a share of the JVM's direct memory limit
  * @param idleTimeout time in which a connection must deliver the headers of its next request
  * @param stallTimeout time for which a request or response body may make no progress
+ * @param accessLog the file that gets one line for each request
+ * @param accessLogMaxBytes the size at which that file is rotated
+ * @param accessLogFileCount how many of its files are kept, including the current one
  */
 public record S3Settings(
     List<String> domains,
     int maxConnectionCount,
     long maxBufferedBytes,
     Duration idleTimeout,
-    Duration stallTimeout) {
+    Duration stallTimeout,
+    Optional<Path> accessLog,
+    long accessLogMaxBytes,
+    int accessLogFileCount) {
   public static final S3Settings DEFAULTS =
       new S3Settings(
           List.of("localhost"), 100_000, 0, Duration.ofSeconds(120), Duration.ofSeconds(60));
@@ -44,6 +52,28 @@ public record S3Settings(
     checkArgument(idleTimeout.toSeconds() > 0, "idleTimeout=%s must be at least 1s", idleTimeout);
     checkArgument(
         stallTimeout.toSeconds() > 0, "stallTimeout=%s must be at least 1s", stallTimeout);
+    checkArgument(
+        accessLogMaxBytes > 0, "accessLogMaxBytes=%s must be positive", accessLogMaxBytes);
+    checkArgument(
+        accessLogFileCount > 1, "accessLogFileCount=%s must be at least 2", accessLogFileCount);
+  }
+
+  /** Creates settings without an access log. */
+  public S3Settings(
+      List<String> domains,
+      int maxConnectionCount,
+      long maxBufferedBytes,
+      Duration idleTimeout,
+      Duration stallTimeout) {
+    this(
+        domains,
+        maxConnectionCount,
+        maxBufferedBytes,
+        idleTimeout,
+        stallTimeout,
+        Optional.empty(),
+        256L << 20,
+        10);
   }
 
   /** Adds the node's own {@code host} as a domain, unless it is an IP address. */
@@ -55,6 +85,13 @@ public record S3Settings(
 
   public S3Settings withDomains(List<String> newDomains) {
     return new S3Settings(
-        newDomains, maxConnectionCount, maxBufferedBytes, idleTimeout, stallTimeout);
+        newDomains,
+        maxConnectionCount,
+        maxBufferedBytes,
+        idleTimeout,
+        stallTimeout,
+        accessLog,
+        accessLogMaxBytes,
+        accessLogFileCount);
   }
 }

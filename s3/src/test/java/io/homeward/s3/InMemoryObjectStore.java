@@ -62,6 +62,7 @@ final class InMemoryObjectStore implements ObjectStore {
   record StoredObject(ObjectInfo info, ByteString bytes) {}
 
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
+  volatile boolean hasFeatureVersion4;
   final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
 
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
@@ -309,7 +310,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public boolean allowsVersioning() {
-    return false;
+    return hasFeatureVersion4;
   }
 
   @Override

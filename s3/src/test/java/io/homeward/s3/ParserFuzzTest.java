@@ -13,6 +13,7 @@ import io.homeward.s3.auth.CorsRules;
 import io.homeward.s3.auth.FormPolicy;
 import io.homeward.s3.body.FormDecoder;
 import io.homeward.s3.body.PayloadReader;
+import io.homeward.s3.operation.PolicyActions;
 import io.homeward.s3.wire.HttpDates;
 import io.homeward.s3.wire.RangeHeader;
 import io.homeward.s3.wire.RequestBody;
@@ -28,6 +29,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.net.SocketAddress;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -56,7 +58,8 @@ class ParserFuzzTest {
   private final Random random = new Random(SEED);
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final InMemoryObjectStore store = new InMemoryObjectStore();
-  private final Authenticator authenticator = new Authenticator(store, scheduler);
+  private final Authenticator authenticator =
+      new Authenticator(store, scheduler, PolicyActions::selectAction);
   private final String timestamp =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'")
           .withZone(ZoneOffset.UTC)
@@ -262,6 +265,16 @@ class ParserFuzzTest {
       @Override
       public boolean isConnected() {
         return true;
+      }
+
+      @Override
+      public SocketAddress getClientAddress() {
+        return TestServer.ANY_PORT;
+      }
+
+      @Override
+      public long getReceivedBytes() {
+        return 0;
       }
 
       @Override

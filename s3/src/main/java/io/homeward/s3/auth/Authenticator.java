@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.homeward.common.Scheduler;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.Action;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.HeaderValues;
 import io.homeward.s3.wire.S3Error;
@@ -13,9 +14,12 @@ import io.homeward.s3.wire.S3Request.Parameter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Determines the caller of each request on one event loop. */
 public final class Authenticator {
@@ -42,11 +46,23 @@ public final class Authenticator {
   private static final Set<String> FORM_CREDENTIAL_FIELDS =
       Set.of("policy", "awsaccesskeyid", "signature", "x-amz-credential", "x-amz-signature");
 
+  private static final String TOKEN_PARAMETER = "X-Amz-Security-Token";
+
+  private interface SignatureCheck {
+    /** Throws unless {@code secretKey} has signed. Only a SigV4 request returns a verifier. */
+    @Nullable ChunkVerifier verify(AccessKey secretKey);
+  }
+
   private final ObjectStore store;
+  private final BiFunction<S3Request, Action, PolicyAction> selectPolicyAction;
   private final Scheduler scheduler;
   private final Map<CredentialScope, SigningKey> signingKeys = new HashMap<>();
 
-  public Authenticator(ObjectStore store, Scheduler scheduler) {
+  public Authenticator(
+      ObjectStore store,
+      Scheduler scheduler,
+      BiFunction<S3Request, Action, PolicyAction> selectPolicyAction) {
+    this.selectPolicyAction = selectPolicyAction;
     this.store = store;
     this.scheduler = scheduler;
   }
@@ -89,14 +105,33 @@ public final class Authenticator {
         // Without its unsigned parameter "attributes", the URL would download the object.
         throw createSignatureV2Refusal("GetObjectAttributes");
       }
-      return useAccessKey(
+      return identifyCaller(
           request.getParameter(SignatureV2.ACCESS_KEY_PARAMETER),
-          accessKey -> {
-            SignatureV2.verifyUrl(request, accessKey);
-            return new Caller(accessKey, null);
+          () -> request.headers().get(AmzHeaders.SECURITY_TOKEN, ""),
+          action -> selectPolicyAction.apply(request, action),
+          secretKey -> {
+            SignatureV2.verifyUrl(request, secretKey);
+            return null;
           });
     }
     return CompletableFuture.completedFuture(Caller.ANONYMOUS);
+  }
+
+  /** Verifies a request to STS, whose body has the SHA-256 {@code payloadHash}. */
+  public CompletableFuture<Caller> authenticateSts(S3Request request, String payloadHash) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!authorization.startsWith(SignatureV4.ALGORITHM + " ")) {
+      throw S3Error.ACCESS_DENIED.createException(
+          "A request to STS needs an Authorization header with %s", SignatureV4.ALGORITHM);
+    }
+    return verifyV4(
+        request,
+        SignatureV4.parseHeader(
+            authorization,
+            request.headers(),
+            CredentialScope.STS_SUFFIX,
+            payloadHash,
+            scheduler.getEpochMillis() / 1000));
   }
 
   /** Verifies the signature of a browser form's policy. Field names are in lower case. */
@@ -105,14 +140,18 @@ public final class Authenticator {
       throw S3Error.ACCESS_DENIED.createException("The form has no policy before its file");
     }
     String policy = getRequiredField(fields, "policy");
+    Supplier<String> getTokenText =
+        () -> fields.getOrDefault(AmzHeaders.SECURITY_TOKEN.toString(), "");
     String accessKeyIdV2 = fields.get("awsaccesskeyid");
     if (accessKeyIdV2 != null) {
       String signature = getRequiredField(fields, "signature");
-      return useAccessKey(
+      return identifyCaller(
           accessKeyIdV2,
-          accessKey -> {
-            SignatureV2.verify(policy, accessKey, signature, "policy");
-            return new Caller(accessKey, null);
+          getTokenText,
+          _ -> PolicyAction.PUT_OBJECT,
+          secretKey -> {
+            SignatureV2.verify(policy, secretKey, signature, "policy");
+            return null;
           });
     }
     if (!SignatureV4.ALGORITHM.equals(fields.get("x-amz-algorithm"))) {
@@ -123,12 +162,14 @@ public final class Authenticator {
         CredentialScope.parse(
             fields.getOrDefault("x-amz-credential", ""), S3Error.INVALID_ARGUMENT);
     String signature = getRequiredField(fields, "x-amz-signature");
-    return useAccessKey(
+    return identifyCaller(
         credential.accessKeyId(),
-        accessKey -> {
+        getTokenText,
+        _ -> PolicyAction.PUT_OBJECT,
+        secretKey -> {
           Signatures.checkEqual(
-              getSigningKey(accessKey, credential).sign(policy), signature, "policy");
-          return new Caller(accessKey, null);
+              getSigningKey(secretKey, credential).sign(policy), signature, "policy");
+          return null;
         });
   }
 
@@ -142,27 +183,48 @@ public final class Authenticator {
   }
 
   private CompletableFuture<Caller> verifyV4(S3Request request, SignatureV4 signature) {
-    return useAccessKey(
+    return identifyCaller(
         signature.credential().accessKeyId(),
-        accessKey -> {
+        () ->
+            request.headers().get(AmzHeaders.SECURITY_TOKEN, request.getParameter(TOKEN_PARAMETER)),
+        action -> selectPolicyAction.apply(request, action),
+        secretKey -> {
           ChunkVerifier chunkVerifier =
-              signature.verify(request, getSigningKey(accessKey, signature.credential()));
+              signature.verify(request, getSigningKey(secretKey, signature.credential()));
           mergeQueryHeaders(request);
-          return new Caller(accessKey, chunkVerifier);
+          return chunkVerifier;
         });
   }
 
-  private CompletableFuture<Caller> useAccessKey(
-      String accessKeyId, Function<AccessKey, Caller> verifySignature) {
+  /** A token beside a permanent key is ignored, as SDKs may take it from another source. */
+  private CompletableFuture<Caller> identifyCaller(
+      String accessKeyId,
+      Supplier<String> getTokenText,
+      PolicyAction.Selector selector,
+      SignatureCheck check) {
+    String tokenText = SessionToken.isTemporaryKeyId(accessKeyId) ? getTokenText.get() : "";
+    if (tokenText.isEmpty()) {
+      return store
+          .findAccessKey(accessKeyId)
+          .thenApply(
+              found -> {
+                AccessKey accessKey = requireKey(found, "The access key id does not exist");
+                return new Caller(accessKey, null, check.verify(accessKey));
+              });
+    }
+    var token = SessionToken.parse(tokenText, accessKeyId, scheduler.getEpochMillis() / 1000);
     return store
-        .findAccessKey(accessKeyId)
+        .findAccessKey(token.claims().getParentAccessKeyId())
         .thenApply(
-            accessKey ->
-                verifySignature.apply(
-                    accessKey.orElseThrow(
-                        () ->
-                            S3Error.INVALID_ACCESS_KEY_ID.createException(
-                                "The access key id does not exist"))));
+            found -> {
+              AccessKey parent = requireKey(found, "The session's access key has been revoked");
+              ChunkVerifier chunkVerifier = check.verify(token.deriveSessionKey(parent));
+              return new Caller(parent, Session.create(token.claims(), selector), chunkVerifier);
+            });
+  }
+
+  private static AccessKey requireKey(Optional<AccessKey> found, String message) {
+    return found.orElseThrow(() -> S3Error.INVALID_ACCESS_KEY_ID.createException("%s", message));
   }
 
   private SigningKey getSigningKey(AccessKey accessKey, CredentialScope credential) {

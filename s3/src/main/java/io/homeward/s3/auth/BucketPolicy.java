@@ -2,7 +2,6 @@ package io.homeward.s3.auth;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.ImmutableList;
 import io.homeward.s3.wire.JsonDocuments;
 import io.homeward.s3.wire.S3Error;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import java.util.Set;
  * is refused, because ignoring a Deny or a Condition would publish more than was meant.
  */
 public record BucketPolicy(List<String> publicKeys, List<String> publicPrefixes) {
-  private static final Set<String> POLICY_FIELDS = Set.of("Version", "Id", "Statement");
+  private static final PolicyFields FIELDS = new PolicyFields(S3Error.MALFORMED_POLICY);
   private static final Set<String> STATEMENT_FIELDS =
       Set.of("Sid", "Effect", "Principal", "Action", "Resource");
 
@@ -23,22 +22,22 @@ public record BucketPolicy(List<String> publicKeys, List<String> publicPrefixes)
 
   public static BucketPolicy parse(String document, String bucketName) {
     JsonNode root = JsonDocuments.parseObject(document, S3Error.MALFORMED_POLICY);
-    checkFieldNames(root, POLICY_FIELDS);
+    FIELDS.checkNames(root, PolicyFields.DOCUMENT_NAMES);
     List<String> keys = new ArrayList<>();
     List<String> prefixes = new ArrayList<>();
-    String resourcePrefix = "arn:aws:s3:::" + bucketName + "/";
-    for (JsonNode statement : getValues(root, "Statement")) {
-      checkFieldNames(statement, STATEMENT_FIELDS);
-      checkValues(statement, "Effect", "Allow");
-      checkValues(statement, "Action", "s3:GetObject");
+    String resourcePrefix = PolicyFields.ARN_PREFIX + bucketName + "/";
+    for (JsonNode statement : FIELDS.getValues(root, "Statement")) {
+      FIELDS.checkNames(statement, STATEMENT_FIELDS);
+      FIELDS.checkValues(statement, "Effect", "Allow");
+      FIELDS.checkValues(statement, "Action", "s3:GetObject");
       JsonNode principal = statement.path("Principal");
       if (principal.isObject()) {
-        checkFieldNames(principal, Set.of("AWS"));
-        checkValues(principal, "AWS", "*");
+        FIELDS.checkNames(principal, Set.of("AWS"));
+        FIELDS.checkValues(principal, "AWS", "*");
       } else {
-        checkValues(statement, "Principal", "*");
+        FIELDS.checkValues(statement, "Principal", "*");
       }
-      for (JsonNode resource : getValues(statement, "Resource")) {
+      for (JsonNode resource : FIELDS.getValues(statement, "Resource")) {
         String name = resource.asText();
         boolean isPrefix = name.endsWith("*");
         String literal = isPrefix ? name.substring(0, name.length() - 1) : name;
@@ -54,32 +53,5 @@ public record BucketPolicy(List<String> publicKeys, List<String> publicPrefixes)
 
   public boolean allowsRead(String key) {
     return publicKeys.contains(key) || publicPrefixes.stream().anyMatch(key::startsWith);
-  }
-
-  /** Returns the members of a field that holds one value or a non-empty array. */
-  private static List<JsonNode> getValues(JsonNode parent, String name) {
-    JsonNode field = parent.path(name);
-    if (field.isMissingNode() || (field.isArray() && field.isEmpty())) {
-      throw S3Error.MALFORMED_POLICY.createException("The policy lacks %s", name);
-    }
-    return field.isArray() ? ImmutableList.copyOf(field) : List.of(field);
-  }
-
-  private static void checkValues(JsonNode parent, String name, String supportedValue) {
-    for (JsonNode value : getValues(parent, name)) {
-      if (!value.asText().equals(supportedValue)) {
-        throw S3Error.MALFORMED_POLICY.createException(
-            "%s=%s is not supported; only \"%s\" is", name, value, supportedValue);
-      }
-    }
-  }
-
-  private static void checkFieldNames(JsonNode object, Set<String> supportedNames) {
-    for (var field : object.properties()) {
-      if (!supportedNames.contains(field.getKey())) {
-        throw S3Error.MALFORMED_POLICY.createException(
-            "The policy field %s is not supported", field.getKey());
-      }
-    }
   }
 }

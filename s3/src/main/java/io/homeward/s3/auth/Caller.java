@@ -8,11 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The authenticated sender of a request.
  *
- * @param accessKey null for an anonymous request
+ * @param accessKey null for an anonymous request; the parent key of temporary credentials
+ * @param session restricts the key further; only for temporary credentials
  * @param chunkVerifier continues the request's signature through its body; only for SigV4
  */
-public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chunkVerifier) {
-  public static final Caller ANONYMOUS = new Caller(null, null);
+public record Caller(
+    @Nullable AccessKey accessKey,
+    @Nullable Session session,
+    @Nullable ChunkVerifier chunkVerifier) {
+  public static final Caller ANONYMOUS = new Caller(null, null, null);
 
   /** Returns whether the request's URL is signed with SigV2, which has no chunk signatures. */
   public boolean hasSignatureV2() {
@@ -21,6 +25,9 @@ public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chun
 
   /** Returns whether the caller may apply {@code action} to a key, or to all keys of a prefix. */
   public boolean isAllowed(Action action, String bucketName, String keyOrPrefix) {
+    if (session != null && !session.allows(action, bucketName, keyOrPrefix)) {
+      return false;
+    }
     if (accessKey == null || accessKey.getIsAdmin()) {
       return accessKey != null;
     }
@@ -37,6 +44,7 @@ public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chun
   /** Returns whether the caller has any grant in a bucket, and so may know that it exists. */
   public boolean canSeeBucket(String bucketName) {
     return accessKey != null
+        && (session == null || session.policy().namesBucket(bucketName))
         && (accessKey.getIsAdmin()
             || accessKey.getGrantsList().stream()
                 .anyMatch(grant -> coversBucket(grant, bucketName)));
@@ -50,7 +58,11 @@ public record Caller(@Nullable AccessKey accessKey, @Nullable ChunkVerifier chun
   /** Omits the secret. */
   @Override
   public String toString() {
-    return accessKey == null ? "An anonymous request" : "The access key " + accessKey.getId();
+    if (accessKey == null) {
+      return "An anonymous request";
+    }
+    return (session == null ? "The access key " : "A session of the access key ")
+        + accessKey.getId();
   }
 
   /** {@code manage} applies only to whole buckets, so under a prefix it implies nothing. */

@@ -64,10 +64,21 @@ record SignatureV4(
     if (payloadHash == null) {
       throw S3Error.INVALID_REQUEST.createException("The header x-amz-content-sha256 is missing");
     }
+    return parseHeader(authorization, headers, CredentialScope.S3_SUFFIX, payloadHash, nowSeconds);
+  }
+
+  static SignatureV4 parseHeader(
+      String authorization,
+      HttpHeaders headers,
+      String scopeSuffix,
+      String payloadHash,
+      long nowSeconds) {
     var parsed =
         new SignatureV4(
             CredentialScope.parse(
-                getField(authorization, "Credential="), S3Error.AUTHORIZATION_HEADER_MALFORMED),
+                getField(authorization, "Credential="),
+                scopeSuffix,
+                S3Error.AUTHORIZATION_HEADER_MALFORMED),
             getTimestamp(headers),
             getField(authorization, "SignedHeaders="),
             payloadHash,

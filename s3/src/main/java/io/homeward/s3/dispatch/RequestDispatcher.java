@@ -3,12 +3,14 @@ package io.homeward.s3.dispatch;
 import io.homeward.common.Scheduler;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.RequestDeadline;
+import io.homeward.s3.accesslog.AccessLog;
 import io.homeward.s3.activity.UploadTracker;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Authenticator;
 import io.homeward.s3.auth.Caller;
 import io.homeward.s3.http.RequestHandler;
 import io.homeward.s3.operation.Operation;
+import io.homeward.s3.operation.PolicyActions;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.RequestTrace;
 import io.homeward.s3.operation.ResponseFinisher;
@@ -25,6 +27,7 @@ import io.homeward.s3.operation.object.FormUpload;
 import io.homeward.s3.operation.object.ObjectAttributes;
 import io.homeward.s3.operation.object.ReadOperations;
 import io.homeward.s3.operation.object.UploadOperations;
+import io.homeward.s3.sts.AssumeRole;
 import io.homeward.s3.wire.Account;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.RequestBody;
@@ -35,6 +38,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Parses, authenticates and routes the requests of one event loop. */
@@ -44,6 +48,7 @@ public final class RequestDispatcher implements RequestHandler {
   private final List<String> domains;
   private final UploadTracker uploadTracker;
   private final Authenticator authenticator;
+  private final AssumeRole assumeRole;
   private final AccessControl accessControl;
   private final CrossOriginHandler crossOrigin;
   private final ResponseFinisher finisher;
@@ -53,15 +58,17 @@ public final class RequestDispatcher implements RequestHandler {
       Scheduler scheduler,
       List<String> domains,
       UploadTracker uploadTracker,
+      Optional<AccessLog> accessLog,
       MeterRegistry meters) {
     this.store = store;
     this.scheduler = scheduler;
     this.domains = domains;
     this.uploadTracker = uploadTracker;
-    authenticator = new Authenticator(store, scheduler);
+    authenticator = new Authenticator(store, scheduler, PolicyActions::selectAction);
+    assumeRole = new AssumeRole(store, scheduler, authenticator);
     accessControl = new AccessControl(store);
     crossOrigin = new CrossOriginHandler(store, accessControl);
-    finisher = new ResponseFinisher(scheduler, meters);
+    finisher = new ResponseFinisher(scheduler, accessLog, meters);
   }
 
   @Override
@@ -70,9 +77,9 @@ public final class RequestDispatcher implements RequestHandler {
     try {
       request = S3Request.parse(httpRequest, domains);
     } catch (RuntimeException e) {
-      return refuseRequest(httpRequest, S3Exception.from(e));
+      return refuseRequest(httpRequest, body, S3Exception.from(e));
     }
-    var trace = new RequestTrace(request, scheduler.getNanoTime());
+    var trace = new RequestTrace(request, body, scheduler.getNanoTime());
     CompletableFuture<S3Response> outcome;
     try {
       outcome = authenticateAndRun(request, body, trace);
@@ -86,21 +93,27 @@ public final class RequestDispatcher implements RequestHandler {
   }
 
   @Override
-  public CompletableFuture<S3Response> refuseRequest(HttpRequest request, S3Exception reason) {
+  public CompletableFuture<S3Response> refuseRequest(
+      HttpRequest request, RequestBody body, S3Exception reason) {
+    var trace = new RequestTrace(null, body, scheduler.getNanoTime());
     return crossOrigin.addHeaders(
         request,
         S3Request.findBucketName(request, domains),
-        CompletableFuture.completedFuture(refuse(reason)));
+        CompletableFuture.completedFuture(finisher.finish(trace, null, reason)));
   }
 
   @Override
   public S3Response refuse(S3Exception reason) {
-    return finisher.finish(new RequestTrace(null, scheduler.getNanoTime()), null, reason);
+    return finisher.finish(new RequestTrace(null, null, scheduler.getNanoTime()), null, reason);
   }
 
   private CompletableFuture<S3Response> authenticateAndRun(
       S3Request request, RequestBody body, RequestTrace trace) {
     var deadline = new RequestDeadline(scheduler, body::isConnected);
+    if (AssumeRole.isStsRequest(request)) {
+      trace.setOperation(Operation.ASSUME_ROLE);
+      return assumeRole.run(request, body, deadline, trace);
+    }
     // A preflight repeats the query of a presigned URL, whose signature is for another method.
     CompletableFuture<Caller> authentication =
         request.method().equals(HttpMethod.OPTIONS)
@@ -108,6 +121,7 @@ public final class RequestDispatcher implements RequestHandler {
             : deadline.limitRead(authenticator.authenticate(request));
     return authentication.thenCompose(
         caller -> {
+          trace.setCaller(caller);
           Operation operation = Operation.select(request);
           trace.setOperation(operation);
           if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
@@ -127,6 +141,7 @@ public final class RequestDispatcher implements RequestHandler {
                   store,
                   accessControl,
                   deadline,
+                  trace,
                   scheduler.getEpochMillis());
           return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
         });
@@ -172,7 +187,8 @@ public final class RequestDispatcher implements RequestHandler {
       case PUT_BUCKET_POLICY -> BucketConfigurationOperations.putPolicy(context);
       case DELETE_BUCKET_POLICY -> BucketConfigurationOperations.deletePolicy(context);
       case PREFLIGHT -> crossOrigin.answerPreflight(context.request());
-      case UNKNOWN -> throw new IllegalArgumentException("No request selects " + operation);
+      case UNKNOWN, ASSUME_ROLE ->
+          throw new IllegalArgumentException("No request selects " + operation);
     };
   }
 }

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,7 @@ final class Exchange implements RequestBody {
   private boolean isResponseSent;
   private boolean isKeepAlive;
   private boolean isDownloadAdmitted;
+  private long receivedBytes;
 
   /** The time since the client last made the progress that the exchange waits for. */
   private int waitedSeconds;
@@ -84,7 +86,7 @@ final class Exchange implements RequestBody {
       group.getHandler().handle(request, this).whenComplete(this::respond);
     } else {
       isKeepAlive = false;
-      group.getHandler().refuseRequest(request, refusal).whenComplete(this::respond);
+      group.getHandler().refuseRequest(request, this, refusal).whenComplete(this::respond);
     }
   }
 
@@ -103,6 +105,16 @@ final class Exchange implements RequestBody {
   @Override
   public boolean isConnected() {
     return TcpState.isEstablished(channel);
+  }
+
+  @Override
+  public SocketAddress getClientAddress() {
+    return channel.remoteAddress();
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    return receivedBytes;
   }
 
   @Override
@@ -218,6 +230,7 @@ final class Exchange implements RequestBody {
       return;
     }
     waitedSeconds = 0;
+    receivedBytes += bytes.readableBytes();
     CompletableFuture<Void> readiness;
     try {
       readiness = consumer.accept(bytes);

@@ -12,7 +12,8 @@ public interface RequestHandler {
   CompletableFuture<S3Response> handle(HttpRequest request, RequestBody body);
 
   /** Returns the answer to a request that the connection refuses by itself. */
-  CompletableFuture<S3Response> refuseRequest(HttpRequest request, S3Exception reason);
+  CompletableFuture<S3Response> refuseRequest(
+      HttpRequest request, RequestBody body, S3Exception reason);
 
   /** Returns an error response without the CORS headers that only a request selects. */
   S3Response refuse(S3Exception reason);

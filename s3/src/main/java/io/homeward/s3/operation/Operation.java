@@ -72,7 +72,9 @@ enum Operation {
   LIST_BUCKETS(
       Target.SERVICE, HttpMethod.GET, "", "prefix max-buckets continuation-token bucket-region"),
   /** Stands for a request that selects no operation, in metrics. */
-  UNKNOWN(Target.ANY, HttpMethod.TRACE, "");
+  UNKNOWN(Target.ANY, HttpMethod.TRACE, ""),
+  /** Belongs to STS, so {@link #select} never returns it. */
+  ASSUME_ROLE(Target.SERVICE, HttpMethod.POST, "");
 
   private static final List<Operation> ROUTES = List.of(values()).subList(0, UNKNOWN.ordinal());
 
@@ -104,6 +106,7 @@ enum Operation {
     ANY
   }
 
+  private final String apiName = CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, name());
   private final Target target;
   private final HttpMethod method;
   private final String selectingParameter;
@@ -141,7 +144,7 @@ enum Operation {
 
   /** Returns the name that the S3 documentation uses, such as "PutObject". */
   public String getApiName() {
-    return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, name());
+    return apiName;
   }
 
   boolean isWrite() {

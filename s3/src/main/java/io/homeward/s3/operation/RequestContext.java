@@ -31,6 +31,7 @@ public record RequestContext(
     ObjectStore store,
     AccessControl accessControl,
     RequestDeadline deadline,
+    RequestTrace trace,
     long startMillis) {
 
   public HttpHeaders getHeaders() {

@@ -2,6 +2,9 @@ package io.homeward.s3.operation;
 
 import com.google.common.base.CharMatcher;
 import io.homeward.common.Scheduler;
+import io.homeward.s3.accesslog.AccessLog;
+import io.homeward.s3.accesslog.AccessRecord;
+import io.homeward.s3.accesslog.CountingReader;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.HttpDates;
 import io.homeward.s3.wire.S3Error;
@@ -15,10 +18,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +42,14 @@ public final class ResponseFinisher {
   /** Overload fails many requests, and logging each one would add to it. */
   private static final int MAX_WARNINGS_PER_SECOND = 5;
 
+  private static final Duration[] READ_BUCKET_BOUNDS =
+      IntStream.of(1, 2, 5, 10, 25, 50, 100, 150, 175, 200, 250, 300, 400, 600, 1000, 2500, 5000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
   private final Scheduler scheduler;
+  private final Optional<AccessLog> accessLog;
+  private final Timer readLatency;
   private final MeterRegistry meters;
   private final IntObjectHashMap<Timer> timers = new IntObjectHashMap<>();
   private long nextRequestId = ThreadLocalRandom.current().nextLong();
@@ -44,7 +57,15 @@ public final class ResponseFinisher {
   private AsciiString currentDate = AsciiString.EMPTY_STRING;
   private int warningCount;
 
-  public ResponseFinisher(Scheduler scheduler, MeterRegistry meters) {
+  public ResponseFinisher(
+      Scheduler scheduler, Optional<AccessLog> accessLog, MeterRegistry meters) {
+    this.accessLog = accessLog;
+    readLatency =
+        Timer.builder("homeward.s3.read.latency")
+            .description(
+                "Time from the headers of a successful GetObject or HeadObject to its first byte")
+            .serviceLevelObjectives(READ_BUCKET_BOUNDS)
+            .register(meters);
     this.scheduler = scheduler;
     this.meters = meters;
   }
@@ -58,10 +79,15 @@ public final class ResponseFinisher {
     S3Response response =
         exception == null
             ? Objects.requireNonNull(result)
-            : createErrorResponse(exception, requestId);
+            : createErrorResponse(trace.getOperation(), exception, requestId);
     response.headers().add(HttpHeaderNames.DATE, currentDate).add(AmzHeaders.REQUEST_ID, requestId);
     long elapsedNanos = scheduler.getNanoTime() - trace.getStartNanos();
     getTimer(trace.getOperation(), response.status()).record(elapsedNanos, TimeUnit.NANOSECONDS);
+    if (exception == null
+        && (trace.getOperation() == Operation.GET_OBJECT
+            || trace.getOperation() == Operation.HEAD_OBJECT)) {
+      readLatency.record(elapsedNanos, TimeUnit.NANOSECONDS);
+    }
     boolean isWarning =
         response.status().codeClass() == HttpStatusClass.SERVER_ERROR
             && !response.status().equals(HttpResponseStatus.NOT_IMPLEMENTED)
@@ -75,18 +101,44 @@ public final class ResponseFinisher {
           .addKeyValue("duration_ms", TimeUnit.NANOSECONDS.toMillis(elapsedNanos))
           .log("{} {}", trace.describeRequest(), exception == null ? "" : describe(exception));
     }
-    return response;
+    if (accessLog.isEmpty()) {
+      return response;
+    }
+    AccessRecord record =
+        trace.createAccessRecord(
+            scheduler.getEpochMillis() - TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+            requestId,
+            response,
+            exception == null ? "" : exception.getError().getCode());
+    return CountingReader.countSentBytes(
+        response,
+        trace.isHeadRequest(),
+        sentBytes ->
+            accessLog
+                .get()
+                .append(record, sentBytes, scheduler.getNanoTime() - trace.getStartNanos()));
   }
 
-  private static S3Response createErrorResponse(S3Exception exception, String requestId) {
+  private static S3Response createErrorResponse(
+      Operation operation, S3Exception exception, String requestId) {
     S3Error error = exception.getError();
+    boolean isSts = operation == Operation.ASSUME_ROLE;
+    XmlWriter document =
+        isSts
+            ? XmlWriter.startSts("ErrorResponse")
+                .open("Error")
+                .add(
+                    "Type",
+                    error.getStatus().codeClass() == HttpStatusClass.SERVER_ERROR
+                        ? "Receiver"
+                        : "Sender")
+            : XmlWriter.startError();
+    document.add("Code", error.getCode()).add("Message", describe(exception));
+    if (isSts) {
+      document.close();
+    }
     S3Response response =
-        S3Response.createXml(
-            error.getStatus(),
-            XmlWriter.startError()
-                .add("Code", error.getCode())
-                .add("Message", describe(exception))
-                .add("RequestId", requestId));
+        S3Response.createXml(error.getStatus(), document.add("RequestId", requestId));
     response.headers().add(exception.getHeaders());
     if (error.getStatus().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       response.setHeader(HttpHeaderNames.RETRY_AFTER, "1").setHeader("x-amz-retry-after", "1000");

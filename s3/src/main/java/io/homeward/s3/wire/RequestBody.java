@@ -1,6 +1,7 @@
 package io.homeward.s3.wire;
 
 import io.netty.buffer.ByteBuf;
+import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 
 /** The body of a request, which stays in the socket until it is asked for. */
@@ -25,6 +26,12 @@ public interface RequestBody {
 
   /** Returns whether the client's connection is still open. */
   boolean isConnected();
+
+  /** Returns the address of the client's end of the connection. */
+  SocketAddress getClientAddress();
+
+  /** Returns how many bytes the consumer has been given, with any aws-chunked framing. */
+  long getReceivedBytes();
 
   /** Returns whether the request arrived over TLS. */
   boolean isEncrypted();

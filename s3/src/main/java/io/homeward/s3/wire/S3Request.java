@@ -164,7 +164,8 @@ public record S3Request(
         : Ascii.toLowerCase(host.substring(0, nameLength - longestLength - 1));
   }
 
-  private static List<Parameter> parseQuery(String query) {
+  /** Parses a query or a URL-encoded form, of which each character stands for one byte. */
+  public static List<Parameter> parseQuery(String query) {
     List<Parameter> parameters = new ArrayList<>();
     for (String pair : PARAMETER_SPLITTER.split(query)) {
       int equalsIndex = pair.indexOf('=');

@@ -29,6 +29,11 @@ public final class XmlWriter {
     open(rootName, attributes);
   }
 
+  /** Starts a document in the STS namespace. */
+  public static XmlWriter startSts(String rootName) {
+    return new XmlWriter(rootName, " xmlns=\"https://sts.amazonaws.com/doc/2011-06-15/\"");
+  }
+
   /** Starts an error document, which has no namespace. */
   public static XmlWriter startError() {
     return new XmlWriter("Error", "");

@@ -255,6 +255,10 @@ public final class CopyOperations {
     UploadOperations.checkUploadSize(reader.getSpan().orElseThrow().length());
   }
 
+  public static boolean namesSourceVersion(HttpHeaders headers) {
+    return !parseSource(headers).versionName().isEmpty();
+  }
+
   private static Source parseSource(HttpHeaders headers) {
     String header = headers.get(AmzHeaders.COPY_SOURCE, "");
     int versionIndex = header.indexOf(VERSION_QUERY);

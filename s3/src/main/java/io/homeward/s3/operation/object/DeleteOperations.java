@@ -7,6 +7,7 @@ import io.homeward.objectapi.DeletionResult;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.s3.accesslog.AccessRecord;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Caller;
 import io.homeward.s3.operation.Conditions;
@@ -48,7 +49,14 @@ public final class DeleteOperations {
   private record NamedObject(String key, String versionId, @Nullable String entityTag) {}
 
   private record Outcome(
-      NamedObject object, @Nullable DeletionResult result, @Nullable S3Exception failure) {}
+      NamedObject object, @Nullable DeletionResult result, @Nullable S3Exception failure) {
+    AccessRecord.BatchKey toBatchKey() {
+      return new AccessRecord.BatchKey(
+          object.key(),
+          result == null ? object.versionId() : result.versionName(),
+          failure == null ? "" : failure.getError().getCode());
+    }
+  }
 
   private DeleteOperations() {}
 
@@ -126,6 +134,7 @@ public final class DeleteOperations {
     return Futures.collectAll(outcomes)
         .thenApply(
             all -> {
+              context.trace().setBatchKeys(() -> all.stream().map(Outcome::toBatchKey).toList());
               checkBatchFailure(all);
               return S3Response.createXml(describeOutcomes(all, isQuiet));
             });

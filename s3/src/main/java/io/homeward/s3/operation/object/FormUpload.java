@@ -119,12 +119,14 @@ public final class FormUpload {
   }
 
   private CompletableFuture<Admitted> admit(Caller caller) {
+    context.trace().setCaller(caller);
     String bucketName = context.request().bucketName();
     if (!Objects.requireNonNullElse(fields.put("bucket", bucketName), bucketName)
         .equals(bucketName)) {
       throw S3Error.ACCESS_DENIED.createException("The field bucket must be %s", bucketName);
     }
     key = S3Request.checkKeyLength(getField("key"));
+    context.trace().setFormKey(key);
     if (key.isEmpty()) {
       throw S3Error.INVALID_ARGUMENT.createException("The form has no field key before its file");
     }

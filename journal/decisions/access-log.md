@@ -1,0 +1,12 @@
+# The access log
+
+**Problem.** Nothing said which key had deleted an object. A log must not slow a request, whatever its disk does.
+
+**Decision.** A request adds a record to a queue that is bounded in bytes. One thread formats and writes it every 200 ms, so no request
+wakes a thread.
+
+| Option | Verdict |
+|---|---|
+| Logback's `AsyncAppender` and `RollingFileAppender` | Rejected by reading: they do not count what they drop, and wake the writer for each event. Their queue is bounded in events, although one batch delete can name 1 MB of keys. |
+| Write the line with the response's headers | Rejected: a download that is cut off would show its full size. The line waits until the reader is closed. |
+| Log the claimed key id of a failed signature | Rejected: a user who swaps id and secret would put the secret into the log. |
