@@ -212,6 +212,7 @@ final class PreallocatedExtents {
         .setRegion(region.getName())
         .setLayout(layout)
         .addAllNodeIds(nodeIds)
+        .setIsEncrypted(context.keys().writesOnlyCiphertext())
         .build();
   }
 

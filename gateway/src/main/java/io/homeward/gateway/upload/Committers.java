@@ -27,19 +27,19 @@ public final class Committers {
       if (isPresent(content.checksum())) {
         info.setChecksum(content.checksum());
       }
+      var put =
+          PutObject.newBuilder()
+              .setKey(key)
+              .setInfo(info)
+              .addAllFragments(content.fragments())
+              .setCondition(condition)
+              .setVerifyDurability(content.isOld())
+              .addAllInspectedReplicas(content.inspectedReplicas());
+      if (content.secret() != null) {
+        put.setSecret(content.secret());
+      }
       PendingWrite<ObjectInfo> write =
-          index.putObject(
-              sessionId,
-              bucket,
-              PutObject.newBuilder()
-                  .setKey(key)
-                  .setInfo(info)
-                  .addAllFragments(content.fragments())
-                  .setCondition(condition)
-                  .setVerifyDurability(content.isOld())
-                  .addAllInspectedReplicas(content.inspectedReplicas())
-                  .build(),
-              content.sinceLastByte());
+          index.putObject(sessionId, bucket, put.build(), content.sinceLastByte());
       return new PendingWrite<>(
           write.answer().thenApply(stored -> VersionNames.addName(bucket.bucketId(), key, stored)),
           write.resolution());
@@ -57,18 +57,18 @@ public final class Committers {
       if (isPresent(content.checksum())) {
         part.setChecksum(content.checksum());
       }
-      return index.putPart(
-          sessionId,
-          bucket,
+      var put =
           PutPart.newBuilder()
               .setKey(key)
               .setUploadId(uploadId)
               .setPart(part)
               .addAllFragments(content.fragments())
               .setVerifyDurability(content.isOld())
-              .addAllInspectedReplicas(content.inspectedReplicas())
-              .build(),
-          content.sinceLastByte());
+              .addAllInspectedReplicas(content.inspectedReplicas());
+      if (content.secret() != null) {
+        put.setSecret(content.secret());
+      }
+      return index.putPart(sessionId, bucket, put.build(), content.sinceLastByte());
     };
   }
 

@@ -12,6 +12,7 @@ import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.session.Session;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.encryption.ContentSecret;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +45,14 @@ public final class Upload<T> implements UploadSink<T> {
       Supplier<List<ExtentLocation>> listNearbyExtents,
       boolean isOld,
       List<ReplicaInfo> inspectedReplicas,
-      Duration sinceLastByte) {}
+      Duration sinceLastByte,
+      @Nullable ContentSecret secret) {
+    /** Omits the secret. */
+    @Override
+    public String toString() {
+      return "Content[size=" + size + "]";
+    }
+  }
 
   /** Sends the index write that hands over an upload's ranges. */
   @FunctionalInterface
@@ -163,7 +172,8 @@ public final class Upload<T> implements UploadSink<T> {
             this::listNearbyExtents,
             body.hasBytesSentBefore(limitNanos),
             inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
-            estimateTimeSinceLastByte());
+            estimateTimeSinceLastByte(),
+            body.getSecret());
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {
       LOG.debug("Sent the commit of an upload with size={}", content.size());

@@ -5,6 +5,7 @@ import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.LinkRequests;
+import io.homeward.gateway.encryption.ContentKey;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.session.Chunk;
@@ -13,6 +14,7 @@ import io.homeward.gateway.session.ChunkKind;
 import io.homeward.gateway.session.ChunkWriter;
 import io.homeward.gateway.session.OpenExtent;
 import io.homeward.objectapi.RequestDeadline;
+import io.homeward.protocol.encryption.ContentSecret;
 import io.homeward.protocol.gateway.SourceBytes;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
@@ -65,6 +67,9 @@ final class UploadBody implements Chunk.Listener {
   private final RequestDeadline deadline;
   private final FlowId flowId;
 
+  /** Null if the bytes are stored as they are. Each is encrypted once, on its way into a chunk. */
+  private final @Nullable ContentKey key;
+
   /** Null if the upload was admitted for this region. */
   private final LinkRequests.@Nullable Request linkRequest;
 
@@ -90,7 +95,9 @@ final class UploadBody implements Chunk.Listener {
       long maxSize,
       RequestDeadline deadline,
       FlowId flowId,
-      LinkRequests.@Nullable Request linkRequest) {
+      LinkRequests.@Nullable Request linkRequest,
+      @Nullable ContentKey key) {
+    this.key = key;
     this.linkRequest = linkRequest;
     if (linkRequest != null) {
       stored.whenComplete((_, _) -> linkRequest.close());
@@ -117,7 +124,8 @@ final class UploadBody implements Chunk.Listener {
       int chunkLength = getChunkLength();
       if (partialChunk == null && bytes.readableBytes() >= chunkLength) {
         buffers.addBytes(chunkLength);
-        sendBytes(bytes.readRetainedSlice(chunkLength));
+        ByteBuf plaintext = bytes.readRetainedSlice(chunkLength);
+        sendBytes(key == null ? plaintext : key.cipher().transformToCopy(sentBytes, plaintext));
       } else {
         fillPartialChunk(bytes, chunkLength);
       }
@@ -142,7 +150,8 @@ final class UploadBody implements Chunk.Listener {
     sendPartialChunk();
     if (!stored.isDone()) {
       int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
-      sendChunk(length, Unpooled.EMPTY_BUFFER, source, ChunkKind.COPY, region);
+      SourceBytes keyed = key == null ? source : key.addTargetKeystream(source, sentBytes);
+      sendChunk(length, Unpooled.EMPTY_BUFFER, keyed, ChunkKind.COPY, region);
     }
     return awaitWindow();
   }
@@ -160,6 +169,11 @@ final class UploadBody implements Chunk.Listener {
   /** Returns the future of {@link #finish}, which also fails if the body is aborted. */
   CompletableFuture<Void> getStored() {
     return stored;
+  }
+
+  /** Returns the secret that decrypts the stored bytes, or null if they are plaintext. */
+  @Nullable ContentSecret getSecret() {
+    return key == null ? null : key.secret();
   }
 
   /** Returns the number of bytes written so far. */
@@ -314,7 +328,12 @@ final class UploadBody implements Chunk.Listener {
       buffer = grown;
       buffers.addBytes(buffer.capacity() - oldCapacity);
     }
-    partialChunk = buffer.writeBytes(bytes, copiedLength);
+    partialChunk = buffer;
+    if (key == null) {
+      buffer.writeBytes(bytes, copiedLength);
+    } else {
+      key.cipher().transferBytes(sentBytes + filledLength, bytes, buffer, copiedLength);
+    }
     // Chunks grow with the upload even under pressure, which bounds the number of fragments.
     long pressureLength =
         Math.max(buffers.getFairShareBytes(), Math.max(MIN_CHUNK_BYTES, sentBytes / 1000));

@@ -12,6 +12,7 @@ import io.homeward.gateway.common.GatewayMetrics;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
 import io.homeward.gateway.common.LinkRequests;
+import io.homeward.gateway.encryption.ContentKey;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.session.ChunkWriter;
@@ -94,6 +95,7 @@ public final class UploadService {
             writer -> {
               metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
               access.deadline().endAdmission();
+              ContentKey contentKey = context.keys().createKey(access);
               FlowId flowId = FlowId.create(access.getAccessKeyId(), maxSize);
               RegionStatus region = destination.get();
               LinkRequests.Request linkRequest =
@@ -106,7 +108,11 @@ public final class UploadService {
                       maxSize,
                       access.deadline(),
                       flowId,
-                      linkRequest);
+                      linkRequest,
+                      contentKey);
+              if (contentKey == null) {
+                context.keys().trackPlaintextUpload(body.getStored());
+              }
               return new Upload<>(
                   context, metrics, indexAccess, writer.getSession(), access, body, committer);
             });
