@@ -10,6 +10,8 @@ public final class ClusterException extends RuntimeException {
     NOT_FOUND,
     ALREADY_EXISTS,
     BUCKET_NOT_EMPTY,
+    /** The bucket's public access block forbids the change. */
+    ACCESS_DENIED,
     /** An argument is invalid, such as a home region without index nodes. */
     INVALID_ARGUMENT,
     /** The map already holds the maximum number of buckets or keys. */

@@ -59,6 +59,31 @@ class BucketSettingsTest {
   }
 
   @Test
+  void limitsTheDocumentsOfOneBucketAndOfAll() {
+    SimulatedCluster cluster = createCluster(1);
+    assertThat(cluster.awaitFailure(setDocument(cluster, BUCKET_NAME, 129 << 10)))
+        .isEqualTo(Reason.LIMIT_EXCEEDED);
+    for (int index = 0; index < 16; index++) {
+      cluster.scheduler.await(cluster.getBuckets(1).createBucket("bucket-" + index, ""));
+      cluster.scheduler.await(setDocument(cluster, "bucket-" + index, (128 << 10) - 20));
+    }
+
+    assertThat(cluster.awaitFailure(setDocument(cluster, BUCKET_NAME, 1000)))
+        .isEqualTo(Reason.LIMIT_EXCEEDED);
+    cluster.scheduler.await(setVersioning(cluster, 1, VERSIONING_STATE_ENABLED));
+    cluster.scheduler.await(setDocument(cluster, "bucket-0", 100));
+    cluster.scheduler.await(setDocument(cluster, BUCKET_NAME, 1000));
+  }
+
+  private static CompletableFuture<Void> setDocument(
+      SimulatedCluster cluster, String bucketName, int size) {
+    return cluster
+        .getBuckets(1)
+        .changeSettings(
+            bucketName, settings -> settings.clearTags().addTagsBuilder().setKey("k".repeat(size)));
+  }
+
+  @Test
   void succeedsWithTwoIndexNodesDown() {
     SimulatedCluster cluster = createCluster(1);
     cluster.killNode(4);

@@ -23,6 +23,7 @@ import io.homeward.gateway.read.VersionReader;
 import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.CopyService;
 import io.homeward.gateway.upload.DeleteService;
+import io.homeward.gateway.upload.TagService;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.objectapi.BucketAccess;
@@ -41,7 +42,7 @@ import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
-import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
@@ -50,6 +51,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
@@ -60,6 +62,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -249,11 +252,9 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> setBucketVersioning(
-      Bucket bucket, VersioningState state, RequestDeadline deadline) {
-    return adoptMapChange(
-        getBucketClient(deadline)
-            .changeSettings(bucket.getName(), settings -> settings.setVersioning(state)));
+  public CompletableFuture<Void> changeBucketSettings(
+      Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline) {
+    return adoptMapChange(getBucketClient(deadline).changeSettings(bucket.getName(), change));
   }
 
   @Override
@@ -296,6 +297,12 @@ public final class Gateway implements ObjectStore {
   public CompletableFuture<ObjectParts> findObjectParts(
       BucketAccess access, String key, String versionName, int afterPartNumber, int maxPartCount) {
     return reads.findObjectParts(access, key, versionName, afterPartNumber, maxPartCount);
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> setObjectTags(
+      BucketAccess access, String key, String versionName, List<Tag> tags) {
+    return new TagService(context, index, uploads).setTags(access, key, versionName, tags);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
@@ -180,6 +181,11 @@ final class FakeIndex implements IndexClient {
     return waitForAnswer(bucket)
         .thenApply(
             _ -> deletes.stream().map(_ -> new DeleteOutcome(nextStatuses.remove())).toList());
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> putTags(long sessionId, BucketRef bucket, PutTags put) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

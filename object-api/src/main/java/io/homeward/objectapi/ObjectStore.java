@@ -2,6 +2,7 @@ package io.homeward.objectapi;
 
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
@@ -10,12 +11,14 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The operations behind the S3 protocol. The caller has validated and authorized each request.
@@ -79,9 +82,18 @@ public interface ObjectStore {
   /** Returns whether every node of the cluster supports versioned buckets. */
   boolean allowsVersioning();
 
-  /** Enables or suspends versioning. Completes once that applies to every write. */
-  CompletableFuture<Void> setBucketVersioning(
-      Bucket bucket, VersioningState state, RequestDeadline deadline);
+  /**
+   * Completes once the change applies to every write and every public read. {@code change} may run
+   * several times, on any thread. Needs {@link #allowsVersioning}.
+   */
+  CompletableFuture<Void> changeBucketSettings(
+      Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline);
+
+  /** Enables or suspends versioning. */
+  default CompletableFuture<Void> setBucketVersioning(
+      Bucket bucket, VersioningState state, RequestDeadline deadline) {
+    return changeBucketSettings(bucket, settings -> settings.setVersioning(state), deadline);
+  }
 
   /**
    * Admits the upload of an object before its body is read. The future may be delayed to pace
@@ -122,6 +134,13 @@ public interface ObjectStore {
    */
   CompletableFuture<ObjectParts> findObjectParts(
       BucketAccess access, String key, String versionName, int afterPartNumber, int maxPartCount);
+
+  /**
+   * Replaces the tags of the version {@code versionName}, and returns an info that only identifies
+   * it. Needs {@link #allowsVersioning}.
+   */
+  CompletableFuture<ObjectInfo> setObjectTags(
+      BucketAccess access, String key, String versionName, List<Tag> tags);
 
   /**
    * Returns the outcomes of {@code deletions} in order. A missing key or version is a success,

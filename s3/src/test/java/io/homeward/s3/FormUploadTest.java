@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.homeward.protocol.object.Tag;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +37,19 @@ class FormUploadTest {
     fields.put("x-amz-algorithm", "AWS4-HMAC-SHA256");
     fields.put("x-amz-credential", "ROOT/" + SCOPE);
     signPolicy(Instant.now().plusSeconds(600));
+  }
+
+  @Test
+  void storesTheTagsOfItsField() {
+    server.store.hasFeatureVersion4 = true;
+    fields.put(
+        "tagging",
+        "<Tagging>\r\n<TagSet><Tag><Key>é</Key><Value>b</Value></Tag></TagSet></Tagging>");
+
+    createForm(new byte[10]).send().assertStatus(204);
+
+    assertThat(server.store.objects.firstEntry().getValue().info().getMetadata().getTagsList())
+        .containsExactly(Tag.newBuilder().setKey("é").setValue("b").build());
   }
 
   @Test
@@ -236,6 +250,7 @@ class FormUploadTest {
         {"expiration": "%s", "conditions": [{"bucket": "clips"}, ["starts-with", "$key", "ana/"],
           ["starts-with", "$Content-Type", "video/"], ["content-length-range", 10, 500000],
           ["starts-with", "$success_action_status", ""], ["starts-with", "$success_action_redirect", ""],
+          ["starts-with", "$tagging", ""],
           ["starts-with", "$If-None-Match", ""], ["starts-with", "$If-Modified-Since", ""],
           {"x-amz-algorithm": "AWS4-HMAC-SHA256"}, ["eq", "$x-amz-credential", "ROOT/%s"]]}
         """

@@ -21,7 +21,7 @@ import io.homeward.objectapi.UploadSink;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
-import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.CompletedPart;
@@ -32,6 +32,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
@@ -47,6 +48,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -75,6 +77,7 @@ final class InMemoryObjectStore implements ObjectStore {
   final AtomicInteger permitCount = new AtomicInteger();
   volatile CompletableFuture<Void> requestAdmission = completedFuture(null);
   volatile boolean isAccessWithdrawnInShards;
+
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
   final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
@@ -314,9 +317,22 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> setBucketVersioning(
-      Bucket bucket, VersioningState state, RequestDeadline deadline) {
-    throw new UnsupportedOperationException();
+  public CompletableFuture<Void> changeBucketSettings(
+      Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline) {
+    Bucket.Builder changed = buckets.get(bucket.getName()).toBuilder();
+    change.accept(changed.getSettingsBuilder());
+    buckets.put(bucket.getName(), changed.build());
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> setObjectTags(
+      BucketAccess access, String key, String versionName, List<Tag> tags) {
+    StoredObject object = objects.get(key);
+    ObjectInfo.Builder info = object.info().toBuilder();
+    info.getMetadataBuilder().clearTags().addAllTags(tags);
+    objects.put(key, new StoredObject(info.build(), object.bytes()));
+    return completedFuture(info.build());
   }
 
   @Override

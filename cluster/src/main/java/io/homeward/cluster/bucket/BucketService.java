@@ -188,6 +188,16 @@ public final class BucketService implements BucketClient {
   public CompletableFuture<Void> setPolicy(String name, String policyJson) {
     return updateMap(
             map -> {
+              // Every supported policy is public.
+              require(
+                  policyJson.isEmpty()
+                      || !map.getBuckets(getBucketIndex(map, name))
+                          .getSettings()
+                          .getPublicAccessBlock()
+                          .getBlockPublicPolicy(),
+                  Reason.ACCESS_DENIED,
+                  "bucket=%s has BlockPublicPolicy, so it accepts no public policy"
+                      .formatted(name));
               changeBucket(
                   map, name, bucket -> bucket.setPolicyJson(policyJson).clearPolicyResumeVersion());
               return withdrawDocuments(map, name);
@@ -208,7 +218,9 @@ public final class BucketService implements BucketClient {
                   map,
                   name,
                   bucket -> {
+                    BucketSettings original = bucket.getSettings();
                     change.accept(bucket.getSettingsBuilder());
+                    SettingsLimits.checkGrowth(map, original, bucket.getSettings());
                     bucket.getSettingsBuilder().setGeneration(map.getVersion());
                     return bucket;
                   });

@@ -173,7 +173,14 @@ public final class MapUpdater {
           + map.getBucketsList().stream()
               .mapToLong(
                   bucket ->
-                      1L + bucket.getCorsXmlBytes().size() + bucket.getPolicyJsonBytes().size())
+                      1L
+                          + bucket.getCorsXmlBytes().size()
+                          + bucket.getPolicyJsonBytes().size()
+                          + bucket.getSettings().toBuilder()
+                              .clearGeneration()
+                              .clearVersioning()
+                              .build()
+                              .getSerializedSize())
               .sum();
     }
   }

@@ -91,7 +91,9 @@ public final class AccessControl {
 
   /** Returns whether the bucket's policy lets everyone read {@code key}. */
   public boolean isPublic(Bucket bucket, String key) {
-    return !bucket.getPolicyJson().isEmpty() && getPolicy(bucket).allowsRead(key);
+    return !bucket.getPolicyJson().isEmpty()
+        && !bucket.getSettings().getPublicAccessBlock().getRestrictPublicBuckets()
+        && getPolicy(bucket).allowsRead(key);
   }
 
   public Optional<CorsRules> findCorsRules(Bucket bucket) {

@@ -54,6 +54,8 @@ final class RequestAdmitter {
       case DELETE_OBJECTS -> classifyWrite(request, MAX_SMALL_DELETE_BYTES);
       case COPY_OBJECT, UPLOAD_PART_COPY -> RequestKind.BULK_WRITE;
       case DELETE_OBJECT,
+          PUT_OBJECT_TAGGING,
+          DELETE_OBJECT_TAGGING,
           CREATE_MULTIPART_UPLOAD,
           COMPLETE_MULTIPART_UPLOAD,
           ABORT_MULTIPART_UPLOAD ->

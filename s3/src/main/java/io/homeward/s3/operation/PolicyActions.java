@@ -21,6 +21,12 @@ public final class PolicyActions {
           hasVersion ? PolicyAction.PUT_OBJECT_VERSION_ACL : PolicyAction.PUT_OBJECT_ACL;
       case GET_OBJECT_TAGGING ->
           hasVersion ? PolicyAction.GET_OBJECT_VERSION_TAGGING : PolicyAction.GET_OBJECT_TAGGING;
+      case PUT_OBJECT_TAGGING ->
+          hasVersion ? PolicyAction.PUT_OBJECT_VERSION_TAGGING : PolicyAction.PUT_OBJECT_TAGGING;
+      case DELETE_OBJECT_TAGGING ->
+          hasVersion
+              ? PolicyAction.DELETE_OBJECT_VERSION_TAGGING
+              : PolicyAction.DELETE_OBJECT_TAGGING;
       case PUT_OBJECT, POST_OBJECT, UPLOAD_PART, COMPLETE_MULTIPART_UPLOAD ->
           PolicyAction.PUT_OBJECT;
       case CREATE_MULTIPART_UPLOAD ->

@@ -81,6 +81,7 @@ public final class UnsupportedHeaders {
           .put("if-modified-since", Set.of())
           .put("if-unmodified-since", Set.of())
           .put("range", Set.of())
+          .put("x-amz-tagging", Set.of(PUT_OBJECT, COPY_OBJECT, CREATE_MULTIPART_UPLOAD))
           .put("x-amz-copy-source-if-match", COPIES)
           .put("x-amz-copy-source-if-none-match", COPIES)
           .put("x-amz-copy-source-if-modified-since", COPIES)
@@ -115,7 +116,7 @@ public final class UnsupportedHeaders {
       case "transfer-encoding" -> Ascii.equalsIgnoreCase(value, "chunked");
       case "x-amz-checksum-type" ->
           !SINGLE_PART_WRITES.contains(operation) || Ascii.equalsIgnoreCase(value, "FULL_OBJECT");
-      // Copying no tags and replacing them by none are the same.
+
       case "x-amz-checksum-algorithm", "x-amz-checksum-mode", "x-amz-tagging-directive" -> true;
       default ->
           name.startsWith(ChecksumFormat.HEADER_PREFIX)

@@ -23,6 +23,7 @@ public final class AmzHeaders {
   public static final AsciiString SDK_CHECKSUM_ALGORITHM =
       AsciiString.cached("x-amz-sdk-checksum-algorithm");
   public static final AsciiString SECURITY_TOKEN = AsciiString.cached("x-amz-security-token");
+  public static final AsciiString TAGGING = AsciiString.cached("x-amz-tagging");
   public static final AsciiString TRAILER = AsciiString.cached("x-amz-trailer");
   public static final AsciiString VERSION_ID = AsciiString.cached("x-amz-version-id");
 

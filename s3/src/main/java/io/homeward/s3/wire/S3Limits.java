@@ -28,6 +28,17 @@ public final class S3Limits {
   /** Applies to a bucket's CORS document, policy and creation request. */
   public static final int MAX_CONFIGURATION_BYTES = 20 * 1024;
 
+  /** Applies to tags and lifecycle rules, which are stored in a more compact form. */
+  public static final int MAX_SETTINGS_DOCUMENT_BYTES = 512 * 1024;
+
+  public static final int MAX_OBJECT_TAG_COUNT = 10;
+  public static final int MAX_BUCKET_TAG_COUNT = 50;
+
+  /** In UTF-16 code units, like the next limit. */
+  public static final int MAX_TAG_KEY_LENGTH = 128;
+
+  public static final int MAX_TAG_VALUE_LENGTH = 256;
+
   public static final int MAX_XML_DEPTH = 8;
   public static final int MAX_XML_ATTRIBUTES_PER_ELEMENT = 16;
   public static final int MAX_XML_ELEMENT_COUNT = 8 * MAX_PART_NUMBER;

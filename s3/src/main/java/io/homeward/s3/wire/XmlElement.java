@@ -1,8 +1,10 @@
 package io.homeward.s3.wire;
 
+import com.google.common.base.Ascii;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -54,6 +56,37 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
       }
     }
     return childText == null ? "" : childText;
+  }
+
+  /** Returns the only such child, if there is one. */
+  public Optional<XmlElement> findChild(String childName) {
+    List<XmlElement> matches = getChildren(childName);
+    if (matches.size() > 1) {
+      throw S3Error.MALFORMED_XML.createException(
+          "The element %s must occur once in %s", childName, name);
+    }
+    return matches.stream().findFirst();
+  }
+
+  public XmlElement getChild(String childName) {
+    return findChild(childName)
+        .orElseThrow(
+            () ->
+                S3Error.MALFORMED_XML.createException("The element %s lacks %s", name, childName));
+  }
+
+  public Optional<Boolean> findChildBoolean(String childName) {
+    return findChild(childName)
+        .map(_ -> getChildText(childName).strip())
+        .map(
+            value ->
+                switch (Ascii.toLowerCase(value)) {
+                  case "true" -> true;
+                  case "false" -> false;
+                  default ->
+                      throw S3Error.MALFORMED_XML.createException(
+                          "%s=%s must be true or false", childName, value);
+                });
   }
 
   /** Refuses children that would otherwise be ignored. */

@@ -8,6 +8,7 @@ import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
@@ -55,6 +56,9 @@ public interface IndexClient {
     return submitDeletes(sessionId, bucket, objects)
         .thenApply(outcomes -> outcomes.stream().map(DeleteOutcome::status).toList());
   }
+
+  /** Returns an info with only the version's number and has_version_id. Needs feature version 4. */
+  CompletableFuture<ObjectInfo> putTags(long sessionId, BucketRef bucket, PutTags put);
 
   /** Returns {@code upload} with its id and its time of creation. */
   CompletableFuture<UploadInfo> createUpload(long sessionId, BucketRef bucket, UploadInfo upload);

@@ -16,6 +16,7 @@ import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ScanRequest;
@@ -116,6 +117,18 @@ public final class ShardedIndexClient implements IndexClient {
                   }));
     }
     return Futures.collectAll(deletions).thenApply(_ -> outcomes);
+  }
+
+  @Override
+  public CompletableFuture<ObjectInfo> putTags(long sessionId, BucketRef bucket, PutTags put) {
+    return submitWrite(bucket, put.getKey(), createWrite(sessionId, bucket).setPutTags(put))
+        .answer()
+        .thenApply(
+            result ->
+                ObjectInfo.newBuilder()
+                    .setVersion(result.getVersion())
+                    .setHasVersionId(result.getHasVersionId())
+                    .build());
   }
 
   @Override

@@ -42,7 +42,7 @@ final class ObjectLookup {
       return new ObjectLookup(store, row).createResult(request);
     }
     if (!request.getReturnsDeleteMarker()) {
-      throw createNoSuchKey();
+      throw createNotFound(/* hasVersionId= */ false);
     }
     return LookupResult.newBuilder().setInfo(row.getInfo()).build();
   }
@@ -59,16 +59,16 @@ final class ObjectLookup {
     ObjectRow row =
         request.hasVersionId() ? key.findById(request.getVersionId()) : key.findNewest();
     if (row == null) {
-      throw request.hasVersionId()
-          ? new IndexException(
-              IndexStatus.INDEX_STATUS_NO_SUCH_VERSION, "The key has no version with this id")
-          : createNoSuchKey();
+      throw createNotFound(request.hasVersionId());
     }
     return row;
   }
 
-  private static IndexException createNoSuchKey() {
-    return new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "The key does not exist");
+  static IndexException createNotFound(boolean hasVersionId) {
+    return hasVersionId
+        ? new IndexException(
+            IndexStatus.INDEX_STATUS_NO_SUCH_VERSION, "The key has no version with this id")
+        : new IndexException(IndexStatus.INDEX_STATUS_NO_SUCH_KEY, "The key does not exist");
   }
 
   static FoundKeys findKeys(KeyValueReader store, FindKeysRequest request) {

@@ -13,6 +13,7 @@ import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.PurgeObjects;
 import io.homeward.protocol.index.PurgedVersion;
 import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.WriteCondition;
@@ -180,6 +181,33 @@ final class ObjectTable {
       describeVersion(row.getInfo(), changed);
     }
     return status;
+  }
+
+  /** The version keeps its number, date and ETag. */
+  CommandResult putTags(KeyValueBatch batch, WriteTime time, long bucketId, PutTags put) {
+    KeyRows key = readKey(batch, bucketId, put.getKey());
+    ObjectRow row = put.hasVersionId() ? key.findById(put.getVersionId()) : key.findCurrent();
+    if (row == null) {
+      throw ObjectLookup.createNotFound(put.hasVersionId());
+    }
+    if (row.getInfo().getIsDeleteMarker()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_VERSION_IS_DELETE_MARKER, "A delete marker has no tags");
+    }
+    ObjectRow.Builder tagged = row.toBuilder();
+    tagged.getInfoBuilder().getMetadataBuilder().clearTags().addAllTags(put.getTagsList());
+    ObjectRow newest = key.findNewest();
+    boolean isNewest = key.isNewest(row);
+    changes.applyObjectChange(
+        batch,
+        time,
+        key,
+        new KeyState(newest, isNewest ? null : row),
+        isNewest ? new KeyState(tagged.build(), null) : new KeyState(newest, tagged.build()));
+    return CommandResult.newBuilder()
+        .setVersion(row.getInfo().getVersion())
+        .setHasVersionId(row.getInfo().getHasVersionId())
+        .build();
   }
 
   /** Every step leaves a valid key, because a resume of the map may bring the bucket back. */

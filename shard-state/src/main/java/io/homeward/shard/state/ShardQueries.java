@@ -68,6 +68,7 @@ public final class ShardQueries {
     List<String> keys =
         switch (write.getMutationCase()) {
           case PUT_OBJECT -> List.of(write.getPutObject().getKey());
+          case PUT_TAGS -> List.of(write.getPutTags().getKey());
           case COMPLETE_UPLOAD -> List.of(write.getCompleteUpload().getKey());
           case DELETE_OBJECTS ->
               write.getDeleteObjects().getObjectsList().stream().map(DeleteObject::getKey).toList();

@@ -183,6 +183,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     return switch (write.getMutationCase()) {
       case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
       case DELETE_OBJECTS -> objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
+      case PUT_TAGS -> objects.putTags(batch, time, bucketId, write.getPutTags());
       case CREATE_UPLOAD ->
           uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());
       case PUT_PART -> uploads.putPart(batch, nowMillis, bucketId, write.getPutPart());

@@ -33,17 +33,6 @@ public final class AclOperations {
         "The bucket does not allow ACLs; use a bucket policy for public reads");
   }
 
-  public static CompletableFuture<S3Response> getOwnershipControls(RequestContext context) {
-    return context
-        .findVisibleBucket()
-        .thenApply(
-            _ ->
-                S3Response.createXml(
-                    new XmlWriter("OwnershipControls")
-                        .open("Rule")
-                        .add("ObjectOwnership", "BucketOwnerEnforced")));
-  }
-
   public static CompletableFuture<S3Response> getBucketAcl(RequestContext context) {
     return context.findVisibleBucket().thenApply(_ -> describeAcl());
   }

@@ -1,7 +1,9 @@
 package io.homeward.s3.operation.bucket;
 
+import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.object.Tag;
 import io.homeward.s3.auth.AccessControl;
 import io.homeward.s3.auth.Caller;
 import io.homeward.s3.operation.RequestContext;
@@ -12,6 +14,7 @@ import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.TagFormat;
 import io.homeward.s3.wire.XmlElement;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -25,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 public final class BucketOperations {
 
   private static final int MAX_BUCKET_PAGE_SIZE = 10_000;
+
+  /** An empty {@code homeRegion} selects the default. */
+  private record Configuration(String homeRegion, List<Tag> tags) {}
 
   private BucketOperations() {}
 
@@ -41,12 +47,12 @@ public final class BucketOperations {
     }
     return context
         .readText(S3Limits.MAX_CONFIGURATION_BYTES)
-        .thenApply(BucketOperations::parseHomeRegion)
-        .thenCompose(region -> checkBucketAbsent(context, name).thenApply(_ -> region))
+        .thenApply(BucketOperations::parseConfiguration)
         .thenCompose(
-            region ->
-                context.changeMap(
-                    () -> context.store().createBucket(name, region, context.deadline())))
+            configuration ->
+                checkBucketAbsent(context, name)
+                    .thenCompose(
+                        _ -> context.changeMap(() -> addBucket(context, name, configuration))))
         .thenApply(
             _ ->
                 S3Response.createEmpty(HttpResponseStatus.OK)
@@ -139,15 +145,37 @@ public final class BucketOperations {
             });
   }
 
-  /** Returns an empty string for the default region, which "auto" selects too. */
-  private static String parseHomeRegion(String document) {
+  private static CompletableFuture<Void> addBucket(
+      RequestContext context, String name, Configuration configuration) {
+    ObjectStore store = context.store();
+    List<Tag> tags = configuration.tags();
+    if (!tags.isEmpty()) {
+      VersioningOperations.checkSupported(store, "Tagging a bucket");
+    }
+    return store
+        .createBucket(name, configuration.homeRegion(), context.deadline())
+        .thenCompose(
+            bucket ->
+                tags.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : store.changeBucketSettings(
+                        bucket,
+                        settings -> settings.clearTags().addAllTags(tags),
+                        context.deadline()));
+  }
+
+  private static Configuration parseConfiguration(String document) {
     if (document.isBlank()) {
-      return "";
+      return new Configuration("", List.of());
     }
     XmlElement root = XmlElement.parse(document, "CreateBucketConfiguration");
-    root.checkChildNames(Set.of("LocationConstraint"));
+    root.checkChildNames(Set.of("LocationConstraint", "Tags"));
     String region = root.getChildText("LocationConstraint").trim();
-    return region.equals("auto") ? "" : region;
+    return new Configuration(
+        region.equals("auto") ? "" : region,
+        root.findChild("Tags")
+            .map(tags -> TagFormat.parseTagSet(tags, S3Limits.MAX_BUCKET_TAG_COUNT))
+            .orElse(List.of()));
   }
 
   private static boolean isSelected(Bucket bucket, S3Request request) {

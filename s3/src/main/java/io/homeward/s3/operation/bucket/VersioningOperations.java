@@ -1,11 +1,10 @@
 package io.homeward.s3.operation.bucket;
 
 import io.homeward.objectapi.ObjectStore;
-import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.S3Error;
-import io.homeward.s3.wire.S3Limits;
 import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.XmlElement;
 import io.homeward.s3.wire.XmlWriter;
@@ -29,9 +28,7 @@ public final class VersioningOperations {
 
   /** Every write that begins after the answer follows the state that it shows. */
   public static CompletableFuture<S3Response> getVersioning(RequestContext context) {
-    return context
-        .accessControl()
-        .readBucketDocuments(context.caller(), context.request().bucketName(), context.deadline())
+    return SettingsRequests.readBucket(context)
         .thenApply(
             bucket ->
                 S3Response.createXml(
@@ -41,23 +38,11 @@ public final class VersioningOperations {
   }
 
   public static CompletableFuture<S3Response> putVersioning(RequestContext context) {
-    return context
-        .authorize(Action.ACTION_MANAGE)
-        .thenCompose(
-            access ->
-                context
-                    .readText(S3Limits.MAX_CONFIGURATION_BYTES)
-                    .thenApply(VersioningOperations::parseState)
-                    .thenCompose(
-                        state ->
-                            context.changeMap(
-                                () -> {
-                                  checkSupported(context.store(), "PutBucketVersioning");
-                                  return context
-                                      .store()
-                                      .setBucketVersioning(
-                                          access.bucket(), state, context.deadline());
-                                })))
+    return SettingsRequests.putDocument(
+            context,
+            "PutBucketVersioning",
+            VersioningOperations::parseState,
+            BucketSettings.Builder::setVersioning)
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
 

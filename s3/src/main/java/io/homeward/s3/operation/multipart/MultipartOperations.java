@@ -6,8 +6,8 @@ import io.homeward.protocol.object.ChecksumType;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadInfo;
-import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
+import io.homeward.s3.operation.object.TagOperations;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
 import io.homeward.s3.wire.EntityTags;
@@ -36,7 +36,7 @@ public final class MultipartOperations {
     UploadInfo.Builder upload =
         UploadInfo.newBuilder()
             .setKey(context.getKey())
-            .setMetadata(MetadataHeaders.parse(headers));
+            .setMetadata(TagOperations.parseTaggedMetadata(context));
     if (format != null) {
       upload.setChecksumAlgorithm(format.getAlgorithm()).setChecksumType(type);
     }

@@ -147,7 +147,11 @@ public final class CopyOperations {
         algorithmName == null
             ? reader.getInfo().getChecksum().getAlgorithm()
             : ChecksumFormat.parseName(algorithmName).getAlgorithm();
-    ObjectMetadata metadata = newMetadata == null ? reader.getInfo().getMetadata() : newMetadata;
+    ObjectMetadata metadata =
+        TagOperations.selectCopyTags(
+            context,
+            newMetadata == null ? reader.getInfo().getMetadata() : newMetadata,
+            reader.getInfo());
     return context
         .store()
         .copyObject(reader, access, context.getKey(), metadata, algorithm, condition)
@@ -251,6 +255,9 @@ public final class CopyOperations {
               : S3Error.INVALID_ARGUMENT;
       throw error.createException(
           "x-amz-copy-source-range is outside the source's %d bytes", info.getSize());
+    }
+    if (!context.request().hasParameter("uploadId") && !TagOperations.replacesTags(context)) {
+      TagOperations.checkTagsReadable(access, info);
     }
     UploadOperations.checkUploadSize(reader.getSpan().orElseThrow().length());
   }

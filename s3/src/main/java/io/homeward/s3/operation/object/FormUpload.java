@@ -147,7 +147,8 @@ public final class FormUpload {
     HttpHeaders headers = convertFieldsToHeaders();
     UnsupportedHeaders.check(Operation.POST_OBJECT, headers);
     Account.checkExpectedOwner(headers);
-    ObjectMetadata metadata = MetadataHeaders.parse(headers);
+    ObjectMetadata metadata =
+        TagOperations.addFormTags(context, MetadataHeaders.parse(headers), getField("tagging"));
     var verifier = new ContentVerifier(headers);
     WriteCondition condition = Conditions.parseWriteCondition(headers);
     return context
@@ -166,8 +167,7 @@ public final class FormUpload {
     fields.forEach(
         (name, value) -> {
           switch (name) {
-            case "acl", "tagging" ->
-                headers.set(AmzHeaders.PREFIX + name, HeaderValues.fromText(name, value));
+            case "acl" -> headers.set(AmzHeaders.PREFIX + name, HeaderValues.fromText(name, value));
             case "cache-control", "expires" ->
                 headers.set(name, HeaderValues.fromText(name, value));
             default -> {

@@ -24,7 +24,6 @@ import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Request.Parameter;
 import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.VersionHeaders;
-import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -55,21 +54,6 @@ public final class ReadOperations {
     return context
         .authorize(Action.ACTION_READ)
         .thenCompose(access -> openAndRespond(context, access, selection));
-  }
-
-  /** No object has tags. The AWS CLI asks for them before it copies a large object. */
-  public static CompletableFuture<S3Response> getTagging(RequestContext context) {
-    return context
-        .authorize(Action.ACTION_READ)
-        .thenCompose(
-            access ->
-                findInfo(context, access)
-                    .thenApply(
-                        info ->
-                            VersionHeaders.addReadVersion(
-                                S3Response.createXml(new XmlWriter("Tagging").add("TagSet", "")),
-                                access.bucket(),
-                                info)));
   }
 
   public static CompletableFuture<ObjectInfo> findInfo(
@@ -154,6 +138,7 @@ public final class ReadOperations {
     headers.set(HttpHeaderNames.CONTENT_LENGTH, span.length());
     headers.set(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     MetadataHeaders.writeContentHeaders(headers, info.getMetadata());
+    TagOperations.writeCountHeader(headers, access, info);
     if (isPartial) {
       headers.set(HttpHeaderNames.CONTENT_RANGE, formatContentRange(span, info));
     } else if (span.offset() > 0) {

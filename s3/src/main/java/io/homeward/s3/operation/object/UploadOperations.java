@@ -11,7 +11,6 @@ import io.homeward.s3.body.ContentVerifier;
 import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.Conditions;
-import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.multipart.UploadIds;
 import io.homeward.s3.wire.AmzHeaders;
@@ -32,7 +31,7 @@ public final class UploadOperations {
 
   public static CompletableFuture<S3Response> putObject(
       RequestContext context, UploadTracker tracker) {
-    ObjectMetadata metadata = MetadataHeaders.parse(context.getHeaders());
+    ObjectMetadata metadata = TagOperations.parseTaggedMetadata(context);
     WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
     String key = context.getKey();
     return context

@@ -38,7 +38,7 @@ public final class NewKeyMarker {
           case PUT_OBJECT -> write.getPutObject().getKey();
           case COMPLETE_UPLOAD -> write.getCompleteUpload().getKey();
           case DELETE_OBJECTS, CREATE_UPLOAD, PUT_PART, ABORT_UPLOAD -> null;
-          case IS_NOT_DURABLE, MUTATION_NOT_SET -> null;
+          case PUT_TAGS, IS_NOT_DURABLE, MUTATION_NOT_SET -> null;
         };
     if (key == null) {
       return group.propose(command.build());

@@ -1,0 +1,138 @@
+package io.homeward.s3.operation.object;
+
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.Tag;
+import io.homeward.s3.operation.MetadataHeaders;
+import io.homeward.s3.operation.RequestContext;
+import io.homeward.s3.operation.bucket.VersioningOperations;
+import io.homeward.s3.wire.AmzHeaders;
+import io.homeward.s3.wire.S3Error;
+import io.homeward.s3.wire.S3Limits;
+import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.TagFormat;
+import io.homeward.s3.wire.VersionHeaders;
+import io.homeward.s3.wire.XmlWriter;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The tags of objects. A bucket policy makes an object public, but never its tags. */
+public final class TagOperations {
+  private TagOperations() {}
+
+  public static CompletableFuture<S3Response> getTagging(RequestContext context) {
+    return context
+        .authorize(Action.ACTION_READ)
+        .thenCompose(
+            access ->
+                ReadOperations.findInfo(context, access)
+                    .thenApply(
+                        info -> {
+                          checkTagsReadable(access, info);
+                          XmlWriter document =
+                              TagFormat.formatDocument(info.getMetadata().getTagsList());
+                          return VersionHeaders.addReadVersion(
+                              S3Response.createXml(document), access.bucket(), info);
+                        }));
+  }
+
+  public static CompletableFuture<S3Response> putTagging(RequestContext context) {
+    return authorizeChange(context)
+        .thenCompose(
+            access ->
+                context
+                    .readText(S3Limits.MAX_SETTINGS_DOCUMENT_BYTES)
+                    .thenApply(
+                        document ->
+                            TagFormat.parseDocument(document, S3Limits.MAX_OBJECT_TAG_COUNT))
+                    .thenCompose(
+                        tags -> replaceTags(context, access, tags, HttpResponseStatus.OK)));
+  }
+
+  public static CompletableFuture<S3Response> deleteTagging(RequestContext context) {
+    return authorizeChange(context)
+        .thenCompose(
+            access -> replaceTags(context, access, List.of(), HttpResponseStatus.NO_CONTENT));
+  }
+
+  /** Returns the metadata and tags that the request's headers give a new object. */
+  public static ObjectMetadata parseTaggedMetadata(RequestContext context) {
+    return addTags(context, MetadataHeaders.parse(context.getHeaders()), parseHeader(context));
+  }
+
+  /** Returns {@code metadata} with the tags of a form's field, which holds an XML document. */
+  static ObjectMetadata addFormTags(RequestContext context, ObjectMetadata metadata, String field) {
+    return field.isBlank()
+        ? metadata
+        : addTags(context, metadata, TagFormat.parseDocument(field, S3Limits.MAX_OBJECT_TAG_COUNT));
+  }
+
+  /** Returns {@code metadata} with the tags that x-amz-tagging-directive selects for a copy. */
+  static ObjectMetadata selectCopyTags(
+      RequestContext context, ObjectMetadata metadata, ObjectInfo source) {
+    List<Tag> tags =
+        replacesTags(context) ? parseHeader(context) : source.getMetadata().getTagsList();
+    return addTags(context, metadata.toBuilder().clearTags().build(), tags);
+  }
+
+  static boolean replacesTags(RequestContext context) {
+    String directive = context.getHeaders().get("x-amz-tagging-directive", "COPY");
+    return switch (directive) {
+      case "COPY" -> false;
+      case "REPLACE" -> true;
+      default ->
+          throw S3Error.INVALID_ARGUMENT.createException(
+              "x-amz-tagging-directive=%s must be COPY or REPLACE", directive);
+    };
+  }
+
+  /** A public read may see an empty list, because the AWS CLI asks for it before a large copy. */
+  static void checkTagsReadable(BucketAccess access, ObjectInfo info) {
+    if (access.accessKey() == null && info.getMetadata().getTagsCount() > 0) {
+      throw S3Error.ACCESS_DENIED.createException(
+          "A public policy does not allow reading or copying an object's tags");
+    }
+  }
+
+  static void writeCountHeader(HttpHeaders headers, BucketAccess access, ObjectInfo info) {
+    int tagCount = info.getMetadata().getTagsCount();
+    if (tagCount > 0 && access.accessKey() != null) {
+      headers.set("x-amz-tagging-count", tagCount);
+    }
+  }
+
+  private static List<Tag> parseHeader(RequestContext context) {
+    return context.getHeaders().contains(AmzHeaders.TAGGING)
+        ? TagFormat.parseHeader(String.join("&", context.getHeaders().getAll(AmzHeaders.TAGGING)))
+        : List.of();
+  }
+
+  private static ObjectMetadata addTags(
+      RequestContext context, ObjectMetadata metadata, List<Tag> tags) {
+    if (tags.isEmpty()) {
+      return metadata;
+    }
+    VersioningOperations.checkSupported(context.store(), "Tagging an object");
+    return metadata.toBuilder().addAllTags(tags).build();
+  }
+
+  private static CompletableFuture<BucketAccess> authorizeChange(RequestContext context) {
+    VersioningOperations.checkSupported(context.store(), "Tagging an object");
+    return context.authorize(Action.ACTION_WRITE);
+  }
+
+  private static CompletableFuture<S3Response> replaceTags(
+      RequestContext context, BucketAccess access, List<Tag> tags, HttpResponseStatus status) {
+    return context
+        .store()
+        .setObjectTags(access, context.getKey(), context.getVersionName(), tags)
+        .thenApply(
+            info ->
+                VersionHeaders.addReadVersion(
+                    S3Response.createEmpty(status), access.bucket(), info));
+  }
+}
