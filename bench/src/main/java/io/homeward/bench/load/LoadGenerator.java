@@ -105,32 +105,9 @@ public final class LoadGenerator {
 
   private void startArrivals(long fromNanos, long untilNanos, double rate, LongConsumer request) {
     activityCount++;
-    scheduleArrival(fromNanos, untilNanos, rate, request);
-  }
-
-  /** Starts all arrivals that are due, since a timer for each would allow one per loop pass. */
-  private void scheduleArrival(
-      long previousNanos, long untilNanos, double rate, LongConsumer startRequest) {
-    long nowNanos = System.nanoTime();
-    for (long lastNanos = previousNanos; ; ) {
-      double gapNanos = random.nextExponential() * 1e9 * plan.threadCount() / rate;
-      if (!(gapNanos < untilNanos - lastNanos)) {
-        endActivity();
-        return;
-      }
-      long dueNanos = lastNanos + (long) gapNanos;
-      if (dueNanos > nowNanos) {
-        scheduler.schedule(
-            Duration.ofNanos(dueNanos - System.nanoTime()),
-            () -> {
-              startRequest.accept(dueNanos);
-              scheduleArrival(dueNanos, untilNanos, rate, startRequest);
-            });
-        return;
-      }
-      startRequest.accept(dueNanos);
-      lastNanos = dueNanos;
-    }
+    new PoissonArrivals(
+            scheduler, random, rate / plan.threadCount(), untilNanos, request, this::endActivity)
+        .scheduleAfter(fromNanos);
   }
 
   private void upload(long dueNanos) {
