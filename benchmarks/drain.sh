@@ -99,7 +99,11 @@ jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" '
   | ([range(5; $all | length) as $i | $all[$i - 5] as $from | $all[$i]
       | select(percent(.received - $from.received; .time - $from.time) >= 90) | $from.time]
      | first) as $full
-  | "\($payload / 1e6 | round) MB in \($seconds | tenths) s: "
+  | ($all | group_by(.time - $start | floor) | map(first)) as $each_second
+  | "percent of the link in each second: \([range(1; [$each_second | length, 40] | min) as $i
+      | $each_second[$i - 1] as $from | $each_second[$i]
+      | percent(.received - $from.received; .time - $from.time) | round])",
+    "\($payload / 1e6 | round) MB in \($seconds | tenths) s: "
   + "\(percent($payload; $seconds))% of the link overall, "
   + (if ($middle | length) < 2 then "" else
       "\(percent(($middle[-1].received - $middle[0].received) / $crossings;
