@@ -80,7 +80,8 @@ final class SimulatedNode {
           EXTENT_SETTINGS.repairDelay(),
           EXTENT_SETTINGS.sessionTimeout(),
           EXTENT_SETTINGS.minCodedBytes());
-  private static final IndexSettings INDEX_SETTINGS = new IndexSettings(Duration.ofSeconds(60));
+  private static final IndexSettings INDEX_SETTINGS =
+      new IndexSettings(Duration.ofSeconds(60), IndexSettings.DEFAULTS.maxChangeLogBytes());
   private static final ClusterSettings CLUSTER_SETTINGS =
       new ClusterSettings(Duration.ofSeconds(10));
   private static final MeterRegistry METERS = new CompositeMeterRegistry();

@@ -15,6 +15,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.NotificationTarget;
 import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
@@ -284,6 +285,12 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   public Optional<Bucket> findBucket(long bucketId) {
     return Optional.ofNullable(bucketsById.get(bucketId));
+  }
+
+  public Optional<NotificationTarget> findNotificationTarget(long targetId) {
+    return map.getNotificationTargetsList().stream()
+        .filter(target -> target.getId() == targetId)
+        .findFirst();
   }
 
   public Optional<AccessKey> findAccessKey(String accessKeyId) {

@@ -29,6 +29,7 @@ final class ShardCallers {
       case WRITE, CLOSE_BUCKET, REOPEN_BUCKET -> Callers.GATEWAYS;
       case START_RESUME, MINIMUM_SESSION_EPOCH, FINISH_RESUME, PURGE_OBJECTS -> Callers.INDEX_NODES;
       case MINIMUM_MAP_VERSION, SET_BUCKET_SETTINGS -> Callers.GATEWAYS;
+      case CHANGE_LOG -> Callers.INDEX_NODES;
       case COUNT_USAGE_ROWS -> Callers.INDEX_NODES;
       case CATALOG, FENCE_SESSION_ID, TRIM_RELEASES, EXPIRE_UPLOAD_NUMBER, KIND_NOT_SET ->
           Callers.INDEX_NODES;
@@ -39,6 +40,7 @@ final class ShardCallers {
     return switch (query.getKindCase()) {
       case CATALOG -> getCallers(query.getCatalog());
       case LOOKUP, OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
+      case SUBSCRIPTIONS -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
       case SCAN, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
     };

@@ -23,6 +23,8 @@ import io.homeward.shard.leader.bucket.SettingsFollower;
 import io.homeward.shard.leader.bucket.UsageBackfill;
 import io.homeward.shard.leader.catalog.CatalogLeader;
 import io.homeward.shard.leader.catalog.ShardHandle;
+import io.homeward.shard.leader.changes.ChangeDelivery;
+import io.homeward.shard.leader.changes.ChangeSinks;
 import io.homeward.shard.leader.read.DanglingKeyFinder;
 import io.homeward.shard.leader.read.PartLister;
 import io.homeward.shard.leader.recovery.ResumeRecovery;
@@ -32,6 +34,7 @@ import io.homeward.shard.leader.write.ReleaseDelivery;
 import io.homeward.shard.leader.write.UploadExpiry;
 import io.homeward.shard.leader.write.WriteProposer;
 import io.homeward.shard.state.ShardQueries;
+import io.homeward.shard.state.SubscriptionId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,7 @@ final class LeaderService implements AutoCloseable {
   private final WriteProposer writes;
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
+  private final ChangeDelivery changes;
   private final UploadExpiry uploadExpiry;
   private final Cancellable settingsFollower;
   private final Cancellable usageBackfill;
@@ -77,6 +81,12 @@ final class LeaderService implements AutoCloseable {
     writes = new WriteProposer(shard.getId(), loop, group, newKeys);
     catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
     releases = new ReleaseDelivery(loop, group);
+    changes =
+        new ChangeDelivery(
+            loop,
+            group,
+            settings.maxChangeLogBytes(),
+            subscription -> ChangeSinks.createSink(loop, group, subscription));
     uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());
     settingsFollower = SettingsFollower.start(homeRegion, loop.router(), group);
     usageBackfill = UsageBackfill.start(loop.router(), group);
@@ -85,6 +95,10 @@ final class LeaderService implements AutoCloseable {
 
   void handleQueuedRelease(int targetShardId) {
     releases.scheduleDelivery(targetShardId);
+  }
+
+  void handleSubscriptionChange(SubscriptionId id) {
+    changes.handleChange(id);
   }
 
   /** Returns whether the shard refuses writes until it has fenced the sessions before a resume. */
@@ -169,6 +183,7 @@ final class LeaderService implements AutoCloseable {
     recovery.cancel();
     catalog.close();
     releases.cancel();
+    changes.cancel();
     uploadExpiry.cancel();
     settingsFollower.cancel();
     usageBackfill.cancel();
@@ -184,6 +199,10 @@ final class LeaderService implements AutoCloseable {
           new DanglingKeyFinder(loop, group)
               .scanPage(query.getDanglingKeysCursor())
               .thenApply(keys -> QueryResult.newBuilder().setFoundKeys(keys).build());
+      case SUBSCRIPTIONS ->
+          changes
+              .readStatuses()
+              .thenApply(statuses -> QueryResult.newBuilder().setSubscriptions(statuses).build());
       case LIST_PARTS -> new PartLister(loop, group).listParts(query);
       default ->
           group.readInBackground(

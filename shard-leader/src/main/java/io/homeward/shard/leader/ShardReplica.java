@@ -21,6 +21,7 @@ import io.homeward.shard.client.witness.WitnessCollector;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.WriteProposer;
 import io.homeward.shard.state.ShardStateMachine;
+import io.homeward.shard.state.SubscriptionId;
 import io.homeward.shard.state.catalog.CatalogReader;
 import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.util.List;
@@ -55,7 +56,8 @@ final class ShardReplica {
     this.settings = settings;
     var scheduler = loop.router().getScheduler();
     var catalog = new ExtentCatalog(shard.getId(), shard.getHomeRegion());
-    stateMachine = new ShardStateMachine(catalog, this::handleQueuedRelease);
+    stateMachine =
+        new ShardStateMachine(catalog, this::handleQueuedRelease, this::handleSubscriptionChange);
     group =
         groupHost.openGroup(
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
@@ -163,6 +165,12 @@ final class ShardReplica {
     leaderService = null;
     if (stopped != null) {
       stopped.close();
+    }
+  }
+
+  private void handleSubscriptionChange(SubscriptionId id) {
+    if (leaderService != null) {
+      leaderService.handleSubscriptionChange(id);
     }
   }
 

@@ -51,6 +51,7 @@ final class SimulatedIndex {
   static final int SHARD_COUNT = 4;
   static final Duration ROUND_TRIP = Duration.ofMillis(180);
   static final Duration MULTIPART_EXPIRY = Duration.ofMinutes(5);
+  static final long CHANGE_LOG_LIMIT = 1 << 20;
   static final BucketRef BUCKET = new BucketRef(TestMaps.BUCKET_ID, "sin", 1);
   static final List<Integer> HOME_NODE_IDS = List.of(1, 2, 3, 4, 5);
   static final List<Integer> STORAGE_NODE_IDS = List.of(8, 9, 10);
@@ -110,7 +111,7 @@ final class SimulatedIndex {
             (_, _, _) -> () -> {},
             List.of(new ShardLoop(router, environment)),
             readLoops,
-            new IndexSettings(MULTIPART_EXPIRY))
+            new IndexSettings(MULTIPART_EXPIRY, CHANGE_LOG_LIMIT))
         .start(endpoint);
   }
 

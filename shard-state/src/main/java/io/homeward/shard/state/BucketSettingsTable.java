@@ -21,11 +21,12 @@ final class BucketSettingsTable {
     return settingsByBucketId.computeIfAbsent(bucketId, id -> readSettings(store, id));
   }
 
-  void putSettings(KeyValueBatch batch, SetBucketSettings command) {
+  /** Returns whether the settings took effect. */
+  boolean putSettings(KeyValueBatch batch, SetBucketSettings command) {
     BucketSettings stored = getSettings(batch, command.getBucketId());
     BucketSettings next = command.getSettings();
     if (next.getGeneration() <= stored.getGeneration()) {
-      return;
+      return false;
     }
     // Invariant: an unversioned bucket has no version rows, so its writes need not read them.
     if (isVersioned(stored) && !isVersioned(next)) {
@@ -33,6 +34,7 @@ final class BucketSettingsTable {
     }
     settingsByBucketId.put(command.getBucketId(), next);
     batch.put(createRowKey(command.getBucketId()), next.toByteArray());
+    return true;
   }
 
   static BucketSettings readSettings(KeyValueReader store, long bucketId) {

@@ -49,6 +49,10 @@ final class KeyRows {
     return bucketId;
   }
 
+  String getKey() {
+    return key;
+  }
+
   byte[] getObjectRowKey() {
     return objectRowKey;
   }

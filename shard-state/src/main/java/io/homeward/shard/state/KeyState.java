@@ -1,6 +1,9 @@
 package io.homeward.shard.state;
 
 import io.homeward.protocol.index.ObjectRow;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param noncurrent the one older version that the change adds, alters, promotes or destroys
  */
 record KeyState(@Nullable ObjectRow newest, @Nullable ObjectRow noncurrent) {
+  static final KeyState EMPTY = new KeyState(null, null);
+
   boolean containsVersion(long version) {
     return (newest != null && newest.getInfo().getVersion() == version)
         || (noncurrent != null && noncurrent.getInfo().getVersion() == version);
+  }
+
+  /** Returns the rows that are present, oldest first. */
+  List<ObjectRow> listRows() {
+    return Stream.of(noncurrent, newest).filter(Objects::nonNull).toList();
   }
 
   /** Returns the row that belongs in the object table. */

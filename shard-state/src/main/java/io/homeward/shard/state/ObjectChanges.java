@@ -15,16 +15,19 @@ final class ObjectChanges {
   private final RangeOwnership ownership;
   private final ModificationDates dates;
   private final UsageCounters usage;
+  private final ChangeLog changeLog;
 
   ObjectChanges(
       NumberAllocator numbers,
       RangeOwnership ownership,
       ModificationDates dates,
-      UsageCounters usage) {
+      UsageCounters usage,
+      ChangeLog changeLog) {
     this.numbers = numbers;
     this.ownership = ownership;
     this.dates = dates;
     this.usage = usage;
+    this.changeLog = changeLog;
   }
 
   /**
@@ -50,6 +53,7 @@ final class ObjectChanges {
       // No row has the key's latest date any longer.
       dates.recordDeletion(batch, time, key.getObjectRowKey(), previous.getInfo());
     }
+    changeLog.recordChange(batch, time, key, before, after);
     return after;
   }
 

@@ -42,11 +42,12 @@ final class ObjectTable {
       RangeOwnership ownership,
       ModificationDates dates,
       BucketSettingsTable settings,
-      UsageCounters usage) {
+      UsageCounters usage,
+      ChangeLog changeLog) {
     this.dates = dates;
     this.ownership = ownership;
     this.settings = settings;
-    changes = new ObjectChanges(numbers, ownership, dates, usage);
+    changes = new ObjectChanges(numbers, ownership, dates, usage, changeLog);
   }
 
   CommandResult putObject(
@@ -179,6 +180,9 @@ final class ObjectTable {
     } else if (row != null) {
       destroyVersion(batch, time, key, row);
       describeVersion(row.getInfo(), changed);
+    } else if (!isVersioned) {
+      // As in Amazon S3, the delete of a missing key causes an event.
+      changes.applyObjectChange(batch, time, key, KeyState.EMPTY, KeyState.EMPTY);
     }
     return status;
   }

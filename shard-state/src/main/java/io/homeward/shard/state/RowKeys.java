@@ -75,6 +75,12 @@ final class RowKeys {
   /** To the row key from which object rows are not yet counted in the usage. */
   static final byte USAGE_CURSOR = 0x14;
 
+  /** Bucket id and subscriber id, to a Subscription. */
+  static final byte SUBSCRIPTION = 0x15;
+
+  /** Bucket id, subscriber id and sequence, to a ChangeRow. */
+  static final byte CHANGE = 0x16;
+
   /** To a ResumeHistory. */
   static final byte RESUME_HISTORY = 0x20;
 

@@ -54,7 +54,7 @@ public final class ShardQueries {
         case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
         case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
         case RESUME_STATE -> result.setResumeState(readResumeState(store));
-        case CATALOG, LIST, DANGLING_KEYS_CURSOR, KIND_NOT_SET ->
+        case CATALOG, LIST, DANGLING_KEYS_CURSOR, SUBSCRIPTIONS, KIND_NOT_SET ->
             throw new IllegalArgumentException("Unsupported query kind=" + query.getKindCase());
       }
     } catch (IndexException refusal) {

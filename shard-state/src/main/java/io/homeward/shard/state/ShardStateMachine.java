@@ -5,6 +5,7 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.ResumeMark;
 import io.homeward.protocol.index.Command;
@@ -15,6 +16,7 @@ import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +30,31 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final BucketSettingsTable settings = new BucketSettingsTable();
   private final UsageCounters usage = new UsageCounters();
   private final ExtentCatalog catalog;
+  private final ChangeLog changeLog;
   private final ObjectTable objects;
   private final UploadTable uploads;
   private @Nullable EntryContext lastEntry;
 
-  /** {@code onReleaseQueued} receives the id of the catalog shard for which a release waits. */
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
+    this(catalog, onReleaseQueued, _ -> {});
+  }
+
+  /**
+   * Both listeners run before the command's rows can be read.
+   *
+   * @param onReleaseQueued receives the id of the catalog shard for which a release waits
+   * @param onSubscriptionChanged receives each subscription whose queue or state has changed
+   */
+  public ShardStateMachine(
+      ExtentCatalog catalog,
+      IntConsumer onReleaseQueued,
+      Consumer<SubscriptionId> onSubscriptionChanged) {
+    changeLog =
+        new ChangeLog(
+            numbers, settings, () -> findLastCommit().orElseThrow(), onSubscriptionChanged);
     this.catalog = catalog;
     var ownership = new RangeOwnership(numbers, onReleaseQueued);
-    objects = new ObjectTable(numbers, ownership, dates, settings, usage);
+    objects = new ObjectTable(numbers, ownership, dates, settings, usage, changeLog);
     uploads = new UploadTable(numbers, ownership, objects);
   }
 
@@ -54,6 +72,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     results.clearCache();
     settings.clearCache();
     usage.reloadState(store);
+    changeLog.reloadState(store);
     lastEntry = null;
   }
 
@@ -132,7 +151,15 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
           objects.purgeObjects(batch, context.epochMillis(), command.getPurgeObjects());
         }
       }
-      case SET_BUCKET_SETTINGS -> settings.putSettings(batch, command.getSetBucketSettings());
+      case SET_BUCKET_SETTINGS -> {
+        long bucketId = command.getSetBucketSettings().getBucketId();
+        BucketSettings previous = settings.getSettings(batch, bucketId);
+        if (settings.putSettings(batch, command.getSetBucketSettings())) {
+          changeLog.followSettings(batch, bucketId, previous);
+        }
+      }
+      case CHANGE_LOG ->
+          changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
       case COUNT_USAGE_ROWS -> usage.countRows(batch, command.getCountUsageRows());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
@@ -178,7 +205,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     }
     long bucketId = write.getBucketId();
     long nowMillis = context.epochMillis();
-    var time = new WriteTime(nowMillis, write.getTracksDates(), write.getMinimumDateMillis());
+    var time = new WriteTime(nowMillis, write);
     fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
     return switch (write.getMutationCase()) {
       case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
+import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.DeleteObjects;
 import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.Requester;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +45,13 @@ class LeaderClockDateTest {
     putObject("older", SLOW_CLOCK_MILLIS);
     deleteObject("key");
     deleteObject("older");
-    var time = new WriteTime(SLOW_CLOCK_MILLIS, true, ModificationDates.readBucketMillis(batch, 1));
+    var time =
+        new WriteTime(
+            SLOW_CLOCK_MILLIS,
+            true,
+            ModificationDates.readBucketMillis(batch, 1),
+            ChangeCause.CHANGE_CAUSE_PUT,
+            Requester.getDefaultInstance());
 
     CommandResult second = putObject(/* bucketId= */ 2, "key", time);
 
@@ -78,6 +87,8 @@ class LeaderClockDateTest {
         new RangeOwnership(numbers, _ -> {}),
         dates,
         new BucketSettingsTable(),
-        new UsageCounters());
+        new UsageCounters(),
+        new ChangeLog(
+            numbers, new BucketSettingsTable(), LogPosition::getDefaultInstance, _ -> {}));
   }
 }

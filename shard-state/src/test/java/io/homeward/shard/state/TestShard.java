@@ -23,6 +23,7 @@ import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.SessionIds;
 import io.homeward.shard.state.catalog.ExtentCatalog;
+import java.util.function.Consumer;
 
 /** One replica of a shard, to which a test applies commands directly. */
 final class TestShard {
@@ -99,7 +100,17 @@ final class TestShard {
   }
 
   void setVersioning(VersioningState versioning, long generation) {
-    var settings = BucketSettings.newBuilder().setGeneration(generation).setVersioning(versioning);
+    setSettings(BucketSettings.newBuilder().setGeneration(generation).setVersioning(versioning));
+  }
+
+  /** Applies {@code change} to the logged settings, in a new generation. */
+  void changeSettings(Consumer<BucketSettings.Builder> change) {
+    var settings = ShardQueries.readBucketSettings(store, BUCKET_ID).toBuilder();
+    change.accept(settings);
+    setSettings(settings.setGeneration(lastIndex + 1));
+  }
+
+  private void setSettings(BucketSettings.Builder settings) {
     applyCommand(
         Command.newBuilder()
             .setSetBucketSettings(

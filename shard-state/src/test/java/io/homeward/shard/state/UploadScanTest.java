@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
+import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.object.UploadInfo;
@@ -31,7 +32,9 @@ class UploadScanTest {
               ownership,
               new ModificationDates(),
               new BucketSettingsTable(),
-              new UsageCounters()));
+              new UsageCounters(),
+              new ChangeLog(
+                  numbers, new BucketSettingsTable(), LogPosition::getDefaultInstance, _ -> {})));
   private long nextOffset;
 
   @ParameterizedTest(name = "maxRowCount={0}")

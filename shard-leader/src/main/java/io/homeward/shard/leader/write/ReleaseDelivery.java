@@ -1,19 +1,25 @@
 package io.homeward.shard.leader.write;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.homeward.common.Cancellable;
-import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.TrimReleases;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.leader.ShardLoop;
+import io.homeward.shard.leader.outbox.Outbox;
+import io.homeward.shard.leader.outbox.Outbox.Batch;
+import io.homeward.shard.leader.outbox.OutboxDelivery;
 import io.homeward.shard.state.RangeOwnership;
 import io.homeward.shard.state.RangeOwnership.QueuedReleases;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Delivers a leader's queued releases to their catalog shards at least once, and then trims the
@@ -23,59 +29,73 @@ public final class ReleaseDelivery implements Cancellable {
   /** Collects the releases of many deletes into one delivery. */
   private static final Duration DELAY = Duration.ofMillis(100);
 
+  private static final OutboxDelivery.Delays DELAYS =
+      new OutboxDelivery.Delays(DELAY, Duration.ZERO, DELAY);
+
   private final ShardLoop loop;
-  private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final Set<Integer> activeShardIds = new HashSet<>();
-
-  /** Where each queue starts, so that a scan skips the tombstones of delivered releases. */
-  private final Map<Integer, Long> startSequencesByShardId = new HashMap<>();
-
-  private boolean isCancelled;
+  private final Map<Integer, OutboxDelivery<?>> deliveriesByShardId = new HashMap<>();
 
   public ReleaseDelivery(ShardLoop loop, ReplicatedGroup<Command, CommandResult> group) {
     this.loop = loop;
     this.group = group;
-    scheduler = loop.router().getScheduler();
   }
 
   public void scheduleDelivery(int targetShardId) {
-    if (activeShardIds.add(targetShardId)) {
-      scheduler.schedule(DELAY, () -> deliverReleases(targetShardId));
-    }
+    deliveriesByShardId
+        .computeIfAbsent(
+            targetShardId,
+            id -> new OutboxDelivery<>(loop.router().getScheduler(), new ReleaseOutbox(id), DELAYS))
+        .scheduleDelivery();
   }
 
   @Override
   public void cancel() {
-    isCancelled = true;
+    deliveriesByShardId.values().forEach(OutboxDelivery::cancel);
   }
 
-  private void deliverReleases(int targetShardId) {
-    if (isCancelled) {
-      return;
+  private final class ReleaseOutbox implements Outbox<List<Fragment>> {
+    private final int targetShardId;
+
+    ReleaseOutbox(int targetShardId) {
+      this.targetShardId = targetShardId;
     }
-    Optional<QueuedReleases> head =
-        RangeOwnership.readReleases(
-            group.getLocalState(),
-            targetShardId,
-            startSequencesByShardId.getOrDefault(targetShardId, 0L));
-    if (head.isEmpty()) {
-      activeShardIds.remove(targetShardId);
-      return;
+
+    @Override
+    public int getMaxBatchCount() {
+      return 1;
     }
-    QueuedReleases releases = head.get();
-    loop.createCatalogClient()
-        .releaseRanges(releases.fragments())
-        .thenCompose(
-            _ -> group.propose(Command.newBuilder().setTrimReleases(releases.trim()).build()))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                startSequencesByShardId.put(targetShardId, releases.trim().getEndSequence());
-              }
-              boolean isBehind = failure == null && releases.hasMore();
-              scheduler.schedule(
-                  isBehind ? Duration.ZERO : DELAY, () -> deliverReleases(targetShardId));
-            });
+
+    @Override
+    public CompletableFuture<Page<List<Fragment>>> readPage(long afterSequence) {
+      Optional<QueuedReleases> head =
+          RangeOwnership.readReleases(group.getLocalState(), targetShardId, afterSequence + 1);
+      return completedFuture(
+          new Page<>(
+              head.stream().map(ReleaseOutbox::createBatch).toList(),
+              head.filter(QueuedReleases::hasMore).isPresent()));
+    }
+
+    @Override
+    public CompletableFuture<?> deliverBatch(List<Fragment> fragments) {
+      return loop.createCatalogClient().releaseRanges(fragments);
+    }
+
+    @Override
+    public CompletableFuture<?> trimRows(long firstSequence, long lastSequence) {
+      var trim =
+          TrimReleases.newBuilder()
+              .setTargetShardId(targetShardId)
+              .setStartSequence(firstSequence)
+              .setEndSequence(lastSequence + 1);
+      return group.propose(Command.newBuilder().setTrimReleases(trim).build());
+    }
+
+    private static Batch<List<Fragment>> createBatch(QueuedReleases releases) {
+      return new Batch<>(
+          releases.fragments(),
+          releases.trim().getStartSequence(),
+          releases.trim().getEndSequence() - 1);
+    }
   }
 }

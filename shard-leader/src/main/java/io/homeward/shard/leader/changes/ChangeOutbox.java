@@ -1,0 +1,119 @@
+package io.homeward.shard.leader.changes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.consensus.ReadSize;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.index.ChangeRow;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.Subscription;
+import io.homeward.shard.leader.outbox.Outbox;
+import io.homeward.shard.leader.outbox.Outbox.Batch;
+import io.homeward.shard.state.ChangeQueues;
+import io.homeward.shard.state.SubscriptionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One subscription's queue, and the sink that receives it. */
+final class ChangeOutbox implements Outbox<ChangeBatch> {
+  private static final int MIN_PAGE_ROW_COUNT = 256;
+
+  private final SubscriptionId id;
+  private final Scheduler scheduler;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final ChangeSink sink;
+  private final Consumer<Throwable> onFailure;
+
+  /** The rows after the last page are probably in memory, since that page ended the queue. */
+  private boolean isAtTail;
+
+  ChangeOutbox(
+      SubscriptionId id,
+      Scheduler scheduler,
+      ReplicatedGroup<Command, CommandResult> group,
+      ChangeSink sink,
+      Consumer<Throwable> onFailure) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.group = group;
+    this.sink = sink;
+    this.onFailure = onFailure;
+  }
+
+  @Override
+  public int getMaxBatchCount() {
+    return sink.getMaxBatchCount();
+  }
+
+  /** A backlog is read on another thread, so that no write waits for the disk. */
+  @Override
+  public CompletableFuture<Page<ChangeBatch>> readPage(long afterSequence) {
+    int batchRowCount = sink.getMaxRowCount();
+    Function<KeyValueReader, Page<ChangeBatch>> read =
+        store -> readPage(store, afterSequence, batchRowCount);
+    return (isAtTail
+            ? completedFuture(read.apply(group.getLocalState()))
+            : group.readInBackground(ReadSize.FEW_ROWS, read))
+        .thenApply(
+            page -> {
+              isAtTail = !page.hasMore();
+              return page;
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> deliverBatch(ChangeBatch batch) {
+    return sink.deliverBatch(batch)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                scheduler.execute(() -> onFailure.accept(Futures.unwrap(failure)));
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> trimRows(long firstSequence, long lastSequence) {
+    var command =
+        Command.newBuilder().setChangeLog(id.createCommand().setAcknowledgedSequence(lastSequence));
+    return group
+        .propose(command.build())
+        .thenCompose(
+            _ ->
+                isAcknowledged(lastSequence)
+                    ? completedFuture(null)
+                    : trimRows(firstSequence, lastSequence).thenApply(_ -> null));
+  }
+
+  private boolean isAcknowledged(long sequence) {
+    return ChangeQueues.findSubscription(group.getLocalState(), id)
+        .map(subscription -> subscription.getAcknowledgedSequence() >= sequence)
+        .orElse(true);
+  }
+
+  private Page<ChangeBatch> readPage(KeyValueReader store, long afterSequence, int batchRowCount) {
+    Subscription subscription = ChangeQueues.findSubscription(store, id).orElse(null);
+    if (subscription == null) {
+      return new Page<>(List.of(), false);
+    }
+    int maxRowCount = Math.max(MIN_PAGE_ROW_COUNT, batchRowCount);
+    long previousSequence = Math.max(afterSequence, subscription.getAcknowledgedSequence());
+    List<ChangeRow> page =
+        ChangeQueues.readChanges(store, subscription, previousSequence, maxRowCount);
+    List<Batch<ChangeBatch>> batches = new ArrayList<>();
+    for (List<ChangeRow> rows : Lists.partition(page, batchRowCount)) {
+      var batch = new ChangeBatch(subscription, previousSequence, rows);
+      previousSequence = rows.getLast().getSequence();
+      batches.add(new Batch<>(batch, rows.getFirst().getSequence(), previousSequence));
+    }
+    return new Page<>(batches, page.size() == maxRowCount);
+  }
+}

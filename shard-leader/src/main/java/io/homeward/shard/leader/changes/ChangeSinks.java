@@ -1,0 +1,22 @@
+package io.homeward.shard.leader.changes;
+
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.Subscription;
+import io.homeward.shard.leader.ShardLoop;
+import java.util.Optional;
+
+/** Selects the sink for each kind of subscriber. */
+public final class ChangeSinks {
+  private ChangeSinks() {}
+
+  /** Without a sink, the subscription's rows accumulate. */
+  public static Optional<ChangeSink> createSink(
+      ShardLoop loop, ReplicatedGroup<Command, CommandResult> group, Subscription subscription) {
+    return switch (subscription.getSubscriber().getKindCase()) {
+      case EVENTS -> Optional.empty();
+      case STANDBY_BUCKET_ID, KIND_NOT_SET -> Optional.empty();
+    };
+  }
+}

@@ -1,0 +1,204 @@
+package io.homeward.shard.leader.changes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.common.Units;
+import io.homeward.consensus.ReadSize;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.index.ChangeLogCommand;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.Subscription;
+import io.homeward.shard.leader.ShardLoop;
+import io.homeward.shard.state.BackfillPage;
+import io.homeward.shard.state.ChangeQueues;
+import io.homeward.shard.state.SubscriptionId;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs what a shard's subscriptions need apart from deliveries: detachments, the deletion of
+ * discarded rows, the pages of backfills, and the removal of a deleted bucket's subscribers. It is
+ * idle while the shard has no subscription.
+ */
+final class SubscriptionMaintenance implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(SubscriptionMaintenance.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Every replica reads a page on the thread that applies writes, so a page is small. */
+  private static final int BACKFILL_PAGE_ROW_COUNT = 256;
+
+  private static final Duration PAGE_INTERVAL = Duration.ofMillis(20);
+
+  /** A backfill waits while its queue is longer, so it delays new changes only briefly. */
+  private static final int MAX_BACKFILL_BACKLOG_ROW_COUNT = 2048;
+
+  private final ShardLoop loop;
+  private final Scheduler scheduler;
+  private final ClusterView view;
+  private final ReplicatedGroup<Command, CommandResult> group;
+  private final long maxByteCount;
+  private final Set<SubscriptionId> pagingIds = new HashSet<>();
+  private boolean isChecking;
+  private boolean isCancelled;
+
+  SubscriptionMaintenance(
+      ShardLoop loop, ReplicatedGroup<Command, CommandResult> group, long maxByteCount) {
+    this.loop = loop;
+    this.group = group;
+    this.maxByteCount = maxByteCount;
+    scheduler = loop.router().getScheduler();
+    view = loop.router().getClusterView();
+  }
+
+  void handleChange(Subscription subscription) {
+    if (!isChecking) {
+      isChecking = true;
+      scheduler.schedule(CHECK_INTERVAL, this::checkSubscriptions);
+    }
+    SubscriptionId id = SubscriptionId.of(subscription);
+    if ((hasDiscardedRows(subscription) || canContinueBackfill(subscription))
+        && pagingIds.add(id)) {
+      logPage(subscription)
+          .whenComplete((_, _) -> scheduler.schedule(PAGE_INTERVAL, () -> finishPage(id)));
+    }
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  private static boolean hasDiscardedRows(Subscription subscription) {
+    return subscription.getTrimmedSequence() < subscription.getAcknowledgedSequence();
+  }
+
+  private static boolean canContinueBackfill(Subscription subscription) {
+    return !subscription.getBackfillCursor().isEmpty()
+        && subscription.getRowCount() < MAX_BACKFILL_BACKLOG_ROW_COUNT;
+  }
+
+  private CompletableFuture<CommandResult> logPage(Subscription subscription) {
+    ChangeLogCommand.Builder command = SubscriptionId.of(subscription).createCommand();
+    if (hasDiscardedRows(subscription)) {
+      return propose(command.setAcknowledgedSequence(subscription.getAcknowledgedSequence()));
+    }
+    // The read caches the rows that the command will scan.
+    return group
+        .readInBackground(
+            ReadSize.MANY_ROWS,
+            store -> BackfillPage.read(store, subscription, BACKFILL_PAGE_ROW_COUNT))
+        .thenCompose(_ -> propose(command.setBackfillRowCount(BACKFILL_PAGE_ROW_COUNT)));
+  }
+
+  private void finishPage(SubscriptionId id) {
+    pagingIds.remove(id);
+    if (!isCancelled) {
+      ChangeQueues.findSubscription(group.getLocalState(), id).ifPresent(this::handleChange);
+    }
+  }
+
+  private void checkSubscriptions() {
+    if (isCancelled) {
+      return;
+    }
+    List<Subscription> subscriptions = ChangeQueues.listSubscriptions(group.getLocalState());
+    if (subscriptions.isEmpty()) {
+      isChecking = false;
+      return;
+    }
+    CompletableFuture.allOf(
+            detachLargest(subscriptions),
+            detachOverdue(subscriptions),
+            removeOrphans(subscriptions))
+        .whenComplete((_, _) -> scheduler.schedule(CHECK_INTERVAL, this::checkSubscriptions));
+  }
+
+  private CompletableFuture<?> detachLargest(List<Subscription> subscriptions) {
+    if (subscriptions.stream().mapToLong(Subscription::getByteCount).sum() <= maxByteCount) {
+      return completedFuture(null);
+    }
+    return detach(
+        SubscriptionId.of(
+            Collections.max(subscriptions, Comparator.comparingLong(Subscription::getByteCount))),
+        "its backlog exceeded index.max_change_log_bytes=" + Units.formatSize(maxByteCount));
+  }
+
+  /** A row has the name of its key, which must not outlast the erase deadline. */
+  private CompletableFuture<?> detachOverdue(List<Subscription> subscriptions) {
+    if (!scheduler.isWallClockConfirmed()) {
+      return completedFuture(null);
+    }
+    long oldestMillis =
+        scheduler.getEpochMillis()
+            - loop.catalogEnvironment().settings().eraseDeadline().toMillis() / 2;
+    return Futures.collectAll(
+        subscriptions.stream()
+            .filter(
+                each ->
+                    ChangeQueues.findRowMillis(
+                            group.getLocalState(), each, each.getAcknowledgedSequence())
+                        .filter(millis -> millis < oldestMillis)
+                        .isPresent())
+            .map(
+                each ->
+                    detach(
+                        SubscriptionId.of(each),
+                        "a change waited for half of extents.erase_deadline"))
+            .toList());
+  }
+
+  /** A map copy that lacks a bucket or a target may only be older, unless it is refreshed. */
+  private CompletableFuture<?> removeOrphans(List<Subscription> subscriptions) {
+    if (subscriptions.stream().allMatch(each -> findRemoval(view.getSnapshot(), each).isEmpty())) {
+      return completedFuture(null);
+    }
+    return Futures.completeOn(scheduler, view.refresh())
+        .thenCompose(
+            snapshot ->
+                Futures.collectAll(
+                    subscriptions.stream()
+                        .flatMap(each -> findRemoval(snapshot, each).stream())
+                        .map(this::propose)
+                        .toList()));
+  }
+
+  private static Optional<ChangeLogCommand.Builder> findRemoval(
+      ClusterSnapshot snapshot, Subscription subscription) {
+    ChangeLogCommand.Builder command = SubscriptionId.of(subscription).createCommand();
+    if (!subscription.getIsRemoved() && snapshot.findBucket(subscription.getBucketId()).isEmpty()) {
+      return Optional.of(command.setIsBucketDeleted(true));
+    }
+    if (subscription.getSubscriber().hasEvents()
+        && subscription.getRowCount() > 0
+        && snapshot.findNotificationTarget(subscription.getSubscriber().getId()).isEmpty()) {
+      return Optional.of(command.setDetachmentReason("its notification target was removed"));
+    }
+    return Optional.empty();
+  }
+
+  CompletableFuture<CommandResult> detach(SubscriptionId id, String reason) {
+    LOG.warn("Detaching {} and discarding its queue: {}", id, reason);
+    return propose(id.createCommand().setDetachmentReason(reason));
+  }
+
+  private CompletableFuture<CommandResult> propose(ChangeLogCommand.Builder command) {
+    return isCancelled
+        ? CompletableFuture.failedFuture(new CancellationException("The leader stepped down"))
+        : group.propose(Command.newBuilder().setChangeLog(command).build());
+  }
+}

@@ -1,0 +1,177 @@
+package io.homeward.shard.leader.outbox;
+
+import com.google.common.collect.Comparators;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.shard.leader.outbox.Outbox.Batch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers the rows of an {@link Outbox} at least once, for one term of a shard's leader, and trims
+ * them afterwards. A failing batch is repeated with a backoff. It occupies one of the batches in
+ * flight, and holds back the trimming, but not the delivery, of later ones.
+ */
+public final class OutboxDelivery<B> implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(OutboxDelivery.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+
+  /**
+   * The pace of a delivery.
+   *
+   * @param readDelay collects the rows of several commands into one batch
+   * @param trimDelay collects several batches into one logged trim
+   */
+  public record Delays(Duration readDelay, Duration trimDelay, Duration maxRetryDelay) {}
+
+  private final Scheduler scheduler;
+  private final Outbox<B> outbox;
+  private final Delays delays;
+  private final Deque<Batch<B>> unsentBatches = new ArrayDeque<>();
+
+  /** The first sequences of the batches that are read, but not yet delivered. */
+  private final NavigableSet<Long> undeliveredSequences = new TreeSet<>();
+
+  private long readSequence;
+
+  /** No row is below it. 0 before the first batch. */
+  private long untrimmedSequence;
+
+  private boolean mayHaveUnreadRows;
+  private boolean isBehind;
+  private boolean isReading;
+  private boolean isTrimming;
+  private boolean isCancelled;
+
+  public OutboxDelivery(Scheduler scheduler, Outbox<B> outbox, Delays delays) {
+    this.scheduler = scheduler;
+    this.outbox = outbox;
+    this.delays = delays;
+  }
+
+  /** Reads the queue again after the current task, so a state machine may call it. */
+  public void scheduleDelivery() {
+    mayHaveUnreadRows = true;
+    scheduleRead();
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  private void scheduleRead() {
+    if (isReading
+        || !mayHaveUnreadRows
+        || undeliveredSequences.size() >= outbox.getMaxBatchCount()) {
+      return;
+    }
+    isReading = true;
+    runAfter(isBehind ? Duration.ZERO : delays.readDelay(), this::readPage);
+  }
+
+  private void readPage() {
+    mayHaveUnreadRows = false;
+    startCall(() -> outbox.readPage(readSequence), this::acceptPage, MIN_RETRY_DELAY);
+  }
+
+  private void acceptPage(Outbox.Page<B> page) {
+    for (Batch<B> batch : page.batches()) {
+      if (untrimmedSequence == 0) {
+        untrimmedSequence = batch.firstSequence();
+      }
+      unsentBatches.add(batch);
+      undeliveredSequences.add(batch.firstSequence());
+      readSequence = batch.lastSequence();
+    }
+    isReading = false;
+    isBehind = page.hasMore();
+    mayHaveUnreadRows |= isBehind;
+    sendBatches();
+  }
+
+  private void sendBatches() {
+    while (!unsentBatches.isEmpty()
+        && undeliveredSequences.size() - unsentBatches.size() < outbox.getMaxBatchCount()) {
+      Batch<B> batch = unsentBatches.remove();
+      startCall(
+          () -> outbox.deliverBatch(batch.content()), _ -> finishBatch(batch), MIN_RETRY_DELAY);
+    }
+    scheduleRead();
+  }
+
+  private void finishBatch(Batch<B> batch) {
+    undeliveredSequences.remove(batch.firstSequence());
+    scheduleTrim();
+    sendBatches();
+  }
+
+  private void scheduleTrim() {
+    if (!isTrimming && getDeliveredSequence() >= untrimmedSequence) {
+      isTrimming = true;
+      runAfter(delays.trimDelay(), this::trimRows);
+    }
+  }
+
+  private void trimRows() {
+    long lastSequence = getDeliveredSequence();
+    startCall(
+        () -> outbox.trimRows(untrimmedSequence, lastSequence),
+        _ -> {
+          untrimmedSequence = lastSequence + 1;
+          isTrimming = false;
+          scheduleTrim();
+        },
+        MIN_RETRY_DELAY);
+  }
+
+  /** Returns a sequence up to which every row is delivered. */
+  private long getDeliveredSequence() {
+    return undeliveredSequences.isEmpty() ? readSequence : undeliveredSequences.first() - 1;
+  }
+
+  /** Repeats {@code call} until it succeeds. {@code onSuccess} runs in a later task. */
+  private <T> void startCall(
+      Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess, Duration retryDelay) {
+    CompletableFuture.completedFuture(null)
+        .thenCompose(_ -> call.get())
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (isCancelled) {
+                return;
+              }
+              if (failure == null) {
+                onSuccess.accept(result);
+                return;
+              }
+              LOG.debug("A call of outbox={} failed", outbox, Futures.unwrap(failure));
+              Duration nextDelay =
+                  Comparators.min(retryDelay.multipliedBy(2), delays.maxRetryDelay());
+              runAfter(retryDelay, () -> startCall(call, onSuccess, nextDelay));
+            },
+            scheduler);
+  }
+
+  private void runAfter(Duration delay, Runnable step) {
+    Runnable task =
+        () -> {
+          if (!isCancelled) {
+            step.run();
+          }
+        };
+    if (delay.isZero()) {
+      scheduler.execute(task);
+    } else {
+      scheduler.schedule(delay, task);
+    }
+  }
+}

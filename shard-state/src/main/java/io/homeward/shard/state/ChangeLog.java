@@ -1,0 +1,294 @@
+package io.homeward.shard.state;
+
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
+import com.google.protobuf.ByteString;
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.Subscriber;
+import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.index.ChangeCause;
+import io.homeward.protocol.index.ChangeLogCommand;
+import io.homeward.protocol.index.ChangeRow;
+import io.homeward.protocol.index.ObjectEvent;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.Subscription;
+import io.homeward.protocol.index.VersionChanges;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Queues the changes of keys for the subscribers of their bucket. Each subscriber has its own
+ * queue, so a slow one holds only its own rows. {@link ChangeQueues} reads them.
+ *
+ * <p>Invariant: {@code trimmed_sequence <= acknowledged_sequence <= last_sequence}, and the queue
+ * has no row outside {@code (trimmed_sequence, last_sequence]}.
+ */
+final class ChangeLog {
+  /** Every replica deletes these on the thread that applies writes. */
+  private static final int MAX_TRIMMED_ROW_COUNT = 1024;
+
+  private final NumberAllocator numbers;
+  private final BucketSettingsTable settings;
+  private final Supplier<LogPosition> currentEntry;
+  private final Consumer<SubscriptionId> onSubscriptionChanged;
+
+  /** By bucket id and subscriber id. The order is the same on every replica. */
+  private final Table<Long, Long, Subscription.Builder> subscriptions = TreeBasedTable.create();
+
+  ChangeLog(
+      NumberAllocator numbers,
+      BucketSettingsTable settings,
+      Supplier<LogPosition> currentEntry,
+      Consumer<SubscriptionId> onSubscriptionChanged) {
+    this.numbers = numbers;
+    this.settings = settings;
+    this.currentEntry = currentEntry;
+    this.onSubscriptionChanged = onSubscriptionChanged;
+  }
+
+  void reloadState(KeyValueReader store) {
+    subscriptions.clear();
+    ChangeQueues.listSubscriptions(store)
+        .forEach(
+            each ->
+                subscriptions.put(
+                    each.getBucketId(), each.getSubscriber().getId(), each.toBuilder()));
+  }
+
+  /**
+   * Attaches and removes subscribers after the bucket's settings have replaced {@code previous}.
+   */
+  void followSettings(KeyValueBatch batch, long bucketId, BucketSettings previous) {
+    List<Subscriber> subscribers = settings.getSettings(batch, bucketId).getSubscribersList();
+    subscribers.forEach(subscriber -> attachSubscriber(batch, bucketId, subscriber));
+    for (Subscriber old : previous.getSubscribersList()) {
+      if (subscribers.stream().noneMatch(subscriber -> subscriber.getId() == old.getId())) {
+        removeSubscriber(batch, new SubscriptionId(bucketId, old.getId()));
+      }
+    }
+  }
+
+  /** A repetition with the same {@code attachment} has no effect, even after a detachment. */
+  void attachSubscriber(KeyValueBatch batch, long bucketId, Subscriber subscriber) {
+    Subscription.Builder subscription = subscriptions.get(bucketId, subscriber.getId());
+    if (subscription == null) {
+      // Starting here, a cursor skips no tombstone of an earlier queue.
+      long sequence = numbers.allocateNumber(batch);
+      subscription =
+          Subscription.newBuilder()
+              .setBucketId(bucketId)
+              .setTrimmedSequence(sequence)
+              .setAcknowledgedSequence(sequence)
+              .setLastSequence(sequence);
+      subscriptions.put(bucketId, subscriber.getId(), subscription);
+      attach(subscription, subscriber);
+    } else if (subscription.getIsRemoved()
+        || subscription.getSubscriber().getAttachment() != subscriber.getAttachment()) {
+      attach(subscription, subscriber);
+    }
+    saveSubscription(batch, subscription.setSubscriber(subscriber));
+  }
+
+  void removeSubscriber(KeyValueBatch batch, SubscriptionId id) {
+    Subscription.Builder subscription = subscriptions.get(id.bucketId(), id.subscriberId());
+    if (subscription != null) {
+      saveSubscription(batch, markRemoved(subscription));
+    }
+  }
+
+  /** Call it once the rows of {@code after} are written. */
+  void recordChange(
+      KeyValueBatch batch, WriteTime time, KeyRows key, KeyState before, KeyState after) {
+    if (!subscriptions.containsRow(key.getBucketId())) {
+      return;
+    }
+    BucketSettings bucket = settings.getSettings(batch, key.getBucketId());
+    for (Subscription.Builder subscription : subscriptions.row(key.getBucketId()).values()) {
+      Subscriber subscriber = subscription.getSubscriber();
+      if (subscription.getIsRemoved() || !ChangeQueues.isAttached(subscription)) {
+        continue;
+      }
+      ChangeRow.Builder row = createRow(time.nowMillis(), time.cause()).setKey(key.getKey());
+      if (subscriber.hasEvents()) {
+        ObjectEvent event =
+            ObjectEvents.findEvent(
+                batch, bucket, subscriber.getId(), time, key.getKey(), before, after);
+        if (event == null) {
+          continue;
+        }
+        row.setEvent(event);
+      } else if (before.equals(after)) {
+        continue;
+      } else {
+        row.setVersions(compareVersions(before, after));
+      }
+      appendRow(batch, subscription, row);
+      saveSubscription(batch, subscription);
+    }
+  }
+
+  void applyCommand(KeyValueBatch batch, long nowMillis, ChangeLogCommand command) {
+    Subscription.Builder subscription =
+        subscriptions.get(command.getBucketId(), command.getSubscriberId());
+    if (subscription == null) {
+      return;
+    }
+    switch (command.getKindCase()) {
+      case ACKNOWLEDGED_SEQUENCE ->
+          trimRows(batch, subscription, command.getAcknowledgedSequence());
+      case DETACHMENT_REASON -> detach(subscription, command.getDetachmentReason());
+      case BACKFILL_ROW_COUNT ->
+          continueBackfill(batch, nowMillis, subscription, command.getBackfillRowCount());
+      case IS_BUCKET_DELETED -> {
+        if (Fences.isStoredBucketClosed(batch, command.getBucketId())) {
+          markRemoved(subscription);
+        }
+      }
+      case KIND_NOT_SET -> {}
+    }
+    saveSubscription(batch, subscription);
+  }
+
+  private static void attach(Subscription.Builder subscription, Subscriber subscriber) {
+    if (!subscriber.hasEvents()) {
+      // Each attachment of a standby is a stream of its own.
+      detach(subscription, "a new attachment replaces it");
+    }
+    subscription
+        .clearIsRemoved()
+        .clearDetachmentReason()
+        .setAttachedSequence(subscription.getLastSequence());
+    if (subscriber.getRequestsBackfill()) {
+      subscription.setBackfillCursor(
+          ByteString.copyFrom(RowKeys.createKey(RowKeys.OBJECT, subscription.getBucketId())));
+    }
+  }
+
+  private static void detach(Subscription.Builder subscription, String reason) {
+    if (ChangeQueues.isAttached(subscription) && !reason.isEmpty()) {
+      subscription
+          .setDetachmentReason(reason)
+          .setAcknowledgedSequence(subscription.getLastSequence())
+          .clearRowCount()
+          .clearByteCount()
+          .clearBackfillCursor();
+    }
+  }
+
+  /** Events that are queued already are still delivered. */
+  private static Subscription.Builder markRemoved(Subscription.Builder subscription) {
+    if (!subscription.getSubscriber().hasEvents()) {
+      detach(subscription, "the bucket no longer has this subscriber");
+    }
+    return subscription.setIsRemoved(true).clearBackfillCursor();
+  }
+
+  private static void trimRows(
+      KeyValueBatch batch, Subscription.Builder subscription, long requestedSequence) {
+    long acknowledgedSequence = subscription.getAcknowledgedSequence();
+    long endSequence =
+        Math.clamp(requestedSequence, acknowledgedSequence, subscription.getLastSequence());
+    try (var cursor =
+        SubscriptionId.of(subscription)
+            .openCursor(batch, subscription.getTrimmedSequence(), endSequence)) {
+      for (int rowCount = 0; cursor.isValid() && rowCount < MAX_TRIMMED_ROW_COUNT; rowCount++) {
+        subscription.setTrimmedSequence(SubscriptionId.getSequence(cursor.getKey()));
+        if (subscription.getTrimmedSequence() > acknowledgedSequence) {
+          subscription
+              .setRowCount(subscription.getRowCount() - 1)
+              .setByteCount(
+                  subscription.getByteCount() - cursor.getKey().length - cursor.getValue().length);
+        }
+        batch.delete(cursor.getKey());
+        cursor.next();
+      }
+      if (!cursor.isValid()) {
+        subscription.setTrimmedSequence(endSequence);
+      }
+    }
+    subscription.setAcknowledgedSequence(
+        Math.max(acknowledgedSequence, subscription.getTrimmedSequence()));
+  }
+
+  /** The scan is in log order with the writes, so a later change of a key gets a later row. */
+  private void continueBackfill(
+      KeyValueBatch batch, long nowMillis, Subscription.Builder subscription, int maxRowCount) {
+    if (subscription.getBackfillCursor().isEmpty()) {
+      return;
+    }
+    Subscriber subscriber = subscription.getSubscriber();
+    BucketSettings bucket = settings.getSettings(batch, subscription.getBucketId());
+    BackfillPage page = BackfillPage.read(batch, subscription, maxRowCount);
+    for (BackfillPage.Entry entry : page.entries()) {
+      ChangeRow.Builder row =
+          createRow(nowMillis, ChangeCause.CHANGE_CAUSE_BACKFILL).setKey(entry.key());
+      if (!subscriber.hasEvents()) {
+        appendRow(
+            batch,
+            subscription,
+            row.setVersions(compareVersions(KeyState.EMPTY, new KeyState(entry.row(), null))));
+        continue;
+      }
+      ObjectEvent event =
+          ObjectEvents.findBackfillEvent(
+              batch, bucket, subscriber.getId(), entry.key(), entry.row());
+      if (event != null) {
+        appendRow(batch, subscription, row.setEvent(event));
+      }
+    }
+    subscription.setBackfillCursor(page.nextCursor());
+    if (page.nextCursor().isEmpty() && !subscriber.hasEvents()) {
+      appendRow(
+          batch,
+          subscription,
+          createRow(nowMillis, ChangeCause.CHANGE_CAUSE_BACKFILL_END)
+              .setVersions(compareVersions(KeyState.EMPTY, KeyState.EMPTY)));
+    }
+  }
+
+  private VersionChanges compareVersions(KeyState before, KeyState after) {
+    var changes = VersionChanges.newBuilder().setPosition(currentEntry.get());
+    for (ObjectRow row : after.listRows()) {
+      if (!row.equals(row.equals(after.newest()) ? before.newest() : before.noncurrent())) {
+        changes.addWrittenVersions(row.getInfo().getVersion());
+      }
+    }
+    for (ObjectRow row : before.listRows()) {
+      if (!after.containsVersion(row.getInfo().getVersion())) {
+        changes.addDestroyedVersions(row.getInfo().getVersion());
+      }
+    }
+    return changes.build();
+  }
+
+  private static ChangeRow.Builder createRow(long nowMillis, ChangeCause cause) {
+    return ChangeRow.newBuilder().setTimeMillis(nowMillis).setCause(cause);
+  }
+
+  private void appendRow(
+      KeyValueBatch batch, Subscription.Builder subscription, ChangeRow.Builder row) {
+    long sequence = numbers.allocateNumber(batch);
+    byte[] rowKey = SubscriptionId.of(subscription).createChangeKey(sequence);
+    byte[] value = row.setSequence(sequence).build().toByteArray();
+    batch.put(rowKey, value);
+    subscription
+        .setLastSequence(sequence)
+        .setRowCount(subscription.getRowCount() + 1)
+        .setByteCount(subscription.getByteCount() + rowKey.length + value.length);
+  }
+
+  private void saveSubscription(KeyValueBatch batch, Subscription.Builder subscription) {
+    SubscriptionId id = SubscriptionId.of(subscription);
+    if (subscription.getIsRemoved()
+        && subscription.getTrimmedSequence() == subscription.getLastSequence()) {
+      subscriptions.remove(id.bucketId(), id.subscriberId());
+      batch.delete(id.createRowKey());
+    } else {
+      batch.put(id.createRowKey(), subscription.build().toByteArray());
+    }
+    onSubscriptionChanged.accept(id);
+  }
+}
