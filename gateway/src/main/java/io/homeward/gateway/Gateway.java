@@ -252,6 +252,11 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public boolean encryptsByDefault(Bucket bucket) {
+    return context.keys().encryptsByDefault(bucket);
+  }
+
+  @Override
   public CompletableFuture<Void> changeBucketSettings(
       Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline) {
     return adoptMapChange(getBucketClient(deadline).changeSettings(bucket.getName(), change));

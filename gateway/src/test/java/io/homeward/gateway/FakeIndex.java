@@ -2,7 +2,9 @@ package io.homeward.gateway;
 
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.gateway.encryption.ContentCipher;
 import io.homeward.gateway.read.FragmentCursor;
+import io.homeward.protocol.encryption.SecretRange;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ListPartsRequest;
@@ -28,6 +30,7 @@ import io.homeward.shard.client.DeleteOutcome;
 import io.homeward.shard.client.IndexClient;
 import io.homeward.shard.client.PendingWrite;
 import io.homeward.shard.client.PendingWrite.Resolution;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,13 +44,18 @@ import java.util.concurrent.CompletableFuture;
 final class FakeIndex implements IndexClient {
   final Map<String, PutObject> objects = new HashMap<>();
 
+  /** Of the objects that a test has joined from several. */
+  final Map<String, List<SecretRange>> partSecretsByKey = new HashMap<>();
+
   /** The outcomes of the next commits. After {@code UNAVAILABLE} the test resolves the write. */
   final Queue<IndexStatus> nextStatuses = new ArrayDeque<>();
 
   /** The latencies of the next calls. A call fails at its deadline if that is earlier. */
   final Queue<Duration> nextLatencies = new ArrayDeque<>();
 
-  /** Returned with a lookup that asks for inline bytes and does not have them cached. */
+  /**
+   * Encrypted and returned with a lookup that asks for inline bytes and does not have them cached.
+   */
   byte[] inlineBytes = {};
 
   int inlineReplyCount;
@@ -122,6 +130,10 @@ final class FakeIndex implements IndexClient {
       throw new IndexException(IndexStatus.INDEX_STATUS_VERSION_CHANGED, "");
     }
     var result = LookupResult.newBuilder().setInfo(object.getInfo());
+    if (request.getIncludesSecrets() && object.hasSecret()) {
+      result.addAllSecretRanges(
+          partSecretsByKey.getOrDefault(request.getKey(), List.of(createSecretRange(object, 0))));
+    }
     var cursor = new FragmentCursor(object.getFragmentsList());
     cursor.takeBytes(request.getRange().getOffset());
     cursor.takeBytes(request.hasRange() ? request.getRange().getLength() : Long.MAX_VALUE).stream()
@@ -137,7 +149,21 @@ final class FakeIndex implements IndexClient {
       return Envelope.of(result.build());
     }
     inlineReplyCount++;
-    return new Envelope<>(result.build(), Unpooled.wrappedBuffer(inlineBytes));
+    ByteBuf storedBytes = Unpooled.copiedBuffer(inlineBytes);
+    if (object.hasSecret() && storedBytes.isReadable()) {
+      new ContentCipher(object.getSecret().getValue())
+          .transformInPlace(request.getRange().getOffset(), storedBytes);
+    }
+    return new Envelope<>(result.build(), storedBytes);
+  }
+
+  /** Returns the secret of {@code object} as that of a part at {@code offset}. */
+  static SecretRange createSecretRange(PutObject object, long offset) {
+    return SecretRange.newBuilder()
+        .setOffset(offset)
+        .setLength(object.getInfo().getSize())
+        .setSecret(object.getSecret())
+        .build();
   }
 
   private CompletableFuture<Void> waitForAnswer(BucketRef bucket) {

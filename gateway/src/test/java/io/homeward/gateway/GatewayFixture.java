@@ -18,6 +18,7 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.encryption.ContentKeys;
+import io.homeward.gateway.encryption.MasterKeys;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.objectapi.BucketAccess;
@@ -125,7 +126,7 @@ final class GatewayFixture {
                   meters,
                   linkState,
                   memory,
-                  new ContentKeys(view, /* encryptsByDefault= */ false));
+                  new ContentKeys(view, /* encryptsByDefault= */ true, MasterKeys.NONE));
           gateways.add(
               new Gateway(
                   sharedWriteLoad,

@@ -424,6 +424,12 @@ class ReadAndCopyTest {
     fixture.putObject("nearby", content);
     byte[] joined = Bytes.concat(homeContent, content, homeContent);
     var object = fixture.index.objects.get("home").toBuilder();
+    fixture.index.partSecretsByKey.put(
+        "key",
+        List.of(
+            FakeIndex.createSecretRange(object.build(), 0),
+            FakeIndex.createSecretRange(fixture.index.objects.get("nearby"), homeLength),
+            FakeIndex.createSecretRange(object.build(), homeLength + content.length)));
     object
         .addAllFragments(fixture.index.objects.get("nearby").getFragmentsList())
         .addAllFragments(fixture.index.objects.get("home").getFragmentsList())

@@ -21,7 +21,23 @@ public record BucketAccess(
     @Nullable AccessKey accessKey,
     RequestDeadline deadline,
     Predicate<Bucket> allowsPublicRead,
-    boolean needsCurrentMap) {
+    boolean needsCurrentMap,
+    RequestedEncryption encryption) {
+  public BucketAccess(
+      Bucket bucket,
+      @Nullable AccessKey accessKey,
+      RequestDeadline deadline,
+      Predicate<Bucket> allowsPublicRead,
+      boolean needsCurrentMap) {
+    this(
+        bucket,
+        accessKey,
+        deadline,
+        allowsPublicRead,
+        needsCurrentMap,
+        RequestedEncryption.DEFAULT);
+  }
+
   /** Creates the access that {@code accessKey} grants. */
   public BucketAccess(Bucket bucket, @Nullable AccessKey accessKey, RequestDeadline deadline) {
     this(bucket, accessKey, deadline, _ -> false, /* needsCurrentMap= */ false);
@@ -29,7 +45,14 @@ public record BucketAccess(
 
   public BucketAccess requireCurrentMap() {
     return new BucketAccess(
-        bucket, accessKey, deadline, allowsPublicRead, /* needsCurrentMap= */ true);
+        bucket, accessKey, deadline, allowsPublicRead, /* needsCurrentMap= */ true, encryption);
+  }
+
+  public BucketAccess withEncryption(RequestedEncryption requested) {
+    return requested.equals(encryption)
+        ? this
+        : new BucketAccess(
+            bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, requested);
   }
 
   /** Omits the secret. */

@@ -82,6 +82,9 @@ public interface ObjectStore {
   /** Returns whether every node of the cluster supports versioned buckets. */
   boolean allowsVersioning();
 
+  /** Returns whether an upload to {@code bucket} is encrypted even if it does not ask for that. */
+  boolean encryptsByDefault(Bucket bucket);
+
   /**
    * Completes once the change applies to every write and every public read. {@code change} may run
    * several times, on any thread. Needs {@link #allowsVersioning}.

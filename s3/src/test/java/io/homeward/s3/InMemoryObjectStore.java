@@ -312,6 +312,11 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean encryptsByDefault(Bucket bucket) {
+    return false;
+  }
+
+  @Override
   public boolean allowsVersioning() {
     return hasFeatureVersion4;
   }

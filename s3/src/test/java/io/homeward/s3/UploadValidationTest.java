@@ -31,6 +31,32 @@ class UploadValidationTest {
     startPut().setHeader(name, value).setBody(BODY).send().assertStatus(200);
   }
 
+  /** The key is 32 zero bytes, and {@code X-Forwarded-Proto} stands for a proxy that ends TLS. */
+  @ParameterizedTest
+  @CsvSource({
+    "x-forwarded-proto, http, InvalidArgument",
+    "x-amz-server-side-encryption, AES256, InvalidArgument",
+    "x-amz-server-side-encryption-customer-algorithm, '', InvalidArgument",
+    "x-amz-server-side-encryption-customer-algorithm, AES128, InvalidEncryptionAlgorithmError",
+    "x-amz-server-side-encryption-customer-key, AAAA, InvalidArgument",
+    "x-amz-server-side-encryption-customer-key, !, InvalidArgument",
+    "x-amz-server-side-encryption-customer-key-md5, '', InvalidArgument",
+    "x-amz-server-side-encryption-customer-key-md5, AAAAAAAAAAAAAAAAAAAAAA==, InvalidArgument"
+  })
+  void refusesCustomerKeyWithOneWrongHeader(String name, String value, String code) {
+    server.store.hasFeatureVersion4 = true;
+    var put =
+        startPut()
+            .setBody(BODY)
+            .setHeader("x-forwarded-proto", "https")
+            .setHeader("x-amz-server-side-encryption-customer-algorithm", "AES256")
+            .setHeader("x-amz-server-side-encryption-customer-key", "A".repeat(43) + "=")
+            .setHeader("x-amz-server-side-encryption-customer-key-md5", "cLyPS3KoaSFGi/joRB3OUQ==");
+    put.send().assertStatus(200);
+
+    put.setHeader(name, value).send().assertError(400, code);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "content-md5, AAAA, 400, InvalidDigest",
@@ -43,6 +69,10 @@ class UploadValidationTest {
     "x-amz-trailer, x-amz-checksum-crc32, 400, MalformedTrailerError",
     "x-amz-acl, public-read, 501, NotImplemented",
     "x-amz-server-side-encryption, AES256, 501, NotImplemented",
+    "x-amz-server-side-encryption, aws:kms, 501, NotImplemented",
+    "x-amz-server-side-encryption, AES128, 400, InvalidArgument",
+    "x-amz-server-side-encryption-aws-kms-key-id, alias, 400, InvalidArgument",
+    "x-amz-server-side-encryption-context, e30=, 501, NotImplemented",
     "x-amz-tagging, a=b, 501, NotImplemented",
     "x-amz-storage-class, GLACIER, 501, NotImplemented",
     "x-amz-write-offset-bytes, 5, 501, NotImplemented",

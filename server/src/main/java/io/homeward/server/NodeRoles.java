@@ -117,11 +117,13 @@ final class NodeRoles {
   }
 
   List<Gateway> startGateway(BucketClient buckets) throws IOException {
+    var keys =
+        new ContentKeys(view, config.encryption().byDefault(), MasterKeyFile.loadKeys(config));
     NodeLoop relayLoop = services.getControlLoop();
     Relay.register(services.rpcServer(), relayLoop.rpc(), relayLoop.reader(), relayLoop.catalog());
     PartDirectory.register(services.rpcServer(), relayLoop.rpc(), health);
     List<Gateway> gateways =
-        services.loops().stream().map(loop -> createGateway(loop, buckets)).toList();
+        services.loops().stream().map(loop -> createGateway(loop, buckets, keys)).toList();
     gateways.forEach(Gateway::start);
     shutdown.addAsync(
         "gateway",
@@ -157,7 +159,7 @@ final class NodeRoles {
             services.meters()));
   }
 
-  private Gateway createGateway(NodeLoop loop, BucketClient buckets) {
+  private Gateway createGateway(NodeLoop loop, BucketClient buckets, ContentKeys keys) {
     return new Gateway(
         sharedWriteLoad,
         config.gateway(),
@@ -173,7 +175,7 @@ final class NodeRoles {
             services.meters(),
             linkState,
             memory,
-            new ContentKeys(view, /* encryptsByDefault= */ false)),
+            keys),
         buckets,
         new ShardedIndexClient(loop.router(), services.meters()),
         loop.catalog(),

@@ -32,6 +32,7 @@ import java.util.function.IntFunction;
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
   final VersionHistories versions;
+  final KeystreamInvariants keystreams;
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
@@ -62,6 +63,7 @@ final class IndexInvariants {
     this.violations = violations;
     this.histories = histories;
     this.versions = versions;
+    keystreams = new KeystreamInvariants(violations, this::findExtent);
     this.isReplicaWritten = isReplicaWritten;
   }
 
@@ -74,6 +76,7 @@ final class IndexInvariants {
     ReferenceShard shard = getShard(shardId);
     if (!shard.hasApplied(context)) {
       commandListener.accept(command);
+      keystreams.observeWrite(command.getWrite());
       long bucketId = command.getWrite().getBucketId();
       if (!command.hasWrite()) {
         applyBackgroundCommand(shard, context, command);
@@ -164,7 +167,7 @@ final class IndexInvariants {
         .toList();
   }
 
-  private LookupResult lookUp(ObjectKey key) {
+  LookupResult lookUp(ObjectKey key) {
     return shardsById.values().stream()
         .map(shard -> shard.lookUp(key))
         .filter(LookupResult::hasInfo)

@@ -77,7 +77,7 @@ final class ReferenceShard {
         Query.newBuilder()
             .setBucketId(bucketId)
             .setMapVersion(Long.MAX_VALUE)
-            .setLookup(request.setIncludeFragments(true));
+            .setLookup(request.setIncludeFragments(true).setIncludesSecrets(true));
     return ShardQueries.runQuery(store, query.build()).getLookup();
   }
 

@@ -9,6 +9,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.protocol.gateway.RelayAppendRequest;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
@@ -192,6 +193,9 @@ final class SimulatedCluster {
       request
           .getKeysList()
           .forEach(key -> invariants.checkReplicaIsRetired(message.targetNodeId(), key));
+    }
+    if (message.body() instanceof RelayAppendRequest request) {
+      invariants.keystreams.observeRelayedCopy(request.getSource());
     }
     return isDropped(message);
   }

@@ -17,7 +17,9 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.encryption.ContentKeys;
+import io.homeward.gateway.encryption.MasterKeys;
 import io.homeward.gateway.multipart.PartDirectory;
+import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -60,6 +62,7 @@ final class SimulatedNode {
       SimulatedScheduler scheduler,
       ClusterView view,
       Gateway gateway,
+      SourceReader sources,
       BucketClient buckets,
       ReplicationAdmin admin,
       ClusterNode member,
@@ -236,7 +239,7 @@ final class SimulatedNode {
                 METERS,
                 new SharedLinkState(),
                 MemoryBudgets.create(GatewaySettings.DEFAULTS),
-                new ContentKeys(view, /* encryptsByDefault= */ false)),
+                new ContentKeys(view, /* encryptsByDefault= */ true, MasterKeys.NONE)),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,
@@ -247,6 +250,7 @@ final class SimulatedNode {
             scheduler,
             view,
             gateway,
+            new SourceReader(storage.getReader(), catalog),
             services.buckets(),
             new ReplicationAdmin(rpc, router, view, member.getHealth()),
             member,

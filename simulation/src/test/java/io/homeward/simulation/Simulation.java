@@ -300,8 +300,20 @@ final class Simulation {
       reads.add(workload.send(workload.getBucket().getName(), CheckedClient::listObjects));
     }
     reads.forEach(this::await);
+    checkCiphertext();
     if (usesVersions) {
       await(versionWorkload.readEverything());
+    }
+  }
+
+  private void checkCiphertext() {
+    SimulatedNode.NodeProcess process = cluster.listProcesses().getFirst();
+    for (var live : cluster.histories.listLiveVersions()) {
+      await(
+          cluster.invariants.keystreams.checkStoredBytes(
+              process,
+              cluster.invariants.lookUp(live.getKey()),
+              live.getValue().write().createContent()));
     }
   }
 

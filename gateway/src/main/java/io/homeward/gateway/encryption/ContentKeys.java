@@ -4,7 +4,12 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
+import io.homeward.objectapi.RequestedEncryption;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.encryption.ContentSecret;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +18,20 @@ import org.jspecify.annotations.Nullable;
 public final class ContentKeys {
   private final ClusterView view;
   private final boolean encryptsByDefault;
+  private final MasterKeys masterKeys;
   private final AtomicInteger plaintextUploadCount = new AtomicInteger();
 
   /** Never reset, so that no plaintext follows the registration of an encrypted extent. */
   private volatile boolean isSupported;
 
-  public ContentKeys(ClusterView view, boolean encryptsByDefault) {
+  public ContentKeys(ClusterView view, boolean encryptsByDefault, MasterKeys masterKeys) {
     this.view = view;
     this.encryptsByDefault = encryptsByDefault;
+    this.masterKeys = masterKeys;
+  }
+
+  public boolean encryptsByDefault(Bucket bucket) {
+    return (encryptsByDefault || bucket.getSettings().hasEncryption()) && isSupported();
   }
 
   /**
@@ -28,12 +39,23 @@ public final class ContentKeys {
    * #trackPlaintextUpload} in the same task.
    */
   public @Nullable ContentKey createKey(BucketAccess access) {
-    if (!encryptsByDefault || !isSupported()) {
+    RequestedEncryption requested = access.encryption();
+    if (!requested.isRequired() && !encryptsByDefault(access.bucket())) {
       return null;
     }
+    if (!isSupported()) {
+      throw new ObjectStoreException(
+          Reason.INVALID_REQUEST, "Encryption needs feature version 4; upgrade every node first.");
+    }
     ByteString value = RandomSecrets.createSecret();
-    return new ContentKey(
-        ContentSecret.newBuilder().setValue(value).build(), new ContentCipher(value));
+    ContentSecret.Builder secret = ContentSecret.newBuilder().setValue(value);
+    if (requested.hasCustomerKey()) {
+      return deriveKey(secret, new DerivationKey(requested.customerKey()));
+    }
+    Map.Entry<Long, DerivationKey> masterKey = masterKeys.findCurrentKey();
+    return masterKey == null
+        ? new ContentKey(secret.build(), new ContentCipher(value))
+        : deriveKey(secret.setMasterKeyId(masterKey.getKey()), masterKey.getValue());
   }
 
   /** Records an upload that may append plaintext until {@code stored} is done. */
@@ -49,10 +71,20 @@ public final class ContentKeys {
     return encryptsByDefault && isSupported() && plaintextUploadCount.get() == 0;
   }
 
-  public boolean isSupported() {
+  public ReadKeys createReadKeys(BucketAccess access) {
+    return new ReadKeys(masterKeys, access.encryption());
+  }
+
+  private boolean isSupported() {
     if (!isSupported && view.getSnapshot().featureVersion() >= FeatureVersion.V4) {
       isSupported = true;
     }
     return isSupported;
+  }
+
+  private static ContentKey deriveKey(ContentSecret.Builder secret, DerivationKey key) {
+    return new ContentKey(
+        secret.setKeyCheck(key.deriveCheck(secret.getValue())).build(),
+        new ContentCipher(key.deriveAesKey(secret.getValue())));
   }
 }

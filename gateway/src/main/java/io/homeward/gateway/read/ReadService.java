@@ -9,11 +9,13 @@ import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
 import io.homeward.gateway.common.VersionAccess;
+import io.homeward.gateway.encryption.ReadKeys;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
+import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
@@ -179,6 +181,7 @@ public final class ReadService {
           LookupRequest.Builder request =
               createRequest(key, selection)
                   .setIncludeFragments(intent != ReadIntent.INFO_ONLY)
+                  .setIncludesSecrets(true)
                   .setMaxInlineBytes(isWholeInlined ? MAX_INLINE_SOURCE_BYTES : firstByteCount)
                   .setMaxPartialInlineBytes(isWholeInlined ? 0 : MAX_PARTIAL_INLINE_BYTES)
                   .setReaderRegion(context.region())
@@ -214,6 +217,7 @@ public final class ReadService {
             .setKey(key)
             .setPartNumberMarker(afterPartNumber)
             .setMaxPartCount(maxPartCount)
+            .setIncludesSecrets(access.encryption().hasCustomerKey())
             .build();
     return indexAccess
         .call(
@@ -221,8 +225,13 @@ public final class ReadService {
             bucket -> versions.lookUpVersion(access, bucket, versionName, request.toBuilder()))
         .thenApply(Envelope::message)
         .thenApply(
-            lookup ->
-                new ObjectParts(lookup.getInfo(), lookup.getPartsList(), lookup.getHasMoreParts()));
+            lookup -> {
+              if (access.encryption().hasCustomerKey()) {
+                context.keys().createReadKeys(access).checkCustomerKey(lookup);
+              }
+              return new ObjectParts(
+                  lookup.getInfo(), lookup.getPartsList(), lookup.getHasMoreParts());
+            });
   }
 
   private VersionReader createReader(
@@ -235,6 +244,13 @@ public final class ReadService {
     LookupResult lookup = response.message();
     long version = lookup.getInfo().getVersion();
     ByteBuf firstBytes = response.payload();
+    ReadKeys keys = context.keys().createReadKeys(access);
+    try {
+      keys.checkCustomerKey(lookup);
+    } catch (ObjectStoreException e) {
+      firstBytes.release();
+      throw e;
+    }
     Optional<Span> selectedSpan = resolveSpan(cacheKey.selection(), lookup);
     Span listedSpan =
         selectedSpan.filter(_ -> lookup.getFragmentsCount() > 0).orElse(new Span(0, 0));
@@ -281,7 +297,8 @@ public final class ReadService {
                 listedSpan,
                 lookup,
                 span -> lookUpSpan(bucket, cacheKey.key(), version, span, 1)),
-            retention);
+            retention,
+            keys);
     if (lookup.getFragmentsCount() > 0) {
       retention.addReader(reader);
     }
@@ -303,6 +320,7 @@ public final class ReadService {
             .setKey(key)
             .setRange(Placements.createRange(span.offset(), span.length()))
             .setIncludeFragments(true)
+            .setIncludesSecrets(true)
             .setRequiredVersion(version)
             .build();
     return index

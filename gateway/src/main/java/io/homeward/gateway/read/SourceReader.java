@@ -3,6 +3,8 @@ package io.homeward.gateway.read;
 import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.encryption.KeystreamCursor;
+import io.homeward.protocol.gateway.SourceBytes;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
@@ -38,6 +40,19 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
                           bytes.release();
                         }))
         .whenComplete((_, _) -> stream.close());
+  }
+
+  /** Passes the plaintext of {@code source} to {@code consumer}, which does not own it. */
+  public CompletableFuture<Void> consumePlaintext(SourceBytes source, Consumer<ByteBuf> consumer) {
+    var keystreams = new KeystreamCursor(source.getSourceKeystreamsList());
+    return consumeBytes(
+        source.getFragmentsList(),
+        source.getLocationsList(),
+        bytes -> {
+          ByteBuf plaintext = keystreams.decryptBytes(bytes.retain());
+          consumer.accept(plaintext);
+          plaintext.release();
+        });
   }
 
   /** Returns the locations that {@code lookup} lacks for its fragments. */

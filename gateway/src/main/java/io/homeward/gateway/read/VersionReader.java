@@ -2,10 +2,13 @@ package io.homeward.gateway.read;
 
 import com.google.common.math.LongMath;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.encryption.KeystreamCursor;
+import io.homeward.gateway.encryption.ReadKeys;
 import io.homeward.gateway.read.DownloadAdmission.Download;
 import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.protocol.encryption.KeystreamRange;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
@@ -13,6 +16,7 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,8 +36,9 @@ public final class VersionReader implements ObjectReader {
   private final Optional<Span> span;
   private final PagePrefetcher laterPages;
   private final RangeRetention retention;
+  private final ReadKeys keys;
 
-  /** Sees the bytes that start the span, and does not own them. */
+  /** Sees the stored bytes that start the span, and does not own them. */
   private final Consumer<ByteBuf> onFirstBytes;
 
   private ByteBuf firstBytes;
@@ -62,7 +67,9 @@ public final class VersionReader implements ObjectReader {
       ByteBuf firstBytes,
       Consumer<ByteBuf> onFirstBytes,
       PagePrefetcher laterPages,
-      RangeRetention retention) {
+      RangeRetention retention,
+      ReadKeys keys) {
+    this.keys = keys;
     this.retention = retention;
     this.sources = sources;
     this.download = download;
@@ -97,6 +104,11 @@ public final class VersionReader implements ObjectReader {
               list.releasePage(page);
               page = locatedPage;
             });
+  }
+
+  /** Returns the keystreams of bytes of the latest lookup, from {@code spanPosition} on. */
+  public List<KeystreamRange> listKeystreams(long spanPosition, long length) {
+    return keys.listKeystreams(page, span.orElseThrow().offset() + spanPosition, length);
   }
 
   /** Returns ranges that cover the fragments of the current and the prefetched pages. */
@@ -134,9 +146,10 @@ public final class VersionReader implements ObjectReader {
               if (position == 0) {
                 onFirstBytes.accept(bytes);
               }
-              position += bytes.readableBytes();
+              ByteBuf plaintext = decryptBytes(bytes);
+              position += plaintext.readableBytes();
               download.recordRead(startNanos, position == span.orElseThrow().length());
-              return bytes;
+              return plaintext;
             });
   }
 
@@ -160,6 +173,17 @@ public final class VersionReader implements ObjectReader {
     firstBytes.release();
     firstBytes = Unpooled.EMPTY_BUFFER;
     closeStream();
+  }
+
+  private ByteBuf decryptBytes(ByteBuf bytes) {
+    List<KeystreamRange> keystreams;
+    try {
+      keystreams = listKeystreams(position, bytes.readableBytes());
+    } catch (RuntimeException e) {
+      bytes.release();
+      throw e;
+    }
+    return new KeystreamCursor(keystreams).decryptBytes(bytes);
   }
 
   /** Only the first read precedes the response's status, so only it can be refused. */

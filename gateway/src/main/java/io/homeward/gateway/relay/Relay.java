@@ -3,9 +3,11 @@ package io.homeward.gateway.relay;
 import io.homeward.common.ConcurrencyLimiter;
 import io.homeward.common.Futures;
 import io.homeward.common.PayloadAllocator;
+import io.homeward.gateway.encryption.ContentCipher;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.objectapi.ContentDigester;
+import io.homeward.protocol.encryption.KeystreamRange;
 import io.homeward.protocol.gateway.DigestRequest;
 import io.homeward.protocol.gateway.DigestResponse;
 import io.homeward.protocol.gateway.RelayAppendRequest;
@@ -29,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Works on this region's disks for the gateways of other regions. An upload's bytes then cross the
@@ -130,7 +131,9 @@ public final class Relay {
   private CompletableFuture<ByteBuf> readSource(SourceBytes source) {
     int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
     ByteBuf bytes = PayloadAllocator.INSTANCE.directBuffer(length);
-    return consumeSource(source, bytes::writeBytes)
+    return sources
+        .consumePlaintext(source, bytes::writeBytes)
+        .thenRun(() -> encryptCopy(source, bytes))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -142,7 +145,8 @@ public final class Relay {
 
   private CompletableFuture<DigestResponse> computeDigests(DigestRequest request) {
     var digester = new ContentDigester(request.getChecksumAlgorithm());
-    return consumeSource(request.getSource(), digester::update)
+    return sources
+        .consumePlaintext(request.getSource(), digester::update)
         .thenApply(_ -> finishDigests(digester));
   }
 
@@ -153,7 +157,10 @@ public final class Relay {
         .build();
   }
 
-  private CompletableFuture<Void> consumeSource(SourceBytes source, Consumer<ByteBuf> consumer) {
-    return sources.consumeBytes(source.getFragmentsList(), source.getLocationsList(), consumer);
+  private static void encryptCopy(SourceBytes source, ByteBuf plaintext) {
+    if (source.hasTargetKeystream()) {
+      KeystreamRange target = source.getTargetKeystream();
+      new ContentCipher(target.getKey()).transformInPlace(target.getPosition(), plaintext);
+    }
   }
 }

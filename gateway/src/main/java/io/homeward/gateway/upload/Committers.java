@@ -1,5 +1,6 @@
 package io.homeward.gateway.upload;
 
+import io.homeward.gateway.encryption.ContentKey;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.index.PutObject;
@@ -23,6 +24,7 @@ public final class Committers {
           ObjectInfo.newBuilder()
               .setSize(content.size())
               .setMd5(content.md5())
+              .setEncryption(ContentKey.getKind(content.secret()))
               .setMetadata(metadata);
       if (isPresent(content.checksum())) {
         info.setChecksum(content.checksum());
@@ -53,6 +55,7 @@ public final class Committers {
           PartInfo.newBuilder()
               .setPartNumber(partNumber)
               .setSize(content.size())
+              .setEncryption(ContentKey.getKind(content.secret()))
               .setMd5(content.md5());
       if (isPresent(content.checksum())) {
         part.setChecksum(content.checksum());

@@ -5,6 +5,7 @@ import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.encryption.KeystreamCursor;
 import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.placement.RegionStatus;
@@ -97,6 +98,10 @@ public final class CopyService {
     RegionStatus localRegion = regions.getRegion(context.region());
     CopyPlan plan = CopyPlan.create(lookup, access.bucket(), regions, localRegion);
     boolean usesRelays = mayUseRelays && !plan.listRelayRegions().isEmpty();
+    if (usesRelays) {
+      // A missing key fails here, before an upload exists that would have to be aborted.
+      source.listKeystreams(0, size);
+    }
     Supplier<RegionStatus> destination =
         usesRelays && plan.countBytesOutside(localRegion) == size
             ? trackRegion(plan.findMainRegion())
@@ -109,7 +114,7 @@ public final class CopyService {
               body.markAsCopy();
               return Failures.translate(
                       usesRelays
-                          ? copySegments(plan, lookup, algorithm, body)
+                          ? copySegments(plan, source, algorithm, body)
                           : copyThroughGateway(source, size, algorithm, body))
                   .whenComplete(
                       (_, failure) -> {
@@ -144,8 +149,8 @@ public final class CopyService {
   }
 
   private CompletableFuture<DigestResponse> copySegments(
-      CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm, UploadBody body) {
-    CompletableFuture<DigestResponse> digests = getDigests(plan, lookup, algorithm, body).copy();
+      CopyPlan plan, VersionReader source, ChecksumAlgorithm algorithm, UploadBody body) {
+    CompletableFuture<DigestResponse> digests = getDigests(plan, source, algorithm, body).copy();
     // A failure of either ends the other.
     digests.whenComplete(
         (_, failure) -> {
@@ -167,8 +172,8 @@ public final class CopyService {
             () -> {
               CopyPlan.Segment segment = segments.next();
               return segment.region().isLocal()
-                  ? copyLocalSegment(segment, lookup, body)
-                  : copyRelayedSegment(segment, lookup, body);
+                  ? copyLocalSegment(segment, source, body)
+                  : copyRelayedSegment(segment, source, body);
             })
         .thenCompose(_ -> digests);
   }
@@ -187,28 +192,34 @@ public final class CopyService {
   }
 
   private CompletableFuture<Void> copyLocalSegment(
-      CopyPlan.Segment segment, LookupResult lookup, UploadBody body) {
+      CopyPlan.Segment segment, VersionReader source, UploadBody body) {
+    var keystreams =
+        new KeystreamCursor(
+            source.listKeystreams(body.getSize(), FragmentCursor.sumLengths(segment.fragments())));
     ExtentStream stream =
-        sources.openStream(segment.fragments(), lookup.getLocationsList(), body.getFlowId());
+        sources.openStream(
+            segment.fragments(), source.getLookup().getLocationsList(), body.getFlowId());
     return AsyncLoops.repeatWhile(
             stream::hasNext,
             () ->
                 stream
                     .readNext()
+                    .thenApply(keystreams::decryptBytes)
                     .thenCompose(body::writeBytes)
                     .thenRun(body.getDeadline()::checkClientConnected))
         .whenComplete((_, _) -> stream.close());
   }
 
   private CompletableFuture<Void> copyRelayedSegment(
-      CopyPlan.Segment segment, LookupResult lookup, UploadBody body) {
+      CopyPlan.Segment segment, VersionReader source, UploadBody body) {
     long endOffset = body.getSize() + FragmentCursor.sumLengths(segment.fragments());
     var cursor = new FragmentCursor(segment.fragments());
     return AsyncLoops.repeatWhile(
         () -> body.getSize() < endOffset,
         () ->
             body.writeSource(
-                    describeSource(cursor.takeBytes(UploadBody.CHUNK_BYTES), lookup),
+                    describeSource(
+                        cursor.takeBytes(UploadBody.CHUNK_BYTES), source, body.getSize()),
                     trackRegion(segment.region()))
                 .thenRun(body.getDeadline()::checkClientConnected));
   }
@@ -218,7 +229,8 @@ public final class CopyService {
    * it is one in the region with most of them.
    */
   private CompletableFuture<DigestResponse> getDigests(
-      CopyPlan plan, LookupResult lookup, ChecksumAlgorithm algorithm, UploadBody body) {
+      CopyPlan plan, VersionReader source, ChecksumAlgorithm algorithm, UploadBody body) {
+    LookupResult lookup = source.getLookup();
     long size = FragmentCursor.sumLengths(lookup.getFragmentsList());
     ObjectInfo info = lookup.getInfo();
     boolean needsChecksum = algorithm != ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE;
@@ -234,7 +246,7 @@ public final class CopyService {
     RegionStatus region = plan.findMainRegion();
     DigestRequest request =
         DigestRequest.newBuilder()
-            .setSource(describeSource(lookup.getFragmentsList(), lookup))
+            .setSource(describeSource(lookup.getFragmentsList(), source, 0))
             .setChecksumAlgorithm(algorithm)
             .build();
     Duration timeout =
@@ -291,10 +303,16 @@ public final class CopyService {
         });
   }
 
-  private static SourceBytes describeSource(List<Fragment> fragments, LookupResult lookup) {
-    SourceBytes.Builder source = SourceBytes.newBuilder().addAllFragments(fragments);
+  /** {@code fragments} start at {@code spanPosition} of the copied bytes. */
+  private static SourceBytes describeSource(
+      List<Fragment> fragments, VersionReader reader, long spanPosition) {
+    SourceBytes.Builder source =
+        SourceBytes.newBuilder()
+            .addAllFragments(fragments)
+            .addAllSourceKeystreams(
+                reader.listKeystreams(spanPosition, FragmentCursor.sumLengths(fragments)));
     Set<Long> extentIds = fragments.stream().map(Fragment::getExtentId).collect(Collectors.toSet());
-    for (ExtentLocation location : lookup.getLocationsList()) {
+    for (ExtentLocation location : reader.getLookup().getLocationsList()) {
       if (extentIds.contains(location.getExtentId())) {
         source.addLocations(location);
       }

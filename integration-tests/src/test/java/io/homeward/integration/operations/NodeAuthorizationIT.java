@@ -174,6 +174,7 @@ class NodeAuthorizationIT {
               CLUSTER.run("status", "--json", endpoint).parseJson().required("lost_extent_count"))
           .hasToString("0");
     }
+    assertSecretsGoOnlyToGateways(gateway, storageNode);
     assertThat(readMap(storageNode).getAccessKeysList())
         .isNotEmpty()
         .allMatch(key -> key.getSecret().isEmpty() && key.getSignatureV4Key().isEmpty());
@@ -216,6 +217,19 @@ class NodeAuthorizationIT {
           assertThat(new ClusterSnapshot(map).isRemoved(nodeId)).isTrue();
           assertThat(map.getAccessKeysList()).isEmpty();
         });
+  }
+
+  private static void assertSecretsGoOnlyToGateways(String gateway, String storageNode)
+      throws IOException {
+    var request = ShardRequest.newBuilder().setShardId(1);
+    request.getQueryBuilder().getLookupBuilder().setKey("one-role").setIncludesSecrets(true);
+    try (var permitted = new PeerClient(CLUSTER, gateway);
+        var refused = new PeerClient(CLUSTER, storageNode)) {
+      assertThat(permitted.getRefusal("sin-1", IndexMethods.CALL_SHARD, request.build()))
+          .isEqualTo(Refusal.REFUSAL_NONE);
+      assertThat(refused.getRefusal("sin-1", IndexMethods.CALL_SHARD, request.build()))
+          .isEqualTo(Refusal.REFUSAL_NOT_PERMITTED);
+    }
   }
 
   private static void assertSecretIsOnNoNode(String secret)

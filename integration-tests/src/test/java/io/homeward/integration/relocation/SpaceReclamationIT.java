@@ -22,12 +22,13 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Released bytes leave the disks. */
+/** Released plaintext, as earlier releases have stored it, leaves the disks. */
 class SpaceReclamationIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(
           "--regions=sin,usw",
+          "--set=encryption.by_default=false",
           "--set=extents.grace_period=2s",
           "--set=extents.erase_deadline=10s",
           "--set=storage.cache_retention=5s");

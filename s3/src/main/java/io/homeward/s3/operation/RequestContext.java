@@ -51,11 +51,14 @@ public record RequestContext(
    * Returns the absolute URL of {@code key} in the request's bucket, as the client addresses it.
    */
   public String getObjectUrl(String key) {
-    boolean isHttps =
-        body.isEncrypted() || getHeaders().contains("x-forwarded-proto", "https", true);
     String host = getHeaders().get(HttpHeaderNames.HOST);
-    String origin = host == null ? "" : (isHttps ? "https://" : "http://") + host;
+    String origin = host == null ? "" : (isHttps() ? "https://" : "http://") + host;
     return origin + request.getObjectPath(key);
+  }
+
+  /** Returns whether the client uses TLS, to this gateway or to a proxy before it. */
+  public boolean isHttps() {
+    return body.isEncrypted() || getHeaders().contains("x-forwarded-proto", "https", true);
   }
 
   /** Authorizes {@code action} on the request's key, which is empty for a whole bucket. */

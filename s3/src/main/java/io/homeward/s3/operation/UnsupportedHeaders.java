@@ -30,7 +30,7 @@ import java.util.Set;
 
 /**
  * Refuses headers that an operation would otherwise ignore although they change its meaning: those
- * of a missing feature, such as encryption, and those that only other operations apply.
+ * of a missing feature, such as object lock, and those that only other operations apply.
  */
 public final class UnsupportedHeaders {
   /** Headers whose names start with {@code namePrefix} may have only the accepted values. */
@@ -45,14 +45,13 @@ public final class UnsupportedHeaders {
           new Restriction("acl", "private", "bucket-owner-full-control", "bucket-owner-read"),
           new Restriction("bucket-namespace", "global"),
           new Restriction("bucket-object-lock-enabled", "false"),
-          new Restriction("copy-source-server-side-encryption"),
           new Restriction("grant-"),
           new Restriction("if-match-"),
           new Restriction("mfa"),
           new Restriction("object-lock-"),
           new Restriction("object-ownership", "bucketownerenforced"),
           new Restriction("rename-source"),
-          new Restriction("server-side-encryption"),
+          new Restriction("server-side-encryption-context"),
           new Restriction("storage-class", "standard"),
           new Restriction("tagging"),
           new Restriction("website-redirect-location"),

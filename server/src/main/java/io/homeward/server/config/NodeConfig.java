@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.encryption.EncryptionSettings;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.s3.S3Settings;
@@ -33,6 +34,7 @@ public record NodeConfig(
     LogSettings log,
     S3Settings s3,
     GatewaySettings gateway,
+    EncryptionSettings encryption,
     StorageSettings storage,
     ExtentSettings extents,
     IndexSettings index,

@@ -8,8 +8,9 @@ import io.homeward.rpc.auth.Caller;
 import io.homeward.rpc.auth.Callers;
 
 /**
- * Who may send each kind of shard request. Every member may read, since each answers the admin
- * API's queries. The switches have no default, so a new kind does not compile without a rule.
+ * Who may send each kind of shard request. Every member may read all but secrets, since each
+ * answers the admin API's queries. The switches have no default, so a new kind does not compile
+ * without a rule.
  */
 final class ShardCallers {
   private ShardCallers() {}
@@ -39,7 +40,8 @@ final class ShardCallers {
   private static Callers getCallers(Query query) {
     return switch (query.getKindCase()) {
       case CATALOG -> getCallers(query.getCatalog());
-      case LOOKUP, OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
+      case LOOKUP -> query.getLookup().getIncludesSecrets() ? Callers.GATEWAYS : Callers.MEMBERS;
+      case OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
       case SUBSCRIPTIONS -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
       case SCAN, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;

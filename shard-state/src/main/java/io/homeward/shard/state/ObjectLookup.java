@@ -2,6 +2,9 @@ package io.homeward.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.encryption.ContentSecret;
+import io.homeward.protocol.encryption.EncryptionKind;
+import io.homeward.protocol.encryption.SecretRange;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.index.IndexStatus;
@@ -108,7 +111,12 @@ final class ObjectLookup {
       case SELECTION_NOT_SET -> result.setRange(ByteRange.newBuilder().setLength(size));
     }
     if (request.getIncludeFragments() && result.getRange().getLength() > 0) {
-      addSelectedFragments();
+      addSelectedFragments(request.getIncludesSecrets());
+    }
+    if (request.getIncludesSecrets()
+        && row.getInfo().getEncryption() == EncryptionKind.ENCRYPTION_KIND_CUSTOMER) {
+      result.setVerifyingSecret(
+          row.hasSecret() ? row.getSecret() : ObjectTable.getSegment(store, row, 0).getSecret());
     }
     if (request.getMaxPartCount() > 0 && row.getInfo().getPartCount() > 0) {
       addParts(request.getPartNumberMarker(), request.getMaxPartCount());
@@ -140,7 +148,10 @@ final class ObjectLookup {
     }
   }
 
-  private void addSelectedFragments() {
+  private void addSelectedFragments(boolean includesSecrets) {
+    if (includesSecrets && row.hasSecret()) {
+      addSecret(0, row.getInfo().getSize(), row.getSecret());
+    }
     if (row.getSegmentCount() == 0) {
       addOverlaps(0, row.getFragmentsList());
       return;
@@ -151,7 +162,15 @@ final class ObjectLookup {
     for (; needsMore && index < row.getSegmentCount(); index++) {
       SegmentRow segment = ObjectTable.getSegment(store, row, index);
       needsMore = addOverlaps(segment.getOffset(), segment.getFragmentsList());
+      if (includesSecrets && segment.hasSecret() && segment.getPart().getSize() > 0) {
+        addSecret(segment.getOffset(), segment.getPart().getSize(), segment.getSecret());
+      }
     }
+  }
+
+  private void addSecret(long offset, long length, ContentSecret secret) {
+    result.addSecretRanges(
+        SecretRange.newBuilder().setOffset(offset).setLength(length).setSecret(secret));
   }
 
   /** Adds what the selection covers of {@code fragments}. Returns whether later ones are needed. */

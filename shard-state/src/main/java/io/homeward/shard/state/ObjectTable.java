@@ -53,6 +53,9 @@ final class ObjectTable {
   CommandResult putObject(
       KeyValueBatch batch, WriteTime time, long bucketId, PutObject put, boolean isNewKey) {
     var row = ObjectRow.newBuilder().setInfo(put.getInfo());
+    if (put.hasSecret()) {
+      row.setSecret(put.getSecret());
+    }
     List<SegmentRow> segments = new ArrayList<>();
     if (put.getFragmentsCount() <= MAX_INLINE_FRAGMENT_COUNT) {
       row.addAllFragments(put.getFragmentsList());

@@ -1,8 +1,10 @@
 package io.homeward.shard.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.homeward.protocol.encryption.EncryptionKind;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.object.Checksum;
@@ -14,6 +16,7 @@ import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.shard.api.IndexException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -66,6 +69,7 @@ final class PartAssembly {
             .setSize(parts.stream().mapToLong(PartInfo::getSize).sum())
             .setMd5(PartChecksums.combineMd5(parts))
             .setPartCount(parts.size())
+            .setEncryption(combineEncryption(parts))
             .setMetadata(upload.getMetadata());
     Checksum expected = completion.getExpectedChecksum();
     boolean isDeclared = upload.getChecksumAlgorithmValue() != 0;
@@ -79,6 +83,11 @@ final class PartAssembly {
         .ifPresent(info::setChecksum);
     checkExpectedValues(completion, info.build());
     return info.build();
+  }
+
+  /** An upload that spans the rise to feature version 4 has plaintext and encrypted parts. */
+  private static EncryptionKind combineEncryption(List<PartInfo> parts) {
+    return Collections.min(Lists.transform(parts, PartInfo::getEncryption));
   }
 
   /** Throws unless {@code info} has the size and the checksum that {@code completion} expects. */

@@ -68,6 +68,9 @@ public final class UploadTable {
         SegmentRow.newBuilder()
             .setPart(put.getPart().toBuilder().setLastModifiedMillis(nowMillis))
             .addAllFragments(put.getFragmentsList());
+    if (put.hasSecret()) {
+      part.setSecret(put.getSecret());
+    }
     batch.put(rowKey, part.build().toByteArray());
     ownership.acquireRanges(batch, put.getFragmentsList());
     return CommandResult.newBuilder().setModifiedMillis(nowMillis).build();

@@ -1,11 +1,15 @@
 package io.homeward.s3.operation.multipart;
 
+import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.encryption.EncryptionKind;
 import io.homeward.protocol.object.ChecksumType;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadInfo;
+import io.homeward.s3.operation.EncryptionHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.object.TagOperations;
 import io.homeward.s3.wire.AmzHeaders;
@@ -40,32 +44,51 @@ public final class MultipartOperations {
     if (format != null) {
       upload.setChecksumAlgorithm(format.getAlgorithm()).setChecksumType(type);
     }
+    RequestedEncryption encryption = EncryptionHeaders.parseWrite(context, headers);
+    String nonceSuffix = UploadIds.createNonceSuffix();
     upload.setUploadIdSuffix(
-        UploadIds.createNonceSuffix()
+        nonceSuffix
+            + UploadEncryption.createSuffix(nonceSuffix, encryption)
             + UploadIds.createConditionSuffix(context)
             + UploadIds.createSuffix(upload.getChecksumAlgorithm()));
     return context
         .authorize(Action.ACTION_WRITE)
+        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
         .thenCompose(
             access ->
                 inheritMetadata(context, upload)
-                    .thenCompose(info -> context.store().createUpload(access, info)))
-        .thenApply(
-            created -> {
-              S3Response response =
-                  S3Response.createXml(
-                      startDocument("InitiateMultipartUploadResult", context)
-                          .add("UploadId", created.getUploadId()));
-              if (format != null) {
-                response.setHeader(AmzHeaders.CHECKSUM_ALGORITHM, format.name());
-                response.setHeader(AmzHeaders.CHECKSUM_TYPE, ChecksumFormat.formatType(type));
-              }
-              return response;
-            });
+                    .thenCompose(info -> context.store().createUpload(access, info))
+                    .thenApply(created -> describeCreation(context, access, created)));
+  }
+
+  private static S3Response describeCreation(
+      RequestContext context, BucketAccess access, UploadInfo upload) {
+    S3Response response =
+        S3Response.createXml(
+            startDocument("InitiateMultipartUploadResult", context)
+                .add("UploadId", upload.getUploadId()));
+    ChecksumFormat format = ChecksumFormat.find(upload.getChecksumAlgorithm());
+    if (format != null) {
+      response.setHeader(AmzHeaders.CHECKSUM_ALGORITHM, format.name());
+      response.setHeader(
+          AmzHeaders.CHECKSUM_TYPE, ChecksumFormat.formatType(upload.getChecksumType()));
+    }
+    RequestedEncryption requested = access.encryption();
+    if (!requested.isRequired() && !context.store().encryptsByDefault(access.bucket())) {
+      return response;
+    }
+    return EncryptionHeaders.addHeaders(
+        response,
+        requested.hasCustomerKey()
+            ? EncryptionKind.ENCRYPTION_KIND_CUSTOMER
+            : EncryptionKind.ENCRYPTION_KIND_SERVER,
+        requested);
   }
 
   public static CompletableFuture<S3Response> completeUpload(RequestContext context) {
     var parser = new CompletionParser(context.request());
+    RequestedEncryption encryption =
+        UploadEncryption.resolveForCompletion(context, UploadIds.getUploadId(context.request()));
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(
@@ -83,7 +106,9 @@ public final class MultipartOperations {
                       .add("Location", context.getObjectUrl(context.getKey()))
                       .add("ETag", EntityTags.format(info));
               ChecksumFormat.writeObjectElements(document, info);
-              return VersionHeaders.addWrittenVersion(S3Response.createXml(document), info);
+              S3Response response = S3Response.createXml(document);
+              EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
+              return VersionHeaders.addWrittenVersion(response, info);
             });
   }
 

@@ -6,6 +6,7 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ChecksumAlgorithm;
@@ -15,8 +16,10 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.Conditions;
+import io.homeward.s3.operation.EncryptionHeaders;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
+import io.homeward.s3.operation.multipart.UploadEncryption;
 import io.homeward.s3.operation.multipart.UploadIds;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
@@ -48,16 +51,18 @@ public final class CopyOperations {
     Source source = parseSource(headers);
     ObjectMetadata newMetadata = parseReplacementMetadata(headers);
     WriteCondition condition = Conditions.parseWriteCondition(headers);
+    RequestedEncryption encryption = EncryptionHeaders.parseWrite(context, headers);
     // A copy of a numbered version onto its own key restores it, and so may replace any other.
     boolean mayBeSelfCopy =
         source.bucketName().equals(context.request().bucketName())
             && source.key().equals(context.getKey())
             && !VersionNames.isNumbered(source.versionName());
     if (mayBeSelfCopy && source.versionName().isEmpty()) {
-      checkSelfCopy(newMetadata);
+      checkSelfCopy(newMetadata, encryption);
     }
     return context
         .authorize(Action.ACTION_WRITE)
+        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
         .thenCompose(
             access ->
                 mayBeSelfCopy
@@ -74,8 +79,10 @@ public final class CopyOperations {
     ByteSelection selection = parseSourceRange(context.getHeaders());
     String uploadId = UploadIds.getUploadId(context.request());
     int partNumber = context.request().getPartNumber();
+    RequestedEncryption encryption = UploadEncryption.resolveForPart(context, uploadId);
     return context
         .authorize(Action.ACTION_WRITE)
+        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
         .thenCompose(
             access ->
                 useSource(
@@ -102,7 +109,7 @@ public final class CopyOperations {
           if (reader.getInfo().getIsNoncurrent()) {
             return copyToObject(context, access, reader, newMetadata, condition);
           }
-          checkSelfCopy(newMetadata);
+          checkSelfCopy(newMetadata, access.encryption());
           isSourceCurrent.set(true);
           return copyToObject(
               context,
@@ -129,10 +136,11 @@ public final class CopyOperations {
             });
   }
 
-  private static void checkSelfCopy(@Nullable ObjectMetadata newMetadata) {
-    if (newMetadata == null) {
+  private static void checkSelfCopy(
+      @Nullable ObjectMetadata newMetadata, RequestedEncryption encryption) {
+    if (newMetadata == null && !encryption.isRequired()) {
       throw S3Error.INVALID_REQUEST.createException(
-          "A copy of an object to itself needs x-amz-metadata-directive: REPLACE");
+          "A copy of an object to itself needs x-amz-metadata-directive: REPLACE or an encryption header");
     }
   }
 
@@ -155,7 +163,10 @@ public final class CopyOperations {
     return context
         .store()
         .copyObject(reader, access, context.getKey(), metadata, algorithm, condition)
-        .thenApply(CopyOperations::describeObject);
+        .thenApply(
+            info ->
+                EncryptionHeaders.addHeaders(
+                    describeObject(info), info.getEncryption(), access.encryption()));
   }
 
   private static S3Response describeObject(ObjectInfo info) {
@@ -179,7 +190,10 @@ public final class CopyOperations {
         .thenCompose(
             algorithm ->
                 context.store().copyPart(reader, access, key, uploadId, partNumber, algorithm))
-        .thenApply(CopyOperations::describePart);
+        .thenApply(
+            part ->
+                EncryptionHeaders.addHeaders(
+                    describePart(part), part.getEncryption(), access.encryption()));
   }
 
   private static S3Response describePart(PartInfo part) {
@@ -204,6 +218,7 @@ public final class CopyOperations {
             source.bucketName(),
             source.key(),
             context.deadline())
+        .thenApply(access -> access.withEncryption(EncryptionHeaders.parseCopySource(context)))
         .thenCompose(
             access ->
                 openSource(context, access, source, selection)

@@ -2,6 +2,7 @@ package io.homeward.s3.operation.object;
 
 import io.homeward.common.Scheduler;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ObjectInfo;
@@ -15,6 +16,7 @@ import io.homeward.s3.body.ContentVerifier;
 import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.FormDecoder;
 import io.homeward.s3.operation.Conditions;
+import io.homeward.s3.operation.EncryptionHeaders;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.Operation;
 import io.homeward.s3.operation.RequestContext;
@@ -61,6 +63,7 @@ public final class FormUpload {
   private final Map<String, String> fields = new HashMap<>();
   private String key = "";
   private String redirectUrl = "";
+  private RequestedEncryption encryption = RequestedEncryption.DEFAULT;
   private @Nullable CompletableFuture<Admitted> admission;
   private boolean isBodyEnded;
   private boolean isMemoryPinned;
@@ -138,7 +141,12 @@ public final class FormUpload {
     redirectUrl =
         HeaderValues.fromText(
             "redirect", fields.getOrDefault("success_action_redirect", getField("redirect")));
-    for (String name : List.of("if-match", "if-none-match")) {
+    for (String name :
+        List.of(
+            "if-match",
+            "if-none-match",
+            "x-amz-server-side-encryption",
+            "x-amz-server-side-encryption-customer-key")) {
       if (context.getHeaders().contains(name)) {
         throw S3Error.NOT_IMPLEMENTED.createException(
             "PostObject takes %s as a form field, not as a header", name);
@@ -149,11 +157,13 @@ public final class FormUpload {
     Account.checkExpectedOwner(headers);
     ObjectMetadata metadata =
         TagOperations.addFormTags(context, MetadataHeaders.parse(headers), getField("tagging"));
+    encryption = EncryptionHeaders.parseWrite(context, headers);
     var verifier = new ContentVerifier(headers);
     WriteCondition condition = Conditions.parseWriteCondition(headers);
     return context
         .accessControl()
         .authorize(caller, Action.ACTION_WRITE, bucketName, key, context.deadline())
+        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
         .thenCompose(
             access ->
                 context
@@ -242,6 +252,7 @@ public final class FormUpload {
             default -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT);
           };
     }
+    EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
     return VersionHeaders.addWrittenVersion(response, info)
         .setHeader(AmzHeaders.ETAG, entityTag)
         .setHeader(HttpHeaderNames.LOCATION, location);

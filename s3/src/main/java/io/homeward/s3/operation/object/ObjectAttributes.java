@@ -2,10 +2,13 @@ package io.homeward.s3.operation.object;
 
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectParts;
+import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.encryption.EncryptionKind;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.s3.operation.Conditions;
+import io.homeward.s3.operation.EncryptionHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
@@ -50,8 +53,10 @@ public final class ObjectAttributes {
 
   public CompletableFuture<S3Response> getAttributes() {
     int pageSize = names.contains("ObjectParts") ? maxPartCount : 0;
+    RequestedEncryption encryption = EncryptionHeaders.parseRead(context);
     return context
         .authorize(Action.ACTION_READ)
+        .thenApply(access -> access.withEncryption(encryption))
         .thenCompose(
             access ->
                 context
@@ -74,6 +79,11 @@ public final class ObjectAttributes {
 
   private S3Response createResponse(BucketAccess access, ObjectParts object) {
     ObjectInfo info = object.info();
+    if (info.getEncryption() == EncryptionKind.ENCRYPTION_KIND_CUSTOMER
+        && !access.encryption().hasCustomerKey()) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "The object is encrypted with a customer-provided key, which the request lacks");
+    }
     if (!Conditions.evaluateReadConditions(context, access, "", info)) {
       return ReadOperations.createCacheableResponse(HttpResponseStatus.NOT_MODIFIED, access, info);
     }

@@ -6,10 +6,12 @@ import io.homeward.objectapi.ByteSelection.Span;
 import io.homeward.objectapi.ObjectParts;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.s3.auth.CorsRules;
 import io.homeward.s3.operation.Conditions;
+import io.homeward.s3.operation.EncryptionHeaders;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.AmzHeaders;
@@ -51,9 +53,11 @@ public final class ReadOperations {
 
   public static CompletableFuture<S3Response> getObject(RequestContext context) {
     ByteSelection selection = parseSelection(context.request());
+    RequestedEncryption encryption = EncryptionHeaders.parseRead(context);
     return context
         .authorize(Action.ACTION_READ)
-        .thenCompose(access -> openAndRespond(context, access, selection));
+        .thenCompose(
+            access -> openAndRespond(context, access.withEncryption(encryption), selection));
   }
 
   public static CompletableFuture<ObjectInfo> findInfo(
@@ -154,7 +158,7 @@ public final class ReadOperations {
       headers.set("x-amz-mp-parts-count", info.getPartCount());
     }
     overrideHeaders(context.request(), access, headers);
-    return response;
+    return EncryptionHeaders.addHeaders(response, info.getEncryption(), access.encryption());
   }
 
   private static String formatContentRange(Span span, ObjectInfo info) {

@@ -1,6 +1,7 @@
 package io.homeward.s3.operation.object;
 
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ObjectInfo;
@@ -11,7 +12,9 @@ import io.homeward.s3.body.ContentVerifier;
 import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.Conditions;
+import io.homeward.s3.operation.EncryptionHeaders;
 import io.homeward.s3.operation.RequestContext;
+import io.homeward.s3.operation.multipart.UploadEncryption;
 import io.homeward.s3.operation.multipart.UploadIds;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.ChecksumFormat;
@@ -34,8 +37,10 @@ public final class UploadOperations {
     ObjectMetadata metadata = TagOperations.parseTaggedMetadata(context);
     WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
     String key = context.getKey();
+    RequestedEncryption encryption = EncryptionHeaders.parseWrite(context, context.getHeaders());
     return context
         .authorize(Action.ACTION_WRITE)
+        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
         .thenCompose(
             access ->
                 upload(
@@ -48,6 +53,7 @@ public final class UploadOperations {
               S3Response response = S3Response.createEmpty(HttpResponseStatus.OK);
               response.setHeader(AmzHeaders.ETAG, EntityTags.format(info));
               writeChecksumHeaders(response.headers(), info);
+              EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
               return VersionHeaders.addWrittenVersion(response, info);
             });
   }
@@ -58,8 +64,10 @@ public final class UploadOperations {
     UploadIds.checkRepeatedCondition(context.request());
     int partNumber = context.request().getPartNumber();
     String key = context.getKey();
+    RequestedEncryption encryption = UploadEncryption.resolveForPart(context, uploadId);
     return context
         .authorize(Action.ACTION_WRITE)
+        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
         .thenCompose(access -> requireChecksumOfUpload(context, access, uploadId))
         .thenCompose(
             access ->
@@ -73,7 +81,7 @@ public final class UploadOperations {
               S3Response response = S3Response.createEmpty(HttpResponseStatus.OK);
               response.setHeader(AmzHeaders.ETAG, EntityTags.format(part.getMd5()));
               ChecksumFormat.writeHeader(response.headers(), part.getChecksum(), 0);
-              return response;
+              return EncryptionHeaders.addHeaders(response, part.getEncryption(), encryption);
             });
   }
 

@@ -90,6 +90,7 @@ final class WriterCommands {
     ExtentRow row =
         ExtentRow.newBuilder()
             .setSessionId(sessionId)
+            .setIsEncrypted(spec.getIsEncrypted())
             .setLocation(
                 ExtentLocation.newBuilder()
                     .setExtentId(

@@ -1,0 +1,126 @@
+package io.homeward.simulation;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import com.google.protobuf.ByteString;
+import io.homeward.gateway.read.FragmentCursor;
+import io.homeward.protocol.encryption.ContentSecret;
+import io.homeward.protocol.encryption.KeystreamRange;
+import io.homeward.protocol.encryption.SecretRange;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.gateway.SourceBytes;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.Write;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.Placements;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * E1: no keystream encrypts two plaintexts. No two attempts share a secret, relays use each
+ * position for one source, and stored bytes are one pass over the keystream. E2: an extent that is
+ * marked as encrypted holds no plaintext.
+ */
+final class KeystreamInvariants {
+  private final Violations violations;
+  private final LongFunction<Optional<ExtentRow>> findExtent;
+  private final Map<ByteString, List<Fragment>> fragmentsBySecret = new HashMap<>();
+  private final Map<ByteString, RangeMap<Long, List<Fragment>>> sourcesByKey = new HashMap<>();
+
+  KeystreamInvariants(Violations violations, LongFunction<Optional<ExtentRow>> findExtent) {
+    this.violations = violations;
+    this.findExtent = findExtent;
+  }
+
+  void observeWrite(Write write) {
+    if (write.hasPutObject()) {
+      observeAttempt(write.getPutObject().getSecret(), write.getPutObject().getFragmentsList());
+    } else if (write.hasPutPart()) {
+      observeAttempt(write.getPutPart().getSecret(), write.getPutPart().getFragmentsList());
+    }
+  }
+
+  /** Sees every attempt at a copy's chunk, whether it is committed or not. */
+  void observeRelayedCopy(SourceBytes source) {
+    if (!source.hasTargetKeystream()) {
+      return;
+    }
+    KeystreamRange target = source.getTargetKeystream();
+    List<Fragment> fragments = source.getFragmentsList();
+    Range<Long> positions =
+        Range.closedOpen(
+            target.getPosition(), target.getPosition() + FragmentCursor.sumLengths(fragments));
+    var sources = sourcesByKey.computeIfAbsent(target.getKey(), _ -> TreeRangeMap.create());
+    violations.check(
+        sources.subRangeMap(positions).asMapOfRanges().values().stream()
+            .allMatch(fragments::equals),
+        "E1: relays encrypt two sources at positions=%s of one keystream",
+        positions);
+    sources.put(positions, fragments);
+  }
+
+  /** Compares an object's stored bytes with the JDK's own encryption of {@code plaintext}. */
+  CompletableFuture<Void> checkStoredBytes(
+      SimulatedNode.NodeProcess process, LookupResult lookup, byte[] plaintext) {
+    byte[] expected = plaintext.clone();
+    lookup.getSecretRangesList().forEach(range -> encryptRange(expected, range));
+    var stored = new ByteArrayOutputStream();
+    return process
+        .sources()
+        .consumeBytes(
+            lookup.getFragmentsList(),
+            List.of(),
+            bytes -> stored.writeBytes(ByteBufUtil.getBytes(bytes)))
+        .thenRun(
+            () ->
+                violations.check(
+                    Arrays.equals(stored.toByteArray(), expected),
+                    "E1: the stored bytes of version=%d are not its ciphertext",
+                    lookup.getInfo().getVersion()));
+  }
+
+  private void observeAttempt(ContentSecret secret, List<Fragment> fragments) {
+    if (!secret.getValue().isEmpty()) {
+      violations.check(
+          fragmentsBySecret.computeIfAbsent(secret.getValue(), _ -> fragments).equals(fragments),
+          "E1: two attempts share a secret");
+      return;
+    }
+    for (Fragment fragment : fragments) {
+      violations.check(
+          findExtent
+              .apply(fragment.getExtentId())
+              .filter(
+                  row -> row.getIsEncrypted() && Placements.belongsTo(fragment, row.getLocation()))
+              .isEmpty(),
+          "E2: extentId=%x is marked as encrypted, and holds plaintext",
+          fragment.getExtentId());
+    }
+  }
+
+  private static void encryptRange(byte[] bytes, SecretRange range) {
+    int offset = (int) range.getOffset();
+    try {
+      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      cipher.init(
+          Cipher.ENCRYPT_MODE,
+          new SecretKeySpec(range.getSecret().getValue().toByteArray(), "AES"),
+          new IvParameterSpec(new byte[16]));
+      cipher.doFinal(bytes, offset, (int) range.getLength(), bytes, offset);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
