@@ -10,3 +10,8 @@ Found by independent testers, models that wrote none of the code.
 | The demo said "cancelled" for a stored video after a double click. | Cancel appears where Upload was. And a browser cannot recall a request that has left. | The second click is ignored. A cancelled or failed upload says that it may be stored. | `checkDoubleClickAtPhoneWidth` |
 | "Oldest pending" showed 50 s for 35 s. | It counted from an extent's first append, also if those bytes were deleted, or were home while the writer's reports had ended. The tester's own steps are not known; both cases give such figures. | Storage nodes remember when recent bytes arrived, and the shard names the first pending offset. That replaces the leader's estimate from reports, which a partition stops. | `LossReportTest.countsThePendingAgeFromTheFirstLiveByte`, `StreamTest.pendingAgeOmitsTheBytesThatAreHomeAlsoAfterTheReportsEnd` |
 | The guarantees began with "never a wrong answer", and listed exceptions later. | | They begin with the fault model. | |
+
+**Independent check.** A tester, a model, found that `lost-keys` gives its notice after a restore of the home and after a resume of the map
+without its majority, and fails while the shards wait for consent. `bench record` and `check` worked over HTTPS. But `bench record` never ended if
+`--ca-certificate` named a file without a certificate, because the exception left a connection's listener. The file is now parsed at the start
+(`FailedHistoryTest`). Ten copy ranges around an object's end gave the expected codes. The console was not checked.

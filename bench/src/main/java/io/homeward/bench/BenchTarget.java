@@ -2,6 +2,7 @@ package io.homeward.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -25,6 +26,13 @@ public record BenchTarget(
     Optional<Path> caCertificateFile) {
   /** The endpoints of one region, and its idle round trip to the bucket's home. */
   public record Region(double homeRoundTripMillis, List<URI> endpoints) {}
+
+  /**
+   * Throws for a {@code caCertificateFile} without a certificate, which no connection could use.
+   */
+  public BenchTarget {
+    caCertificateFile.ifPresent(file -> SslContextBuilder.forClient().trustManager(file.toFile()));
+  }
 
   /**
    * Reads the {@code cluster.json} of a cluster, or a file of the same form. A {@code ca.crt}

@@ -1,6 +1,7 @@
 package io.homeward.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -52,6 +53,22 @@ class FailedHistoryTest {
         .contains("No write succeeded");
     assertThat(runCommand(new CheckCommand(), "--offline", historyFile)).isEqualTo(1);
     assertThat(output.toString()).contains("the check proves nothing");
+  }
+
+  @Test
+  void refusesACertificateFileWithoutACertificate(@TempDir Path directory) throws IOException {
+    Path clusterFile =
+        Files.writeString(
+            directory.resolve("cluster.json"),
+            """
+            {"access_key": "key", "secret_key": "secret", "bucket": "clips",
+             "regions": {"sin": {"endpoints": ["https://127.0.0.1:1"]}}}
+            """);
+    Path certificateFile = Files.writeString(directory.resolve("ca.crt"), "no certificate");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> BenchTarget.readClusterFile(clusterFile))
+        .withMessageContaining(certificateFile.toString());
   }
 
   private int runCommand(Object command, String... arguments) {
