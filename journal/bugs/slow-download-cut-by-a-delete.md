@@ -22,3 +22,9 @@ otherwise copy the retained bytes once per grace period.
 between two of the read's fragments. An extent without live bytes is neither repaired nor copied home meanwhile.
 
 **Tests.** `SlowDownloadSimulationTest`, whose reads fail without the reports, and `ReleasedSetTest`.
+
+**Independent check.** A tester, a model, ran downloads of a minute against a grace period of 8 s: of home and pending bytes from both
+regions, of a range, of a multipart object, after a delete by version id or of the whole bucket, and with a stall of 30 s, while a shard's
+leader was killed. All finished, and the space returned. With disks over 90% full, the space returned within 15 s, and the downloads ended early
+without a wrong byte. But one failed disk, which reports no free space, also counted as full and cut a download. It is now ignored
+(`GraceExtensionTest`).

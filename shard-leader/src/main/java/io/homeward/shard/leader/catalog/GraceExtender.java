@@ -28,7 +28,10 @@ record GraceExtender(LeaderEnvironment environment, CatalogLog log) {
                             .setExtendGrace(FragmentList.newBuilder().addAllFragments(retained))));
   }
 
-  /** Returns false if the fragment's extent has been dropped. */
+  /**
+   * Returns false if the extent has been dropped. A failed disk reports no free space, but gains
+   * none from a drop.
+   */
   private boolean hasFreeSpace(Fragment fragment) {
     return log.getLocalState()
         .findExtent(fragment.getExtentId())
@@ -36,6 +39,7 @@ record GraceExtender(LeaderEnvironment environment, CatalogLog log) {
             row ->
                 ExtentRows.getPlacement(row).getReplicasList().stream()
                     .map(replica -> environment.health().getHealth(replica.getNodeId()).disk())
+                    .filter(disk -> !disk.isStorageFailed())
                     .allMatch(disk -> disk.freeBytes() >= MIN_FREE_RATIO * disk.capacityBytes()))
         .isPresent();
   }
