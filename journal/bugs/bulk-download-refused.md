@@ -28,3 +28,7 @@ No rule can tell a slow ramp from an overload by the arrivals alone, so the retr
 queues for up to 30 s, until one of them disconnects. A retry at another gateway counts as a new request.
 
 **Test.** `DownloadOverloadTest`. Without the fix, 8 of 32 connections are refused.
+
+**Independent check.** A tester, a model, used a link of 100 Mbps. No attempt failed with 200 connections and mixed sizes at one gateway, or with
+800 connections and objects of 50 KB. When 400 connections opened evenly over 15 s, 230 of 700 first attempts were refused, 8 second
+ones and 3 third ones. So a slow ramp still needs more than three attempts. Each case ran once.

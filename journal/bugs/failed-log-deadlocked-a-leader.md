@@ -18,3 +18,6 @@ of JRaft, which the tests pin. `status` now names running nodes whose replicas d
 **Test.** `SharedLogServicesTest.keepsTheTermOfAnEntryAfterTheLogHasFailed` was an expected failure, and now reads through
 JRaft's log manager. It shows the term, and not the deadlock, which needs a replicator to probe a lagging follower between
 the failure and the step-down.
+
+**Independent check.** A tester, a model, filled all five home disks under load while one voter was dead and a second, 5 s behind, returned
+from a pause. In three rounds the index was healthy 7 to 8 s after the disks had room, and every acknowledged upload was readable.

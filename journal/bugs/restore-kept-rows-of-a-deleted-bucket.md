@@ -44,3 +44,7 @@ buckets, that bucket was deleted. So each index node compares the two once per s
 
 **Limits.** One restore gets at most 1,024 records, and none if the map has resumed over 32 times since the copy. A resume
 of the map before feature version 3 left no trace, so a bucket whose creation it lost counts as deleted.
+
+**Independent check.** A tester, a model, restored a home after two versioned buckets had been deleted, one with a delete marker and an unfinished
+upload, and the other's name had been reused. A shard's leader was killed just after the consent. The restored bytes left the disks, the
+successor and a third bucket kept their objects, and `fsck` passed. Deletions without a record were only read, not run.

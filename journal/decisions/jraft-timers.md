@@ -9,3 +9,7 @@ Reading the source of JRaft 1.4.1 showed three assumptions of ours that it does 
 | Every task of the log manager only builds a request | Its task at a shutdown blocks on a full disk queue, and ran on the loop of all groups | Only tasks that capture a waiter run there | `JraftRuntimeTest` |
 
 Two of the changes depend on private names of JRaft. A renamed timer fails at the start, and the tests pin the rest.
+
+An independent tester, a model, raised all round trips of an idle spread map to 700 ms. Its leader stayed for the 20 s of observation, and a key
+was created. At 1.4 s, just below the election timeout, the leader changed once and then stayed, and `key create` ran into its timeout.
+The blocking task at a shutdown was not tested on processes.

@@ -59,3 +59,14 @@ A model that wrote neither read both changes.
   wide, since it includes one whose copy had just completed.
 - `logsNoMinimumMapVersionThatItsRegionLacks` waited 2 s for gossip, and now waits 6 s. It still fails without its fix. The
   wait is real: a revocation just before a partition can give that key's requests a 503 for a few seconds.
+
+## Independent check
+
+A tester, a model, ran each of these once on 15 processes under checked load, and found no wrong answer:
+
+- Two homes were cut off in turn, each with the map's leader. Keys and buckets were created, no revocation succeeded while its key
+  still worked, no request within a home failed, and the voters spread again within 10 s of the heal.
+- Two regions restarted at once. The first home was then destroyed and removed, and the remaining nodes all restarted.
+- A rolling upgrade from 0.3.0 spread the voters, and a rolling restart of one region kept them so.
+- A cut-off first home resumed without its majority, while the others revoked a key and created a bucket. After the heal the
+  revocation held, that bucket was gone as documented, and one map remained. The command took 23 s.
