@@ -12,8 +12,9 @@ import java.time.Duration;
  * @param extentIdleTimeout how long after its last write an extent is sealed
  * @param minHedgeDelay the least wait before a late chunk is also sent to other nodes; it grows
  *     with the chunk, to twice as long at 1 MiB
- * @param appendInterval the least time between two batches of small appends from one event loop.
- *     See journal/decisions/nearby-latency.md.
+ * @param appendInterval the least time between two batches of small appends from one event loop. It
+ *     is off because the replicas' answers already clock the batches. A few milliseconds save CPU
+ *     at low rates, and add as much to an upload. See journal/decisions/run-to-completion.md.
  * @param maxBufferedBytes the memory for upload bodies, per node; at most a share of the JVM's
  *     direct memory limit
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
@@ -43,7 +44,7 @@ public record GatewaySettings(
           Duration.ofSeconds(30),
           Duration.ofSeconds(2),
           Duration.ofMillis(10),
-          Duration.ofMillis(1),
+          Duration.ZERO,
           1L << 30,
           0.7,
           Duration.ofSeconds(3),

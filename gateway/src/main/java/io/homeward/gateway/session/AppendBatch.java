@@ -1,5 +1,6 @@
 package io.homeward.gateway.session;
 
+import io.homeward.common.PayloadAllocator;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.gateway.relay.Relay;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class AppendBatch {
   /** Hedging deals with slow nodes, so this only has to outlast an overloaded machine. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MIN_COMPONENT_BYTES = 16 << 10;
 
   private final GatewayContext context;
   private final OpenExtent extent;
@@ -60,11 +63,7 @@ final class AppendBatch {
 
   void send(long nowNanos) {
     appends.forEach(append -> append.recordSend(nowNanos));
-    ByteBuf payload =
-        payloads.size() == 1
-            ? payloads.getFirst()
-            : Unpooled.wrappedBuffer(payloads.toArray(ByteBuf[]::new));
-    payloads.clear();
+    ByteBuf payload = joinPayloads();
     Chunk chunk = appends.getFirst().getChunk();
     var options = new CallOptions(chunk.kind.getTrafficClass(), TIMEOUT);
     NodeStatus relay = extent.getRelay();
@@ -76,6 +75,24 @@ final class AppendBatch {
     } else {
       sendToReplicas(payload, options, chunk.kind == ChunkKind.SMALL);
     }
+  }
+
+  /** TLS makes at least one record of each component, so short payloads are copied instead. */
+  private ByteBuf joinPayloads() {
+    ByteBuf joined;
+    if (payloads.size() == 1) {
+      joined = payloads.getFirst();
+    } else if (length / payloads.size() >= MIN_COMPONENT_BYTES) {
+      joined = Unpooled.wrappedBuffer(payloads.toArray(ByteBuf[]::new));
+    } else {
+      joined = PayloadAllocator.INSTANCE.directBuffer(length);
+      for (ByteBuf payload : payloads) {
+        joined.writeBytes(payload);
+        payload.release();
+      }
+    }
+    payloads.clear();
+    return joined;
   }
 
   void markLate() {
