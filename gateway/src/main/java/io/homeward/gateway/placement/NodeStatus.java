@@ -7,6 +7,7 @@ import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What one gateway knows about a node to which it may write. Times are the scheduler's. */
 public final class NodeStatus {
@@ -71,10 +72,20 @@ public final class NodeStatus {
   /** Returns how long a small append that is sent now should wait for all of {@code nodes}. */
   public static long getExpectedLatencyNanos(List<NodeStatus> nodes, long nowNanos) {
     long latencyNanos = 0;
-    for (NodeStatus node : nodes) {
-      latencyNanos = Math.max(latencyNanos, node.latency.getExpectedNanos(nowNanos));
+    for (int index = 0; index < nodes.size(); index++) {
+      latencyNanos = Math.max(latencyNanos, nodes.get(index).latency.getExpectedNanos(nowNanos));
     }
     return latencyNanos;
+  }
+
+  /** Unlike a stream, it allocates nothing, which matters because every upload calls it. */
+  public static boolean areAll(List<NodeStatus> nodes, Predicate<NodeStatus> condition) {
+    for (int index = 0; index < nodes.size(); index++) {
+      if (!condition.test(nodes.get(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether the node is live, has not just failed, and is below {@code maxFillRatio}. */

@@ -55,6 +55,9 @@ public final class ChunkWriter implements Append.Listener {
   /** A relayed append includes a round trip, and waits in the link's queue. */
   private static final Duration MIN_RELAYED_HEDGE_DELAY = Duration.ofSeconds(3);
 
+  /** A scan for due chunks visits all of them, and must not fill the loop when many are waiting. */
+  private static final long SCAN_INTERVAL_PER_CHUNK_NANOS = 10_000;
+
   private final GatewaySettings settings;
   private final GatewayContext context;
   private final GatewayMetrics metrics;
@@ -73,6 +76,7 @@ public final class ChunkWriter implements Append.Listener {
   private @Nullable Cancellable timer;
 
   private long timerDueNanos;
+  private long nextScanNanos;
 
   /** When a chunk last waited for home. The time until then is no stall of the storage nodes. */
   private long homeWaitNanos;
@@ -89,6 +93,7 @@ public final class ChunkWriter implements Append.Listener {
     this.index = index;
     this.session = session;
     homeWaitNanos = context.getNanoTime();
+    nextScanNanos = homeWaitNanos;
     relayedChunks = new RelayedChunks(context);
   }
 
@@ -132,6 +137,10 @@ public final class ChunkWriter implements Append.Listener {
       relayedChunks.removeChunk(chunk);
       chunk.appends.forEach(Append::abandon);
       chunk.bytes.release();
+      if (unfinishedChunks.isEmpty() && timer != null) {
+        timer.cancel();
+        timer = null;
+      }
     }
   }
 
@@ -312,6 +321,7 @@ public final class ChunkWriter implements Append.Listener {
   private void handleDueChunks() {
     timer = null;
     long nowNanos = context.getNanoTime();
+    nextScanNanos = nowNanos + SCAN_INTERVAL_PER_CHUNK_NANOS * unfinishedChunks.size();
     List<Chunk> dueChunks =
         unfinishedChunks.stream()
             .filter(chunk -> !chunk.isQueued && updateIsDue(chunk, nowNanos))
@@ -331,7 +341,7 @@ public final class ChunkWriter implements Append.Listener {
     }
     for (Chunk chunk : unfinishedChunks) {
       if (!chunk.isQueued) {
-        setDueTime(chunk, chunk.dueNanos, nowNanos);
+        armTimer(chunk.dueNanos, nowNanos);
       }
     }
   }
@@ -365,6 +375,11 @@ public final class ChunkWriter implements Append.Listener {
 
   private void setDueTime(Chunk chunk, long dueNanos, long nowNanos) {
     chunk.dueNanos = dueNanos;
+    armTimer(dueNanos, nowNanos);
+  }
+
+  private void armTimer(long chunkDueNanos, long nowNanos) {
+    long dueNanos = chunkDueNanos - nextScanNanos < 0 ? nextScanNanos : chunkDueNanos;
     if (timer != null) {
       if (dueNanos - timerDueNanos >= 0) {
         return;

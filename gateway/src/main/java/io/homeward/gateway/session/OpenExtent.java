@@ -95,12 +95,7 @@ public final class OpenExtent {
   }
 
   boolean hasOnlyNodes(Predicate<NodeStatus> condition) {
-    for (NodeStatus node : nodes) {
-      if (!condition.test(node)) {
-        return false;
-      }
-    }
-    return relay == null || condition.test(relay);
+    return NodeStatus.areAll(nodes, condition) && (relay == null || condition.test(relay));
   }
 
   long getExpectedLatencyNanos(long nowNanos) {

@@ -30,6 +30,8 @@ final class PreallocatedExtents {
   private static final int MAX_COUNT = 3 * TARGET_COUNT;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long MIN_REFILL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
   private record Standby(ExtentLocation location, List<NodeStatus> nodes) {
     List<Integer> listNodeIds() {
       return nodes.stream().map(NodeStatus::getId).toList();
@@ -45,6 +47,7 @@ final class PreallocatedExtents {
   private final List<Standby> standbys = new ArrayList<>();
   private boolean isRegistering;
   private long retryAtNanos;
+  private long refillDueNanos;
 
   PreallocatedExtents(
       GatewayContext context,
@@ -62,6 +65,7 @@ final class PreallocatedExtents {
             ? layout.getDataCount() + layout.getParityCount()
             : RegionStatus.COPY_COUNT;
     retryAtNanos = context.getNanoTime();
+    refillDueNanos = retryAtNanos;
   }
 
   boolean isEmpty() {
@@ -79,7 +83,7 @@ final class PreallocatedExtents {
     for (Standby preallocated : standbys) {
       long latencyNanos = NodeStatus.getExpectedLatencyNanos(preallocated.nodes(), nowNanos);
       if (isLatencyAcceptable.test(latencyNanos)
-          && preallocated.nodes().stream().allMatch(isAcceptable)) {
+          && NodeStatus.areAll(preallocated.nodes(), isAcceptable)) {
         long cost = latencyNanos * (preallocated.listNodeIds().contains(context.nodeId()) ? 2 : 3);
         if (cost < bestCost) {
           best = preallocated;
@@ -93,6 +97,14 @@ final class PreallocatedExtents {
     standbys.remove(best);
     refill();
     return best.location();
+  }
+
+  /** While nodes are late every chunk calls this, and planning costs as much as an upload. */
+  void refillIfDue(long nowNanos) {
+    if (nowNanos - refillDueNanos >= 0) {
+      refillDueNanos = nowNanos + MIN_REFILL_INTERVAL_NANOS;
+      refill();
+    }
   }
 
   /** Drops the extents on nodes that are gone, and registers new ones where needed. */

@@ -107,7 +107,7 @@ public final class RegionExtents {
       extent = replaceIfSlow(extent, extents, isAcceptable, nowNanos);
     }
     if (extent == null) {
-      getStandbys(kind).refill();
+      getStandbys(kind).refillIfDue(nowNanos);
     } else if (kind == ChunkKind.SMALL) {
       Collections.swap(extents, 0, extents.indexOf(extent));
     }
