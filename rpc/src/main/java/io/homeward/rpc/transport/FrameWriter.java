@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one connection's frames, with one flush per pass of its event loop. Small frames share a
- * buffer and a TLS record, and large payloads are encrypted without a copy. On a paced connection
- * it holds bytes back until the pacer gives it a turn. Used only on that event loop.
+ * buffer and its TLS records, and large payloads are encrypted without a copy. On a paced
+ * connection it holds bytes back until the pacer gives it a turn. Used only on that event loop.
  */
 final class FrameWriter implements PacedStream {
   private static final long STALL_CHECK_INTERVAL_MILLIS = 20;
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
+
+  /** Copying a frame of up to this size costs less than a write and a record for its prefix. */
+  private static final int MAX_COPIED_FRAME_BYTES = 64 << 10;
 
   /** The size of one TLS record. */
   private static final int BATCH_BYTES = 16 << 10;
@@ -74,7 +77,7 @@ final class FrameWriter implements PacedStream {
     int prefixSize = Frame.getPrefixSize(content);
     int size = prefixSize + payload.readableBytes();
     if (budget == null || (heldBytes == 0 && budget.trySendNow(size))) {
-      boolean isBatched = size <= BATCH_BYTES;
+      boolean isBatched = size <= MAX_COPIED_FRAME_BYTES;
       ByteBuf output = reserveBatch(isBatched ? size : prefixSize);
       Frame.writePrefix(output, type, methodId, callId, content);
       if (isBatched) {

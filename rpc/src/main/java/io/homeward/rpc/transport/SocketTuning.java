@@ -6,10 +6,10 @@ import io.homeward.common.PayloadAllocator;
 import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -24,8 +24,7 @@ final class SocketTuning {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final int MAX_UNSENT_BYTES = 64 << 10;
-  private static final int MIN_READ_BYTES = 2 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int READ_BYTES = 256 << 10;
   private static final int MAX_READS_PER_PASS = 4;
 
   private final String bulkAlgorithm;
@@ -39,14 +38,16 @@ final class SocketTuning {
         .register(meters);
   }
 
-  /** Lets a bulk transfer take fewer, larger reads. It has no effect after the first read. */
+  /**
+   * Lets one read take whole frames, which then need no copy. TLS returns the buffer to its pool at
+   * once, so a loop keeps using the same one. It has no effect after the first read.
+   */
   static void configureReads(Channel channel) {
     channel
         .config()
         .setAllocator(PayloadAllocator.INSTANCE)
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_PASS));
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_PASS));
   }
 
   void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
