@@ -3,9 +3,6 @@ package io.homeward.s3.auth;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.homeward.objectapi.Digests;
 import io.homeward.s3.wire.AmzHeaders;
@@ -14,7 +11,6 @@ import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Request.Parameter;
 import io.homeward.s3.wire.UriEncoding;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.Charset;
@@ -26,10 +22,8 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * The SigV4 signature that a request claims, in its Authorization header or its query.
@@ -49,14 +43,9 @@ record SignatureV4(
 
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
   private static final int TIMESTAMP_LENGTH = 16;
-  private static final Splitter NAME_SPLITTER = Splitter.on(';');
-  private static final CharMatcher BLANK = CharMatcher.anyOf(" \t");
+
   private static final Comparator<Parameter> PARAMETER_ORDER =
       Comparator.comparing(Parameter::name).thenComparing(Parameter::value);
-
-  /** These cannot change what a request does. The last one is added by CloudFront. */
-  private static final Set<String> OPTIONALLY_SIGNED_HEADERS =
-      Set.of("x-amz-content-sha256", "x-amz-user-agent", "x-amz-cf-id");
 
   /** Parses an Authorization header, and checks the request's time. */
   static SignatureV4 parseHeader(String authorization, HttpHeaders headers, long nowSeconds) {
@@ -154,46 +143,19 @@ record SignatureV4(
 
   private String sign(String canonicalRequest, Charset charset, SigningKey key) {
     byte[] hash = Digests.SHA256.create().digest(canonicalRequest.getBytes(charset));
-    return key.sign(ALGORITHM, timestamp, ByteBufUtil.hexDump(hash));
+    return key.sign(ALGORITHM, timestamp, HexFormat.of().formatHex(hash));
   }
 
   /** Returns one character per received byte. */
   private String createCanonicalRequest(S3Request request) {
-    List<String> signedNames = NAME_SPLITTER.splitToList(signedHeaders);
-    checkSignedNames(request.headers(), signedNames);
+    SignedHeaders signedNames = SignedHeaders.parse(signedHeaders);
+    signedNames.checkCoverage(request.headers());
     var canonical = new StringBuilder(512);
     canonical.append(request.method().name()).append('\n');
     canonical.append(UriEncoding.encodePath(request.path())).append('\n');
     appendQuery(canonical, request.parameters());
-    for (String name : signedNames) {
-      appendHeader(canonical, name, request.headers());
-    }
+    signedNames.appendLines(canonical, request.headers());
     return canonical.append('\n').append(signedHeaders).append('\n').append(payloadHash).toString();
-  }
-
-  /** Without this check, the holder of a presigned PUT could add x-amz-copy-source. */
-  private static void checkSignedNames(HttpHeaders headers, List<String> signedNames) {
-    String previousName = "";
-    for (String name : signedNames) {
-      // A repeated name would let a small request make a large canonical request.
-      if (name.compareTo(previousName) <= 0 || !name.equals(Ascii.toLowerCase(name))) {
-        throw S3Error.ACCESS_DENIED.createException(
-            "SignedHeaders must be distinct, sorted and in lower case");
-      }
-      previousName = name;
-    }
-    if (!signedNames.contains("host")) {
-      throw S3Error.ACCESS_DENIED.createException("The header host must be signed");
-    }
-    Iterator<Map.Entry<CharSequence, CharSequence>> entries = headers.iteratorCharSequence();
-    while (entries.hasNext()) {
-      CharSequence name = entries.next().getKey();
-      if (AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)
-          && !signedNames.contains(Ascii.toLowerCase(name.toString()))
-          && !OPTIONALLY_SIGNED_HEADERS.contains(Ascii.toLowerCase(name))) {
-        throw S3Error.ACCESS_DENIED.createException("The header %s is not signed", name);
-      }
-    }
   }
 
   private static void appendQuery(StringBuilder canonical, List<Parameter> parameters) {
@@ -211,17 +173,6 @@ record SignatureV4(
     for (Parameter parameter : encoded) {
       canonical.append(separator).append(parameter.name()).append('=').append(parameter.value());
       separator = "&";
-    }
-    canonical.append('\n');
-  }
-
-  private static void appendHeader(StringBuilder canonical, String name, HttpHeaders headers) {
-    canonical.append(name).append(':');
-    String separator = "";
-    for (String value : headers.getAll(name)) {
-      boolean isCollapsed = value.indexOf(' ') < 0 && value.indexOf('\t') < 0;
-      canonical.append(separator).append(isCollapsed ? value : BLANK.collapseFrom(value, ' '));
-      separator = ",";
     }
     canonical.append('\n');
   }

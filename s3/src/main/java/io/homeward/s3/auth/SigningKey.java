@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import io.homeward.protocol.cluster.AccessKey;
-import io.netty.buffer.ByteBufUtil;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 
 /** The SigV4 key that a secret yields for one date and region. It belongs to one event loop. */
@@ -36,6 +36,6 @@ final class SigningKey {
   }
 
   String sign(String text) {
-    return ByteBufUtil.hexDump(mac.doFinal(text.getBytes(ISO_8859_1)));
+    return HexFormat.of().formatHex(mac.doFinal(text.getBytes(ISO_8859_1)));
   }
 }
