@@ -31,6 +31,7 @@ class ConnectionMoveTest {
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private final List<Integer> listingLoopIndexes = new CopyOnWriteArrayList<>();
   private final List<Integer> uploadLoopIndexes = new CopyOnWriteArrayList<>();
+  private final List<Integer> readLoopIndexes = new CopyOnWriteArrayList<>();
   private final Set<String> callsOnWrongThread = ConcurrentHashMap.newKeySet();
   private final S3Server server =
       new S3Server(
@@ -85,6 +86,20 @@ class ConnectionMoveTest {
     }
 
     assertThat(listingLoopIndexes).containsOnly(1, 2, 3);
+  }
+
+  @Test
+  void gathersReadsThatFollowSmallResponses() {
+    backend.store.putObject("k", new byte[1000]);
+
+    TestServer.waitUntil(() -> assertThat(listLoopsOfSecondReads()).containsOnly(1));
+  }
+
+  @Test
+  void spreadsReadsThatFollowLargeResponsesButAvoidsTheFirstLoop() throws IOException {
+    backend.store.putObject("k", new byte[1 << 20]);
+
+    assertThat(listLoopsOfSecondReads()).containsOnly(1, 2, 3);
   }
 
   @Test
@@ -186,6 +201,20 @@ class ConnectionMoveTest {
     return uploadLoopIndexes;
   }
 
+  private List<Integer> listLoopsOfSecondReads() throws IOException {
+    List<Integer> loopIndexes = new ArrayList<>();
+    for (int i = 0; i < 2 * LOOP_COUNT; i++) {
+      try (var connection = new RawConnection(port)) {
+        for (int round = 0; round < 2; round++) {
+          connection.write(new RawRequest("GET", "/clips/k", port).encode());
+          connection.readResponse().assertStatus(200);
+        }
+        loopIndexes.add(readLoopIndexes.getLast());
+      }
+    }
+    return loopIndexes;
+  }
+
   private RawRequest createPut() {
     return new RawRequest("PUT", "/clips/k", port);
   }
@@ -208,6 +237,8 @@ class ConnectionMoveTest {
             uploadLoopIndexes.add(loopIndex);
           } else if (method.getName().equals("listObjects")) {
             listingLoopIndexes.add(loopIndex);
+          } else if (method.getName().equals("openObject")) {
+            readLoopIndexes.add(loopIndex);
           }
           return method.invoke(backend.store, arguments);
         });

@@ -29,6 +29,14 @@ public final class ConnectionGroup {
   /** This many unanswered large uploads weigh as much as one body that is arriving. */
   private static final int LARGE_UPLOADS_PER_BODY = 8;
 
+  /**
+   * A download cannot leave its loop, so no more reads are gathered beside this many large ones.
+   */
+  private static final int MAX_LARGE_RESPONSE_COUNT = 2;
+
+  /** Any gathered read may turn out large, so each counts as this much of the response budget. */
+  private static final long GATHERED_READ_BYTES = 256 << 10;
+
   /** See {@code S3Settings}. The connection count applies to all groups together. */
   public record Limits(int maxConnectionCount, Duration idleTimeout, Duration stallTimeout) {}
 
@@ -45,6 +53,9 @@ public final class ConnectionGroup {
   private final AtomicLong reservedUploadBytes = new AtomicLong();
   private final AtomicInteger largeBodyCount = new AtomicInteger();
   private final AtomicInteger largeUploadCount = new AtomicInteger();
+  private final AtomicInteger gatheredReadCount = new AtomicInteger();
+  private final AtomicInteger largeResponseCount = new AtomicInteger();
+  private final long maxGatheredReadCount;
   private final RequestHandler handler;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -67,6 +78,7 @@ public final class ConnectionGroup {
     responseBudget = new BufferBudget(maxBufferedBytes);
     headBudget = new EvictingBudget(Math.min(maxHeapBytes, maxBufferedBytes));
     documentBudget = new EvictingBudget(Math.min(maxHeapBytes, maxBufferedBytes));
+    maxGatheredReadCount = maxBufferedBytes / GATHERED_READ_BYTES;
     this.handler = handler;
   }
 
@@ -142,6 +154,31 @@ public final class ConnectionGroup {
   /** Any thread may call it. */
   void releaseUploadBytes(long byteCount) {
     reservedUploadBytes.addAndGet(-byteCount);
+  }
+
+  /** Any thread may call it. */
+  boolean tryGatherRead() {
+    if (largeResponseCount.get() >= MAX_LARGE_RESPONSE_COUNT
+        || gatheredReadCount.get() >= maxGatheredReadCount) {
+      return false;
+    }
+    gatheredReadCount.incrementAndGet();
+    return true;
+  }
+
+  /** Any thread may call it. */
+  void releaseGatheredRead() {
+    gatheredReadCount.decrementAndGet();
+  }
+
+  /** Any thread may call it. */
+  boolean hasGatheredReads() {
+    return gatheredReadCount.get() > 0;
+  }
+
+  /** Counts large responses that are being sent. Any thread may call it. */
+  void addLargeResponses(int count) {
+    largeResponseCount.addAndGet(count);
   }
 
   /** Counts large uploads that are unanswered. Any thread may call it. */

@@ -274,6 +274,7 @@ final class Exchange implements RequestBody {
     }
     isKeepAlive &= !group.isDraining() && !isContinueExpected && (isRequestEnded || isBodyShort());
     waitedSeconds = 0;
+    connection.recordResponse(response.content().readableBytes() + response.remainingLength());
     sender =
         new ResponseSender(channel, group.getResponseBudget(), response, this::handleResponseSent);
     sender.start(request.method().equals(HttpMethod.HEAD), isKeepAlive);

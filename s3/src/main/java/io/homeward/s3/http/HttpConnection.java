@@ -30,9 +30,9 @@ import org.slf4j.LoggerFactory;
  * Runs one {@link Exchange} at a time. The socket is not read while a decoded message waits in the
  * queue, so the queue holds at most two reads.
  *
- * <p>An upload runs on the loop that the {@link LoopBalancer} selects. Any other request may need a
- * core for long, and runs on the loop that accepted the connection. The connection moves between
- * the two before an exchange starts.
+ * <p>Each request runs on the loop that the {@link LoopBalancer} selects for its kind, to which the
+ * connection moves before the exchange starts. A read counts as small if the connection's previous
+ * response was.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -40,7 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The idle timeout of a connection that is about to be closed anyway. */
   private static final int SHORT_IDLE_SECONDS = 1;
 
-  private static final int MAX_SMALL_UPLOAD_BYTES = 256 << 10;
+  private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
 
   /** An ordinary request's head stays below this, so that its connection is never evicted. */
   private static final int MAX_UNCOUNTED_HEAD_BYTES = 8 << 10;
@@ -71,6 +71,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long reservedUploadBytes;
   private boolean isLargeUploadCounted;
   private boolean isLargeBodyCounted;
+  private boolean isReadGathered;
+  private boolean isLargeResponseCounted;
+  private boolean wasResponseSmall;
   private boolean isMoving;
   private boolean isProcessingQueue;
   private int idleSeconds;
@@ -159,6 +162,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Records that the running exchange sends a body of {@code length}. */
+  void recordResponse(long length) {
+    wasResponseSmall = length <= MAX_SMALL_BODY_BYTES;
+    if (!wasResponseSmall && requestGroup != null) {
+      isLargeResponseCounted = true;
+      requestGroup.addLargeResponses(1);
+    }
+  }
+
   /** Goes on to the next request. */
   void endExchange() {
     exchange = null;
@@ -235,7 +247,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     long length = HttpUtil.getContentLength(request, Long.MAX_VALUE);
     if (request.method().equals(HttpMethod.PUT)
         && !request.headers().contains(AmzHeaders.COPY_SOURCE)) {
-      if (length > MAX_SMALL_UPLOAD_BYTES) {
+      if (length > MAX_SMALL_BODY_BYTES) {
         ConnectionGroup selected = balancer.selectLargeUploadGroup();
         selected.addLargeUploads(1);
         selected.addLargeBodies(1);
@@ -249,13 +261,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return selected;
       }
     }
-    return isCpuIntensive(request) ? balancer.selectSpareGroup(slot) : acceptingGroup;
+    if (isCpuIntensive(request)) {
+      return balancer.selectSpareGroup(slot);
+    }
+    if (request.method().equals(HttpMethod.DELETE)) {
+      return balancer.selectGroup(slot);
+    }
+    if (request.method().equals(HttpMethod.HEAD)
+        || (request.method().equals(HttpMethod.GET) && wasResponseSmall)) {
+      ConnectionGroup selected = balancer.selectReadGroup(slot);
+      if (selected.tryGatherRead()) {
+        isReadGathered = true;
+        return selected;
+      }
+    }
+    return balancer.selectSpreadGroup(slot, acceptingGroup);
   }
 
   /** Guesses whether a request takes milliseconds of its loop: a listing, batch delete or copy. */
   private static boolean isCpuIntensive(HttpRequest request) {
     return request.headers().contains(AmzHeaders.COPY_SOURCE)
-        || MANY_KEYS_PARAMETER.matcher(request.uri()).find();
+        || (request.uri().indexOf('?') >= 0 && MANY_KEYS_PARAMETER.matcher(request.uri()).find());
   }
 
   private void endLargeBody() {
@@ -270,7 +296,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (requestGroup != null) {
       requestGroup.releaseUploadBytes(reservedUploadBytes);
       requestGroup.addLargeUploads(isLargeUploadCounted ? -1 : 0);
+      requestGroup.addLargeResponses(isLargeResponseCounted ? -1 : 0);
+      if (isReadGathered) {
+        requestGroup.releaseGatheredRead();
+      }
     }
+    isReadGathered = false;
+    isLargeResponseCounted = false;
     isLargeUploadCounted = false;
     requestGroup = null;
     reservedUploadBytes = 0;

@@ -10,8 +10,14 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 final class LoopAssignment {
   static final int SLOT_COUNT = 64;
 
-  /** A busier loop sheds slots. Below it, requests hardly wait for each other. */
-  static final double MAX_LOAD = 0.5;
+  /**
+   * A busier loop sheds slots. Wake-ups make up much of a lower load, and grow fewer as it rises,
+   * so a loop at this load could still take twice the requests.
+   */
+  static final double MAX_LOAD = 0.75;
+
+  /** The demand on a loop with this load is unknown, so it sheds half of its slots. */
+  private static final double SATURATED_LOAD = 0.95;
 
   /** A loop takes slots only this far below the limit, so that none moves back and forth. */
   private static final double LOAD_MARGIN = 0.1;
@@ -44,7 +50,9 @@ final class LoopAssignment {
     for (int source = 0; source < loads.length; source++) {
       double remainingLoad = measuredLoads[source];
       double slotLoad = remainingLoad / Math.max(1, slotCounts[source]);
-      while (hasSlots(source) && remainingLoad > maxLoad) {
+      double keptLoad =
+          remainingLoad >= SATURATED_LOAD && remainingLoad > maxLoad ? remainingLoad / 2 : maxLoad;
+      while (hasSlots(source) && remainingLoad > keptLoad) {
         int target = findFirstLoopBelow(loads, maxLoad - LOAD_MARGIN);
         if (target < 0) {
           break;

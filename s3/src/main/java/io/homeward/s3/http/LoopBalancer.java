@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -14,9 +15,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the event loop of uploads. A loop batches its appends and commits, and a wake-up costs
- * about as much as an upload, so a few busy loops are cheaper than many idle ones. Any thread may
- * call it. See journal/decisions/nearby-batching.md.
+ * Chooses the event loop of requests. A loop batches its appends and index calls, and a wake-up
+ * costs about as much as a request, so a few busy loops are cheaper than many idle ones. Any thread
+ * may call it. See journal/decisions/nearby-batching.md.
  */
 public final class LoopBalancer {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
@@ -24,7 +25,7 @@ public final class LoopBalancer {
   /** A loop that waits for a core uses little CPU time, and shows its overload by this delay. */
   private static final long MAX_LOOP_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final double DELAYED_LOOP_LOAD = 1.5 * LoopAssignment.MAX_LOAD;
+  private static final double DELAYED_LOOP_LOAD = 0.9;
 
   private static final class Loop {
     final ConnectionGroup group;
@@ -41,12 +42,17 @@ public final class LoopBalancer {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final List<Loop> loops = new ArrayList<>();
   private final LoopAssignment assignment;
+
+  /** Its indexes start at the second loop, so that reads reach the loop of the replicas last. */
+  private final LoopAssignment readAssignment;
+
   private final AtomicInteger nextSlot = new AtomicInteger();
   private final ReentrantLock sampleLock = new ReentrantLock();
   private volatile long sampledNanos = System.nanoTime();
 
   public LoopBalancer(List<ConnectionGroup> groups) {
     assignment = new LoopAssignment(groups.size());
+    readAssignment = new LoopAssignment(groups.size());
     for (ConnectionGroup group : groups) {
       var loop = new Loop(group, group.getScheduler());
       group.getScheduler().execute(() -> loop.threadId = Thread.currentThread().threadId());
@@ -58,18 +64,43 @@ public final class LoopBalancer {
     return Math.floorMod(nextSlot.getAndIncrement(), LoopAssignment.SLOT_COUNT);
   }
 
-  /** Uploads drive the sampling, so an idle gateway stays asleep. */
+  /** Returns the loop of a small upload. */
   ConnectionGroup selectGroup(int slot) {
+    rebalanceIfDue();
+    return loops.get(assignment.getLoopIndex(slot)).group;
+  }
+
+  /** Returns the loop of a read that is expected to be small. */
+  ConnectionGroup selectReadGroup(int slot) {
+    rebalanceIfDue();
+    return loops.get((readAssignment.getLoopIndex(slot) + 1) % loops.size()).group;
+  }
+
+  /**
+   * Returns the loop of a request that may need a core for long. It avoids the first loop, for
+   * which the uploads of other nodes wait, if at least two others remain.
+   */
+  ConnectionGroup selectSpreadGroup(int slot, ConnectionGroup acceptingGroup) {
+    return loops.size() > 2 && acceptingGroup == loops.getFirst().group
+        ? loops.get(1 + slot % (loops.size() - 1)).group
+        : acceptingGroup;
+  }
+
+  /** Requests drive the sampling, so an idle gateway stays asleep. */
+  private void rebalanceIfDue() {
     if (loops.size() > 1 && isSampleDue() && sampleLock.tryLock()) {
       try {
         if (isSampleDue()) {
-          assignment.rebalance(sampleLoads());
+          double[] loads = sampleLoads();
+          assignment.rebalance(loads);
+          double[] readLoads = new double[loads.length];
+          Arrays.setAll(readLoads, index -> loads[(index + 1) % loads.length]);
+          readAssignment.rebalance(readLoads);
         }
       } finally {
         sampleLock.unlock();
       }
     }
-    return loops.get(assignment.getLoopIndex(slot)).group;
   }
 
   /**
@@ -106,7 +137,7 @@ public final class LoopBalancer {
       long cpuNanos = loop.threadId == 0 ? 0 : threads.getThreadCpuTime(loop.threadId);
       loads[index] = (double) (cpuNanos - loop.cpuNanos) / (nowNanos - sampledNanos);
       loop.cpuNanos = cpuNanos;
-      if (assignment.hasSlots(index)
+      if ((assignment.hasSlots(index) || loop.group.hasGatheredReads())
           && loop.delayProbe.pollNanos(nowNanos) > MAX_LOOP_DELAY_NANOS) {
         loads[index] = Math.max(loads[index], DELAYED_LOOP_LOAD);
       }

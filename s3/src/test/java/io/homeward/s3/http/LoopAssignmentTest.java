@@ -15,12 +15,12 @@ class LoopAssignmentTest {
   private final double[] otherLoads = new double[LOOP_COUNT];
 
   @ParameterizedTest
-  @CsvSource({"0.1, 1", "0.45, 1", "0.7, 2", "1.2, 3", "6, 8"})
+  @CsvSource({"0.1, 1", "0.7, 1", "1, 2", "1.8, 3", "6, 8"})
   void usesAsFewLoopsAsLoadNeeds(double demand, int expectedLoopCount) {
     double[] demands = runRounds(demand, 200);
 
     assertThat(Arrays.stream(demands).filter(load -> load > 0)).hasSize(expectedLoopCount);
-    assertThat(Arrays.stream(demands)).allMatch(load -> load <= Math.max(0.5, demand / 6));
+    assertThat(Arrays.stream(demands)).allMatch(load -> load <= Math.max(0.75, demand / 6));
   }
 
   @Test
