@@ -172,6 +172,9 @@ final class SimulatedNode {
           case OLD -> backup.takeSnapshot(scheduler);
           case EMPTY -> new InMemoryDisk(scheduler, cluster.random);
         };
+    // Only a node with a slow disk uses its journal.
+    disk.setLatency(
+        self.getId() % 2 == 0 ? InMemoryDisk.FAST_LATENCY : InMemoryDisk.DEFAULT_LATENCY);
     if (diskState != DiskState.CURRENT) {
       mapStore = new InMemoryMapStore();
     }

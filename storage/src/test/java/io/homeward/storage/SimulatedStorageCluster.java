@@ -170,6 +170,16 @@ public final class SimulatedStorageCluster {
     processes.get(nodeId).pause(duration);
   }
 
+  /** Makes the node's disk fast, and appends until the node has stopped using its journal. */
+  public void startDirectWrites(int nodeId) {
+    getDisk(nodeId).setLatency(InMemoryDisk.FAST_LATENCY);
+    ExtentLocation extent =
+        withReplicas(createNearbyExtent(Placements.REPLICATED), List.of(createReplica(nodeId, 0)));
+    for (int offset = 0; offset < 64; offset++) {
+      append(extent, offset, new byte[1]);
+    }
+  }
+
   public void restartWithEmptyDisk(int nodeId) {
     restartFromSnapshot(nodeId, new InMemoryDisk(scheduler, random));
   }

@@ -19,7 +19,7 @@ final class FilePool {
   private static final long MIN_FILE_BYTES = 1 << 20;
   private static final long MAX_POOL_BYTES = 2L << 30;
 
-  /** A replica that starts with less is unlikely to grow large. */
+  /** A replica whose journaled bytes start with less is unlikely to grow large. */
   private static final int MIN_FIRST_WRITE_BYTES = 128 << 10;
 
   /** Deleted objects must not linger. */
@@ -30,11 +30,13 @@ final class FilePool {
   private final Disk disk;
   private final Scheduler scheduler;
   private final SpaceReservations space;
+  private final JournalPolicy policy;
   private final Deque<FreeFile> files = new ArrayDeque<>();
   private long pooledBytes;
   private long nextSequence;
 
-  FilePool(Disk disk, Scheduler scheduler, SpaceReservations space) {
+  FilePool(Disk disk, Scheduler scheduler, SpaceReservations space, JournalPolicy policy) {
+    this.policy = policy;
     this.disk = disk;
     this.scheduler = scheduler;
     this.space = space;
@@ -81,10 +83,13 @@ final class FilePool {
       @Override
       public CompletableFuture<Void> write(
           long position, int length, Consumer<ByteBuffer> encoder) {
-        boolean isReusing = !isCreated && !files.isEmpty() && length >= MIN_FIRST_WRITE_BYTES;
+        boolean isReusing =
+            !isCreated
+                && !files.isEmpty()
+                && (length >= MIN_FIRST_WRITE_BYTES || !policy.usesJournal());
         isCreated = true;
         if (!isReusing) {
-          return writer.write(position, length, encoder);
+          return policy.measureWrite(writer, position, length, encoder);
         }
         String freeName = takeOldestFile().name();
         return disk.rename(freeName, name)

@@ -56,6 +56,7 @@ final class Journal {
 
   private final Disk disk;
   private final Scheduler scheduler;
+  private final JournalPolicy policy;
   private final int segmentBytes;
   private final long syncIntervalNanos;
   private final Counter syncCounter;
@@ -75,11 +76,13 @@ final class Journal {
   Journal(
       Disk disk,
       Scheduler scheduler,
+      JournalPolicy policy,
       int segmentBytes,
       Duration syncInterval,
       MeterRegistry meters) {
     this.disk = disk;
     this.scheduler = scheduler;
+    this.policy = policy;
     this.segmentBytes = segmentBytes;
     syncIntervalNanos = syncInterval.toNanos();
     lastGroupNanos = scheduler.getNanoTime() - syncIntervalNanos;
@@ -138,9 +141,9 @@ final class Journal {
     group.forEach(submission -> segment.writers.add(submission.writer()));
     int position = segment.position;
     segment.position += groupSize;
-    segment
-        .file
-        .write(
+    policy
+        .measureWrite(
+            segment.file,
             position,
             groupSize,
             buffer -> JournalFormat.encodeGroup(segment.nonce, entries, buffer))

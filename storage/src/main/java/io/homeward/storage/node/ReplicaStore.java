@@ -1,10 +1,12 @@
 package io.homeward.storage.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Scheduler;
+import io.homeward.common.WaitStage;
 import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
@@ -17,6 +19,7 @@ import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.Disk;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -44,10 +47,12 @@ final class ReplicaStore {
   private final NavigableMap<ReplicaId, StoredReplica> replicas;
   private final Map<ReplicaId, StoredReplica> openReplicas = new LinkedHashMap<>();
   private final SpaceReservations space;
+  private final JournalPolicy journalPolicy;
   private final Journal journal;
   private final FilePool filePool;
   private final MeterRegistry meters;
   private final Counter appendedBytesCounter;
+  private final Timer directSyncWait;
   private final long maxUnsyncedBytes = DirectMemoryLimit.UNSYNCED_APPENDS.getBytes();
   private long unsyncedBytes;
   private long sealedBytes;
@@ -70,10 +75,17 @@ final class ReplicaStore {
       sealedBytes += replica.sealedLength;
     }
     space = new SpaceReservations(settings.capacityBytes(), usedBytes, deviceFreeBytes);
-    filePool = new FilePool(disk, scheduler, space);
+    journalPolicy = new JournalPolicy(scheduler, settings);
+    filePool = new FilePool(disk, scheduler, space, journalPolicy);
     journal =
         new Journal(
-            disk, scheduler, space.getJournalSegmentBytes(), settings.syncInterval(), meters);
+            disk,
+            scheduler,
+            journalPolicy,
+            space.getJournalSegmentBytes(),
+            settings.syncInterval(),
+            meters);
+    directSyncWait = WaitStage.REPLICA_SYNC.register(meters);
     appendedBytesCounter =
         Counter.builder("homeward.storage.appended.bytes")
             .description("Bytes appended to replicas")
@@ -190,16 +202,22 @@ final class ReplicaStore {
     if (!isCopy) {
       appendTimes.recordAppend(id, request.getOffset(), replica.lastAppendNanos);
     }
+    boolean isSmall = !isCopy && (byteCount <= MAX_JOURNALED_BYTES || request.getIsSmall());
+    boolean isDirectUpload = isSmall && !journalPolicy.usesJournal();
+    long startNanos = replica.lastAppendNanos;
     CompletableFuture<AppendStatus> outcome =
-        isCopy || (byteCount > MAX_JOURNALED_BYTES && !request.getIsSmall())
-            ? writer.appendToFile(data)
-            : writer.appendToJournal(data, journal);
+        isSmall && !isDirectUpload
+            ? writer.appendToJournal(data, journal)
+            : writer.appendToFile(data);
     if (request.getFinalLength() > 0 && endOffset >= request.getFinalLength()) {
       writer.seal(AppendStatus.APPEND_STATUS_CLOSED);
     }
     unsyncedBytes += byteCount;
     return outcome.whenComplete(
         (status, _) -> {
+          if (isDirectUpload) {
+            directSyncWait.record(scheduler.getNanoTime() - startNanos, NANOSECONDS);
+          }
           if (status == AppendStatus.APPEND_STATUS_CLOSED) {
             // A discarded writer holds the bytes until its file operations have ended.
             writer.whenClosed().thenRun(() -> unsyncedBytes -= byteCount);

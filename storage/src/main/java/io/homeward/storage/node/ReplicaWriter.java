@@ -239,12 +239,21 @@ final class ReplicaWriter {
             blocks -> id.getFormat().encodeBlocks(blockIndex, sources, durableBytes, blocks)),
         () -> {
           flushedLength = offset + byteCount;
-          buffer.skipBytes((int) (getBufferOffset() - offset)).discardReadComponents();
+          dropWrittenBlocks((int) (getBufferOffset() - offset));
           acknowledgeAppends();
           completeFlushes();
           resumeFile();
         },
         this::handleFailure);
+  }
+
+  private void dropWrittenBlocks(int byteCount) {
+    buffer.skipBytes(byteCount).discardReadComponents();
+    if (flushedLength == length && buffer.isReadable()) {
+      // The partial last block would keep a whole network buffer allocated until the next append.
+      ByteBuf lastBlock = Buffers.allocate(buffer.readableBytes()).writeBytes(buffer);
+      buffer.discardReadComponents().addComponent(true, lastBlock);
+    }
   }
 
   private void runFileOperation(

@@ -10,11 +10,13 @@ import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
 import io.homeward.storage.StorageSettings;
+import io.homeward.storage.testing.InMemoryDisk;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,11 +42,41 @@ class PowerLossTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void keepsEveryAcknowledgedByte(long seed) {
+    verifyPowerLosses(seed, _ -> {});
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedByteWithoutTheJournal(long seed) {
+    verifyPowerLosses(seed, cluster -> cluster.startDirectWrites(NODE));
+  }
+
+  /** The node returns to its journal in the middle of the appends. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedByteWhileTheDiskSlowsDown(long seed) {
+    verifyPowerLosses(
+        seed,
+        cluster -> {
+          cluster.startDirectWrites(NODE);
+          cluster.getDisk(NODE).setLatency(Duration.ofMillis(2));
+        });
+  }
+
+  /** The node stops using its journal in the middle of the appends. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedByteWhileTheDiskProvesFast(long seed) {
+    verifyPowerLosses(seed, cluster -> cluster.getDisk(NODE).setLatency(InMemoryDisk.FAST_LATENCY));
+  }
+
+  private static void verifyPowerLosses(long seed, Consumer<SimulatedStorageCluster> prepareRound) {
     // A small capacity means small journal segments, which are then reused often.
     var cluster =
         new SimulatedStorageCluster(seed, StorageSettings.DEFAULTS.withCapacityBytes(48 << 20));
     List<WrittenExtent> extents = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
+      prepareRound.accept(cluster);
       extents.addAll(appendRandomly(cluster));
       cluster.restartAfterPowerLoss(NODE);
       if (cluster.random.nextBoolean()) {

@@ -98,6 +98,26 @@ class StorageNodeTest {
   }
 
   @Test
+  void writesSmallAppendOnceWhileTheDiskIsFast() {
+    InMemoryDisk disk = cluster.getDisk(NODE);
+    String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
+    cluster.startDirectWrites(NODE);
+    int syncCount = disk.getSyncCount();
+
+    assertThat(append(0, cluster.createBytes(SMALL_SIZE))).isEqualTo(APPEND_STATUS_OK);
+    assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
+    assertThat(disk.getUsedBytes(fileName)).isGreaterThan(SMALL_SIZE);
+
+    disk.setLatency(Duration.ofMillis(5));
+    for (int index = 0; index < 64; index++) {
+      append(SMALL_SIZE + index, new byte[1]);
+    }
+    long fileSize = disk.getUsedBytes(fileName);
+    assertThat(append(SMALL_SIZE + 64, new byte[SMALL_SIZE])).isEqualTo(APPEND_STATUS_OK);
+    assertThat(disk.getUsedBytes(fileName)).isEqualTo(fileSize);
+  }
+
+  @Test
   void acknowledgesDuplicateAndRefusesGap() {
     byte[] data = cluster.createBytes(SMALL_SIZE);
 

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 /** A disk for tests and simulations. It can lose power, fill up, fail syncs and flip bits. */
 @SuppressWarnings("ByteBufferBackingArray") // Each write wraps a whole array.
 public final class InMemoryDisk implements Disk {
-  private static final Duration LATENCY = Duration.ofMillis(1);
+  /** A node with a disk this fast writes small appends without its journal. */
+  public static final Duration FAST_LATENCY = Duration.ofNanos(200_000);
+
+  public static final Duration DEFAULT_LATENCY = Duration.ofMillis(1);
 
   private static final int SECTOR_SIZE = 512;
 
@@ -60,6 +63,7 @@ public final class InMemoryDisk implements Disk {
   private final Map<String, StoredFile> durableFiles = new TreeMap<>();
 
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
+  private Duration latency = DEFAULT_LATENCY;
   private long deviceSize = Long.MAX_VALUE;
   private boolean isFailingWrites;
   private boolean isFailingOpens;
@@ -102,8 +106,14 @@ public final class InMemoryDisk implements Disk {
   private InMemoryDisk copyFiles(Map<String, StoredFile> source, Scheduler newScheduler) {
     var copy = new InMemoryDisk(newScheduler, random);
     source.forEach((name, file) -> copy.files.put(name, file.copy()));
+    copy.latency = latency;
     copy.durableFiles.putAll(copy.files);
     return copy;
+  }
+
+  /** Each operation takes between one and one and a half times {@code latency}. */
+  public void setLatency(Duration latency) {
+    this.latency = latency;
   }
 
   public void setDeviceSize(long deviceSize) {
@@ -315,7 +325,7 @@ public final class InMemoryDisk implements Disk {
   private <T> CompletableFuture<T> runLater(Callable<@Nullable T> operation) {
     var result = new CompletableFuture<T>();
     scheduler.schedule(
-        LATENCY.plusNanos(random.nextLong(LATENCY.toNanos() / 2 + 1)),
+        latency.plusNanos(random.nextLong(latency.toNanos() / 2 + 1)),
         () ->
             resumed.thenRun(
                 () -> {
