@@ -13,6 +13,7 @@ import io.homeward.cluster.view.DiskUsage;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
+import io.homeward.common.SerialScheduler;
 import io.homeward.common.WallClock;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.raft.RaftHost;
@@ -195,9 +196,11 @@ public final class NodeRuntime implements AutoCloseable {
     EventLoopScheduler datagramLoop =
         config.hasRole(NodeRole.INDEX) ? startLoops("quic", 1).getScheduler(0) : dataLoop;
     EventLoops copyLoops = hasStorageThreads ? startLoops("copy", 1) : eventLoops;
+    SerialScheduler replicaScheduler =
+        shutdown.add("replica scheduler", new SerialScheduler(copyLoops.getScheduler(0)));
     Optional<StorageDirectories> storageDirectories = Optional.empty();
     if (config.hasRole(NodeRole.STORAGE)) {
-      var directories = new StorageDirectories(directory, config.storage(), dataLoop);
+      var directories = new StorageDirectories(directory, config.storage(), replicaScheduler);
       shutdown.add("storage directories", directories).openDirectories(mapCopy.getHistoryId());
       mapStore.setHistoryListener(historyId -> bindHistory(directories, historyId));
       storageDirectories = Optional.of(directories);
@@ -281,7 +284,7 @@ public final class NodeRuntime implements AutoCloseable {
         storageDirectories,
         eventLoops,
         loops,
-        dataLoop,
+        replicaScheduler,
         (hasStorageThreads
                 ? createNodeLoops(copyLoops.getSchedulers(), rpc, cluster, topology)
                 : loops)

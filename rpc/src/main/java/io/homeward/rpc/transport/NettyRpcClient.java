@@ -109,7 +109,8 @@ final class NettyRpcClient implements RpcClient {
         .handleLocalCall(call.nodeId, method, request)
         .whenComplete(
             (response, failure) ->
-                scheduler.dispatch(
+                // A SerialScheduler may complete the call on this thread, within other code.
+                scheduler.execute(
                     () -> {
                       if (failure == null) {
                         call.complete(response);

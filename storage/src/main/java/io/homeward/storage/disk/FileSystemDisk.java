@@ -233,14 +233,16 @@ public final class FileSystemDisk implements Disk {
     var result = new CompletableFuture<T>();
     Runnable task =
         () -> {
+          Runnable completion;
           try {
             T value = operation.call();
-            scheduler.execute(() -> result.complete(value));
+            completion = () -> result.complete(value);
           } catch (Exception | OutOfMemoryError e) {
-            scheduler.execute(() -> result.completeExceptionally(classifyFailure(e)));
+            completion = () -> result.completeExceptionally(classifyFailure(e));
           } finally {
             AlignedBuffer.trim();
           }
+          scheduler.execute(completion);
         };
     try {
       executor.execute(task);

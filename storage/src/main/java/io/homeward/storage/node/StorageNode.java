@@ -39,8 +39,9 @@ import java.util.function.Consumer;
 
 /**
  * The storage role. Its replicas and its disk belong to one scheduler, which acknowledges appends
- * and computes no checksum. Whatever reads from other nodes belongs to the scheduler of the {@link
- * RpcClient}: the reader, the copier with its coding, and the read cache.
+ * and computes no checksum, so that it can be a {@link io.homeward.common.SerialScheduler}.
+ * Whatever reads from other nodes belongs to the scheduler of the {@link RpcClient}: the reader,
+ * the copier with its coding, and the read cache.
  */
 public final class StorageNode implements AutoCloseable {
   private static final Duration TICK_PERIOD = Duration.ofSeconds(2);
@@ -207,7 +208,7 @@ public final class StorageNode implements AutoCloseable {
           AppendRequest append = request.message();
           CompletableFuture<AppendResponse> response = store.append(append, request.payload());
           if (append.hasLocation()) {
-            copyScheduler.dispatch(() -> announcementListener.accept(append.getLocation()));
+            copyScheduler.execute(() -> announcementListener.accept(append.getLocation()));
           }
           return response.thenApply(Envelope::of);
         });
