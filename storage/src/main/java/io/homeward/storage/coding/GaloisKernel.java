@@ -1,8 +1,8 @@
 package io.homeward.storage.coding;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.netty.buffer.ByteBuf;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -27,31 +27,28 @@ final class GaloisKernel {
   private GaloisKernel() {}
 
   /** Sets each {@code outputs[row]} to the sum of {@code coefficients[row][i] * inputs[i]}. */
-  static void combine(int[][] coefficients, List<ByteBuffer> inputs, List<ByteBuffer> outputs) {
+  static void combine(int[][] coefficients, List<ByteBuf> inputs, List<ByteBuf> outputs) {
     combine(coefficients, inputs, outputs, isVectorKernelWarm);
   }
 
   static void combine(
-      int[][] coefficients,
-      List<ByteBuffer> inputs,
-      List<ByteBuffer> outputs,
-      boolean isVectorized) {
-    int totalLength = inputs.getFirst().remaining();
+      int[][] coefficients, List<ByteBuf> inputs, List<ByteBuf> outputs, boolean isVectorized) {
+    int totalLength = inputs.getFirst().readableBytes();
     byte[] source = new byte[Math.min(TILE_SIZE, totalLength)];
     byte[][] sums = new byte[outputs.size()][source.length];
     for (int offset = 0; offset < totalLength; offset += TILE_SIZE) {
       int length = Math.min(TILE_SIZE, totalLength - offset);
       // Fetching an input from memory costs more than its products, so it is fetched once.
       for (int i = 0; i < inputs.size(); i++) {
-        ByteBuffer input = inputs.get(i);
-        input.get(input.position() + offset, source, 0, length);
+        ByteBuf input = inputs.get(i);
+        input.getBytes(input.readerIndex() + offset, source, 0, length);
         for (int row = 0; row < sums.length; row++) {
           addProducts(coefficients[row][i], source, sums[row], length, isVectorized);
         }
       }
       for (int row = 0; row < sums.length; row++) {
-        ByteBuffer output = outputs.get(row);
-        output.put(output.position() + offset, sums[row], 0, length);
+        ByteBuf output = outputs.get(row);
+        output.setBytes(output.readerIndex() + offset, sums[row], 0, length);
         Arrays.fill(sums[row], (byte) 0);
       }
     }

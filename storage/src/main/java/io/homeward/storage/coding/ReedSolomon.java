@@ -1,6 +1,6 @@
 package io.homeward.storage.coding;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,10 +22,10 @@ public record ReedSolomon(int dataCount, int parityCount) {
    * Fills {@code outputs} with the buffers of the code indexes {@code outputIndexes}.
    *
    * @param inputIndexes the {@code dataCount} distinct code indexes of {@code inputs}
-   * @param inputs buffers with as many bytes remaining as each output. No position changes.
+   * @param inputs buffers with as many readable bytes as each output. No index changes.
    */
   public void computeBuffers(
-      int[] inputIndexes, List<ByteBuffer> inputs, int[] outputIndexes, List<ByteBuffer> outputs) {
+      int[] inputIndexes, List<ByteBuf> inputs, int[] outputIndexes, List<ByteBuf> outputs) {
     int[][] coefficients =
         IntStream.of(outputIndexes)
             .mapToObj(outputIndex -> solveCoefficients(inputIndexes, outputIndex))

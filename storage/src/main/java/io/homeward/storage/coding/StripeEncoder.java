@@ -4,7 +4,6 @@ import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.Placements;
 import io.homeward.storage.disk.Buffers;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,40 +14,44 @@ public final class StripeEncoder {
 
   /**
    * Returns the bytes of each code index for {@code data}, which starts at a stripe boundary and is
-   * padded with zeros to whole stripes. Takes ownership of {@code data}.
+   * padded with zeros to whole stripes. Takes ownership of {@code data}, and copies none of it.
    */
   public static List<ByteBuf> encode(Layout layout, ByteBuf data) {
     if (!Placements.isCoded(layout)) {
       return List.of(data);
     }
     int dataCount = layout.getDataCount();
-    int length = (int) Placements.getReplicaLength(layout, data.readableBytes());
+    ByteBuf stripes = padToStripes(layout, data);
     List<ByteBuf> buffers = new ArrayList<>();
     for (int i = 0; i < dataCount; i++) {
-      buffers.add(extractCells(layout, data, i, length));
+      buffers.add(selectCells(layout, stripes, i));
     }
-    data.release();
+    stripes.release();
     int[] dataIndexes = IntStream.range(0, dataCount).toArray();
     int[] parityIndexes = IntStream.range(dataCount, dataCount + layout.getParityCount()).toArray();
     buffers.addAll(computeBuffers(layout, dataIndexes, buffers, parityIndexes));
     return buffers;
   }
 
-  /** Returns the {@code length} bytes of a data replica. One contiguous cell is not copied. */
-  private static ByteBuf extractCells(Layout layout, ByteBuf data, int codeIndex, int length) {
+  /** Returns the bytes of a data replica as views of {@code stripes}. */
+  private static ByteBuf selectCells(Layout layout, ByteBuf stripes, int codeIndex) {
     int cellSize = layout.getCellSize();
-    int startIndex = data.readerIndex() + codeIndex * cellSize;
-    if (length == cellSize
-        && startIndex + length <= data.writerIndex()
-        && data.nioBuffers(startIndex, length).length == 1) {
-      return data.retainedSlice(startIndex, length);
+    List<ByteBuf> cells = new ArrayList<>();
+    for (int index = stripes.readerIndex() + codeIndex * cellSize;
+        index < stripes.writerIndex();
+        index += Placements.getStripeSize(layout)) {
+      cells.add(stripes.retainedSlice(index, cellSize));
     }
-    ByteBuf cells = Buffers.allocate(length);
-    int stripeSize = layout.getDataCount() * cellSize;
-    for (int index = startIndex; index < data.writerIndex(); index += stripeSize) {
-      cells.writeBytes(data, index, Math.min(cellSize, data.writerIndex() - index));
-    }
-    return cells.writeZero(cells.writableBytes());
+    return Buffers.concatenate(cells);
+  }
+
+  private static ByteBuf padToStripes(Layout layout, ByteBuf data) {
+    int length = data.readableBytes();
+    int paddingLength = (int) Placements.getPaddedLength(layout, length) - length;
+    return paddingLength == 0
+        ? data
+        : Buffers.concatenate(
+            List.of(data, Buffers.allocate(paddingLength).writeZero(paddingLength)));
   }
 
   /**
@@ -68,11 +71,7 @@ public final class StripeEncoder {
             .mapToObj(_ -> Buffers.allocate(length).writerIndex(length))
             .toList();
     new ReedSolomon(layout.getDataCount(), layout.getParityCount())
-        .computeBuffers(inputIndexes, listViews(inputs), outputIndexes, listViews(outputs));
+        .computeBuffers(inputIndexes, inputs, outputIndexes, outputs);
     return outputs;
-  }
-
-  private static List<ByteBuffer> listViews(List<ByteBuf> buffers) {
-    return buffers.stream().map(ByteBuf::nioBuffer).toList();
   }
 }

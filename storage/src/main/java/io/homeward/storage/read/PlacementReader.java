@@ -161,12 +161,13 @@ public final class PlacementReader {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    ByteBuf output = Buffers.allocate(pieces.stream().mapToInt(Piece::length).sum());
+    List<ByteBuf> slices = new ArrayList<>();
     for (Piece piece : pieces) {
-      output.writeBytes(parts.get(codeIndexes.indexOf(piece.codeIndex())), piece.length());
+      ByteBuf part = parts.get(codeIndexes.indexOf(piece.codeIndex()));
+      slices.add(part.readRetainedSlice(piece.length()));
     }
     parts.forEach(ByteBuf::release);
-    return output;
+    return Buffers.concatenate(slices);
   }
 
   /** Returns {@code ranges} of the bytes that a replica with {@code codeIndex} holds or would. */

@@ -3,6 +3,7 @@ package io.homeward.storage.coding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,8 +60,8 @@ class ReedSolomonTest {
 
       GaloisKernel.combine(
           new int[][] {coefficients},
-          inputs.stream().map(ByteBuffer::wrap).toList(),
-          List.of(output),
+          inputs.stream().map(Unpooled::wrappedBuffer).toList(),
+          List.of(Unpooled.wrappedBuffer(output)),
           isVectorized);
 
       assertThat(output.array()).isEqualTo(combineBitwise(coefficients, inputs));
@@ -88,9 +89,9 @@ class ReedSolomonTest {
         new ReedSolomon(dataCount, parityCount)
             .computeBuffers(
                 survivors.stream().mapToInt(Integer::intValue).toArray(),
-                survivors.stream().map(i -> ByteBuffer.wrap(buffers.get(i))).toList(),
+                survivors.stream().map(i -> Unpooled.wrappedBuffer(buffers.get(i))).toList(),
                 new int[] {lostIndex},
-                List.of(output));
+                List.of(Unpooled.wrappedBuffer(output)));
         assertThat(output.array()).isEqualTo(buffers.get(lostIndex));
       }
     }
@@ -118,9 +119,11 @@ class ReedSolomonTest {
     new ReedSolomon(dataCount, 2)
         .computeBuffers(
             IntStream.range(0, dataCount).toArray(),
-            data,
+            data.stream().map(Unpooled::wrappedBuffer).toList(),
             new int[] {dataCount, dataCount + 1},
-            List.of(parity.slice(0, length), parity.slice(length, length)));
+            List.of(
+                Unpooled.wrappedBuffer(parity.slice(0, length)),
+                Unpooled.wrappedBuffer(parity.slice(length, length))));
 
     assertThat(Hashing.sha256().hashBytes(parity)).hasToString(expectedDigest);
   }
