@@ -36,6 +36,7 @@ import io.homeward.server.config.NodeRole;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.shard.client.routing.SharedPolls;
 import io.homeward.shard.client.witness.CommitWitness;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
@@ -69,6 +70,7 @@ public final class NodeRuntime implements AutoCloseable {
   private static final SecureRandom SEEDS = new SecureRandom();
 
   private final SharedReadState sharedReadState = new SharedReadState();
+  private final SharedPolls sharedPolls = new SharedPolls();
   private final NodeConfig config;
   private final Consumer<Throwable> onFatalError;
   private final WallClock wallClock;
@@ -325,7 +327,7 @@ public final class NodeRuntime implements AutoCloseable {
     for (EventLoopScheduler scheduler : schedulers) {
       RpcClient client = rpc.getClient(scheduler);
       RandomGenerator random = createRandom();
-      var router = new IndexRouter(client, cluster.getView(), cluster.getHealth());
+      var router = new IndexRouter(client, cluster.getView(), cluster.getHealth(), sharedPolls);
       shutdown.add("index router", router);
       loops.add(
           new NodeLoop(

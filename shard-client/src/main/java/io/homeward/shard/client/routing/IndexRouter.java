@@ -44,9 +44,15 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   private final RouteTable routes;
 
   public IndexRouter(RpcClient rpcClient, ClusterView clusterView, ClusterHealth health) {
+    this(rpcClient, clusterView, health, new SharedPolls());
+  }
+
+  /** Creates one of a process's routers, which all take the same {@code sharedPolls}. */
+  public IndexRouter(
+      RpcClient rpcClient, ClusterView clusterView, ClusterHealth health, SharedPolls sharedPolls) {
     this.rpcClient = rpcClient;
     this.clusterView = clusterView;
-    routes = new RouteTable(rpcClient, clusterView, health);
+    routes = new RouteTable(rpcClient, clusterView, health, sharedPolls);
   }
 
   public RpcClient getRpcClient() {

@@ -48,15 +48,19 @@ final class RouteTable implements Cancellable {
   private final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
   private final Map<String, QueueDelays> queueDelaysByRegion = new TreeMap<>();
   private final Set<Integer> polledNodeIds = new HashSet<>();
+  private final SharedPolls sharedPolls;
   private final Cancellable timer;
   private long mapVersion = -1;
 
-  RouteTable(RpcClient rpcClient, ClusterView clusterView, ClusterHealth health) {
+  RouteTable(
+      RpcClient rpcClient, ClusterView clusterView, ClusterHealth health, SharedPolls sharedPolls) {
+    this.sharedPolls = sharedPolls;
     this.rpcClient = rpcClient;
     this.clusterView = clusterView;
     this.health = health;
     scheduler = rpcClient.getScheduler();
     timer = scheduler.scheduleRepeatedly(TICK_INTERVAL, this::pollIdleShards);
+    sharedPolls.addTable(this);
   }
 
   /** Returns null if this node's map lacks the shard. */
@@ -85,10 +89,27 @@ final class RouteTable implements Cancellable {
   @Override
   public void cancel() {
     timer.cancel();
+    sharedPolls.removeTable(this);
+  }
+
+  /** Takes the leaders' clocks from the answer to another router's poll. Any thread may call it. */
+  void acceptSharedPoll(long sentNanos, GetLeadersResponse response) {
+    scheduler.execute(
+        () -> {
+          long nowNanos = scheduler.getNanoTime();
+          for (ShardLeader leader : response.getLeadersList()) {
+            ShardRoute route = routesByShardId.get(leader.getShardId());
+            if (route != null && leader.hasTime() && !route.getClock().hasSampleSince(sentNanos)) {
+              route.observeLeader(leader, sentNanos, nowNanos);
+              route.observeLatency(sentNanos, nowNanos);
+            }
+          }
+        });
   }
 
   private void finishPoll(int nodeId, long sentNanos, GetLeadersResponse response) {
     polledNodeIds.remove(nodeId);
+    sharedPolls.finishPoll(this, nodeId, sentNanos, response);
     long nowNanos = scheduler.getNanoTime();
     Map<Integer, ShardLeader> leaders = new TreeMap<>();
     response.getLeadersList().forEach(leader -> leaders.put(leader.getShardId(), leader));
@@ -112,10 +133,15 @@ final class RouteTable implements Cancellable {
     followMap();
     long oldestNanos = scheduler.getNanoTime() - MAX_SAMPLE_AGE.toNanos();
     for (ShardRoute route : routesByShardId.values()) {
-      if (!route.getClock().hasSampleSince(oldestNanos)) {
-        pollNode(route.getPreferredNodeId());
+      if (route.getClock().hasSampleSince(oldestNanos)) {
+        continue;
       }
-      if (!route.getClock().hasSampleSince(oldestNanos - TICK_INTERVAL.toNanos())) {
+      int nodeId = route.getPreferredNodeId();
+      boolean isOverdue = !route.getClock().hasSampleSince(oldestNanos - TICK_INTERVAL.toNanos());
+      if (sharedPolls.tryStartPoll(this, nodeId) || isOverdue) {
+        pollNode(nodeId);
+      }
+      if (isOverdue) {
         pollThroughFollower(route);
       }
     }
