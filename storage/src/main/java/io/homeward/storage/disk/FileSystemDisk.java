@@ -11,7 +11,6 @@ import io.homeward.common.MemoryExhaustion;
 import io.homeward.common.PathIdentity;
 import io.homeward.common.Scheduler;
 import io.homeward.common.SystemError;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,10 +26,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -45,7 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileSystemDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemDisk.class);
-  private static final int WRITER_THREAD_COUNT = 6;
+  private static final int WRITER_THREAD_COUNT = 12;
   private static final int READER_THREAD_COUNT = 8;
   private static final String PROBE_FILE_NAME = "direct-io-probe";
   private static final OpenOption DIRECT = findDirectOption();
@@ -58,12 +53,12 @@ public final class FileSystemDisk implements Disk {
   private final PathIdentity directoryIdentity;
   private final Map<Path, OpenFile> syncedFilesByPath = new ConcurrentHashMap<>();
   private volatile LongUnaryOperator spaceLimit = LongUnaryOperator.identity();
-  private final Executor urgentExecutor = createExecutor("disk-journal", 1);
-  private final Executor writeExecutor = createExecutor("disk-write", WRITER_THREAD_COUNT);
-  private final Executor readExecutor = createExecutor("disk-read", READER_THREAD_COUNT);
+  private final DiskThreads urgentThreads = new DiskThreads("disk-journal", 1);
+  private final DiskThreads writeThreads = new DiskThreads("disk-write", WRITER_THREAD_COUNT);
+  private final DiskThreads readThreads = new DiskThreads("disk-read", READER_THREAD_COUNT);
 
   /** Deleting a large file can take long, so it must not occupy the writers' threads. */
-  private final Executor deleteExecutor = createExecutor("disk-delete", 1);
+  private final DiskThreads deleteThreads = new DiskThreads("disk-delete", 1);
 
   /** Creates {@code directory} if it is missing. */
   public FileSystemDisk(Path directory, Scheduler scheduler) {
@@ -116,23 +111,10 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private static Executor createExecutor(String name, int threadCount) {
-    var executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, /* daemon= */ true));
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
-  }
-
   @Override
   public CompletableFuture<List<String>> listFiles() {
     return submit(
-        readExecutor,
+        readThreads,
         () -> {
           try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> String.valueOf(file.getFileName())).toList();
@@ -142,7 +124,7 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public CompletableFuture<Long> getFileSize(String name) {
-    return submit(readExecutor, () -> Files.size(directory.resolve(name)));
+    return submit(readThreads, () -> Files.size(directory.resolve(name)));
   }
 
   /** {@code limit} turns the device's free space into the part that this directory may use. */
@@ -153,7 +135,7 @@ public final class FileSystemDisk implements Disk {
   @Override
   public CompletableFuture<Void> probeDevice() {
     return submit(
-        writeExecutor,
+        writeThreads,
         () -> {
           try (FileChannel channel =
               FileChannel.open(
@@ -168,7 +150,7 @@ public final class FileSystemDisk implements Disk {
   @Override
   public CompletableFuture<Long> getUsableBytes() {
     return submit(
-        readExecutor,
+        readThreads,
         () -> {
           directoryIdentity.verifyUnchanged();
           syncedFilesByPath.values().forEach(OpenFile::restoreIfIdleAndLost);
@@ -190,7 +172,7 @@ public final class FileSystemDisk implements Disk {
       Function<ByteBuffer, T> decoder) {
     Set<OpenOption> options = usesDirectIo && !usesPageCache ? Set.of(READ, DIRECT) : Set.of(READ);
     return submit(
-        readExecutor,
+        readThreads,
         () -> {
           ByteBuffer target = AlignedBuffer.acquire(length);
           try (FileChannel channel = FileChannel.open(directory.resolve(name), options)) {
@@ -205,7 +187,7 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public CompletableFuture<Void> rename(String name, String newName) {
-    return submit(writeExecutor, () -> moveFile(directory.resolve(name), newName))
+    return submit(writeThreads, () -> moveFile(directory.resolve(name), newName))
         .thenApply(_ -> null);
   }
 
@@ -216,7 +198,7 @@ public final class FileSystemDisk implements Disk {
   @Override
   public CompletableFuture<Void> delete(String name) {
     return submit(
-        deleteExecutor,
+        deleteThreads,
         () -> {
           Path path = directory.resolve(name);
           // A writer that was abandoned after a failure must not restore the file.
@@ -229,23 +211,21 @@ public final class FileSystemDisk implements Disk {
         });
   }
 
-  private <T> CompletableFuture<T> submit(Executor executor, Callable<@Nullable T> operation) {
+  private <T> CompletableFuture<T> submit(DiskThreads threads, Callable<@Nullable T> operation) {
     var result = new CompletableFuture<T>();
-    Runnable task =
+    DiskThreads.Operation task =
         () -> {
-          Runnable completion;
           try {
             T value = operation.call();
-            completion = () -> result.complete(value);
+            return () -> scheduler.execute(() -> result.complete(value));
           } catch (Exception | OutOfMemoryError e) {
-            completion = () -> result.completeExceptionally(classifyFailure(e));
+            return () -> scheduler.execute(() -> result.completeExceptionally(classifyFailure(e)));
           } finally {
             AlignedBuffer.trim();
           }
-          scheduler.execute(completion);
         };
     try {
-      executor.execute(task);
+      threads.submit(task);
     } catch (OutOfMemoryError e) {
       MemoryExhaustion.inspectFailure(e);
       throw e;
@@ -263,7 +243,7 @@ public final class FileSystemDisk implements Disk {
         : failure;
   }
 
-  /** Operations run one after another, so the executors' queues publish its fields. */
+  /** Operations run one after another, so their submissions publish its fields. */
   private final class ChannelWriter implements FileWriter {
     private final WriteMode mode;
     private Path path;
@@ -278,7 +258,7 @@ public final class FileSystemDisk implements Disk {
     @Override
     public CompletableFuture<Void> write(long position, int length, Consumer<ByteBuffer> encoder) {
       return submit(
-          mode == WriteMode.SYNCED_URGENT ? urgentExecutor : writeExecutor,
+          mode == WriteMode.SYNCED_URGENT ? urgentThreads : writeThreads,
           () -> {
             ByteBuffer source = AlignedBuffer.acquire(length);
             encoder.accept(source);
@@ -326,7 +306,7 @@ public final class FileSystemDisk implements Disk {
     @Override
     public CompletableFuture<Void> finish(long size, String finalName) {
       return submit(
-          writeExecutor,
+          writeThreads,
           () -> {
             getFile().runOperation(channel -> channel.truncate(size));
             closeFile();
@@ -338,7 +318,7 @@ public final class FileSystemDisk implements Disk {
     @Override
     public CompletableFuture<Void> sync() {
       return submit(
-          writeExecutor,
+          writeThreads,
           () -> {
             getFile().runOperation(channel -> channel.force(false));
             syncName();
@@ -349,7 +329,7 @@ public final class FileSystemDisk implements Disk {
     @Override
     public CompletableFuture<Void> delete() {
       return submit(
-          deleteExecutor,
+          deleteThreads,
           () -> {
             closeFile();
             Files.deleteIfExists(path);

@@ -94,6 +94,8 @@ final class FilePool {
         String freeName = takeOldestFile().name();
         return disk.rename(freeName, name)
             .exceptionallyCompose(_ -> disk.delete(freeName).exceptionally(_ -> null))
+            // Otherwise a power loss could return the old name with the new contents.
+            .thenCompose(_ -> writer.sync())
             .thenCompose(_ -> writer.write(position, length, encoder));
       }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.ExtentStream;
 import io.homeward.storage.LinkOverloadException;
 import io.homeward.storage.Placements;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads fragments in chunks, as far ahead as keeps a fast consumer supplied. */
 final class FragmentStream implements ExtentStream {
-  /** Chunks end at multiples of this, so that all readers of an object make the same requests. */
+  /** Distant chunks end at multiples of this, so that all readers make the same cache requests. */
   private static final int CHUNK_BYTES = 512 << 10;
 
   /** The rest of a fragment up to this length takes one request. */
@@ -31,7 +32,10 @@ final class FragmentStream implements ExtentStream {
   // Within a region a read is quick, so a long stream starts on demand. A viewer that stalls or
   // leaves then costs little more than its socket takes.
   private static final int ON_DEMAND_BYTES = 1 << 20;
-  private static final int ON_DEMAND_CHUNK_BYTES = 128 << 10;
+  private static final int FIRST_ON_DEMAND_CHUNK_BYTES = 128 << 10;
+
+  /** A chunk of a coded extent in this region takes one call per node, so it spans more bytes. */
+  private static final int MAX_CODED_CHUNK_FACTOR = 4;
 
   /** What a stream may read, only on demand, when the shared budget is used up. */
   private static final int UNBUDGETED_CHUNK_BYTES = 64 << 10;
@@ -190,7 +194,7 @@ final class FragmentStream implements ExtentStream {
       Fragment fragment = fragments.get(fragmentIndex);
       long offset = fragment.getOffset() + requestedFragmentBytes;
       resetWindowAtLink(fragment, offset);
-      int length = getChunkLength(offset, fragment.getLength() - requestedFragmentBytes);
+      int length = getChunkLength(fragment, offset);
       boolean hasBudget = budget.tryAcquire(length);
       if (!hasBudget) {
         if (!chunks.isEmpty()) {
@@ -214,17 +218,27 @@ final class FragmentStream implements ExtentStream {
     }
   }
 
-  private int getChunkLength(long offset, long remainingLength) {
+  private int getChunkLength(Fragment fragment, long offset) {
+    long remainingLength = fragment.getLength() - requestedFragmentBytes;
     if (remainingLength <= MAX_UNSPLIT_BYTES) {
       return (int) remainingLength;
     }
-    long maxLength = remainingLength;
-    if (remainingOnDemandBytes > 0) {
-      maxLength = ON_DEMAND_CHUNK_BYTES;
-    } else if (fragmentIndex == 0 && requestedFragmentBytes == 0) {
-      maxLength = FIRST_CHUNK_BYTES;
+    Layout localLayout = reads.findLocalLayout(fragment, offset);
+    if (localLayout != null) {
+      return (int) Math.min(remainingLength, getMaxLocalChunkLength(localLayout));
     }
+    long maxLength =
+        fragmentIndex == 0 && requestedFragmentBytes == 0 ? FIRST_CHUNK_BYTES : remainingLength;
     return (int) Math.min(CHUNK_BYTES - offset % CHUNK_BYTES, maxLength);
+  }
+
+  private long getMaxLocalChunkLength(Layout layout) {
+    if (remainingOnDemandBytes > 0) {
+      long consumedBytes = ON_DEMAND_BYTES - remainingOnDemandBytes;
+      return Math.clamp(3 * consumedBytes, FIRST_ON_DEMAND_CHUNK_BYTES, CHUNK_BYTES);
+    }
+    int maxFactor = budget.isContended() ? 1 : MAX_CODED_CHUNK_FACTOR;
+    return (long) CHUNK_BYTES * Math.min(maxFactor, Placements.getRequiredReplicaCount(layout));
   }
 
   private CompletableFuture<ByteBuf> readChunk(Fragment fragment, long offset, int length) {

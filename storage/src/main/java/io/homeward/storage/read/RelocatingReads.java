@@ -9,6 +9,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.ExtentReader.LocationResolver;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageException;
@@ -67,9 +68,16 @@ final class RelocatingReads {
 
   /** Returns whether the byte at {@code offset} of the extent is known to be in this region. */
   boolean isLocal(Fragment fragment, long offset) {
+    return findLocalLayout(fragment, offset) != null;
+  }
+
+  /** Returns the layout of the copy that holds the byte at {@code offset}, if that is local. */
+  @Nullable Layout findLocalLayout(Fragment fragment, long offset) {
     ExtentLocation location = findLocation(fragment);
-    return location != null
-        && reader.getPlacementReader().isLocal(reader.selectLocation(location, offset + 1));
+    ExtentLocation source = location == null ? null : reader.selectLocation(location, offset + 1);
+    return source != null && reader.getPlacementReader().isLocal(source)
+        ? source.getPlacement().getLayout()
+        : null;
   }
 
   private @Nullable ExtentLocation findLocation(Fragment fragment) {
