@@ -156,7 +156,7 @@ final class ReplicaReadService {
       return ReadStatus.READ_STATUS_UNAVAILABLE;
     }
     if (!replica.isCorrupt) {
-      replica.isCorrupt = true;
+      store.markReplicaCorrupt(replica);
       corruptionCounter.increment();
       LOG.error("Corrupt replica={}: {}", replica.id, cause.toString());
     }

@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ final class ReplicaStore {
   private final AppendTimes appendTimes = new AppendTimes();
   private final NavigableMap<ReplicaId, StoredReplica> replicas;
   private final Map<ReplicaId, StoredReplica> openReplicas = new LinkedHashMap<>();
+
+  /** The replicas that need repair, which the inventory lists every few seconds. */
+  private final NavigableMap<ReplicaId, StoredReplica> damagedReplicas = new TreeMap<>();
+
   private final SpaceReservations space;
   private final JournalPolicy journalPolicy;
   private final Journal journal;
@@ -73,6 +78,7 @@ final class ReplicaStore {
       replica.reservedBytes = BlockFormat.getFileSize(replica.getLength());
       usedBytes += replica.reservedBytes;
       sealedBytes += replica.sealedLength;
+      updateDamagedReplicas(replica);
     }
     space = new SpaceReservations(settings.capacityBytes(), usedBytes, deviceFreeBytes);
     journalPolicy = new JournalPolicy(scheduler, settings);
@@ -112,9 +118,23 @@ final class ReplicaStore {
     StoredReplica replica = replicas.get(id);
     if (replica != null) {
       replica.isOnLostDisk = isLost;
+      updateDamagedReplicas(replica);
       if (replica.writer != null) {
         replica.writer.seal(AppendStatus.APPEND_STATUS_IO_ERROR);
       }
+    }
+  }
+
+  void markReplicaCorrupt(StoredReplica replica) {
+    replica.isCorrupt = true;
+    updateDamagedReplicas(replica);
+  }
+
+  private void updateDamagedReplicas(StoredReplica replica) {
+    if (replica.needsRepair()) {
+      damagedReplicas.put(replica.id, replica);
+    } else {
+      damagedReplicas.remove(replica.id);
     }
   }
 
@@ -314,6 +334,7 @@ final class ReplicaStore {
     if (replica == null) {
       return;
     }
+    damagedReplicas.remove(id);
     replica.extraFiles.forEach(name -> disk.delete(name.toString()));
     if (replica.writer == null) {
       sealedBytes -= replica.sealedLength;
@@ -334,18 +355,18 @@ final class ReplicaStore {
     scheduler.checkOwnership("the replicas");
     int limit =
         request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+    NavigableMap<ReplicaId, StoredReplica> listed =
+        request.getOnlyCorrupt() ? damagedReplicas : replicas;
     Map<ReplicaId, StoredReplica> remaining =
         request.hasStartAfter()
-            ? replicas.tailMap(ReplicaId.of(request.getStartAfter()), false)
-            : replicas;
+            ? listed.tailMap(ReplicaId.of(request.getStartAfter()), false)
+            : listed;
     ListReplicasResponse.Builder page = ListReplicasResponse.newBuilder();
     for (StoredReplica replica : remaining.values()) {
-      if (replica.needsRepair() || !request.getOnlyCorrupt()) {
-        if (page.getReplicasCount() == limit) {
-          return page.setHasMore(true).build();
-        }
-        page.addReplicas(replica.toInfo());
+      if (page.getReplicasCount() == limit) {
+        return page.setHasMore(true).build();
       }
+      page.addReplicas(replica.toInfo());
     }
     return page.build();
   }
