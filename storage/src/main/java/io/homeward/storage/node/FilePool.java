@@ -89,7 +89,7 @@ final class FilePool {
                 && (length >= MIN_FIRST_WRITE_BYTES || !policy.usesJournal());
         isCreated = true;
         if (!isReusing) {
-          return policy.measureWrite(writer, position, length, encoder);
+          return writer.write(position, length, encoder);
         }
         String freeName = takeOldestFile().name();
         return disk.rename(freeName, name)

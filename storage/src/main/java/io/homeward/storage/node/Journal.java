@@ -141,16 +141,18 @@ final class Journal {
     group.forEach(submission -> segment.writers.add(submission.writer()));
     int position = segment.position;
     segment.position += groupSize;
-    policy
-        .measureWrite(
-            segment.file,
+    segment
+        .file
+        .write(
             position,
             groupSize,
             buffer -> JournalFormat.encodeGroup(segment.nonce, entries, buffer))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                syncWait.record(scheduler.getNanoTime() - startNanos, NANOSECONDS);
+                long durationNanos = scheduler.getNanoTime() - startNanos;
+                policy.recordJournalWrite(groupSize, durationNanos);
+                syncWait.record(durationNanos, NANOSECONDS);
                 syncCounter.increment();
                 entryCounter.increment(group.size());
               } else {

@@ -81,7 +81,7 @@ final class ReplicaStore {
       updateDamagedReplicas(replica);
     }
     space = new SpaceReservations(settings.capacityBytes(), usedBytes, deviceFreeBytes);
-    journalPolicy = new JournalPolicy(scheduler, settings);
+    journalPolicy = new JournalPolicy(settings);
     filePool = new FilePool(disk, scheduler, space, journalPolicy);
     journal =
         new Journal(

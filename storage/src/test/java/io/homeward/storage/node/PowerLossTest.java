@@ -51,18 +51,6 @@ class PowerLossTest {
     verifyPowerLosses(seed, cluster -> cluster.startDirectWrites(NODE));
   }
 
-  /** The node returns to its journal in the middle of the appends. */
-  @ParameterizedTest(name = "seed={0}")
-  @MethodSource("listSeeds")
-  void keepsEveryAcknowledgedByteWhileTheDiskSlowsDown(long seed) {
-    verifyPowerLosses(
-        seed,
-        cluster -> {
-          cluster.startDirectWrites(NODE);
-          cluster.getDisk(NODE).setLatency(Duration.ofMillis(2));
-        });
-  }
-
   /** The node stops using its journal in the middle of the appends. */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")

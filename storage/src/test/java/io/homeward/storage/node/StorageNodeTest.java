@@ -98,7 +98,7 @@ class StorageNodeTest {
   }
 
   @Test
-  void writesSmallAppendOnceWhileTheDiskIsFast() {
+  void writesSmallAppendOnceOnAFastDisk() {
     InMemoryDisk disk = cluster.getDisk(NODE);
     String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
     cluster.startDirectWrites(NODE);
@@ -107,14 +107,18 @@ class StorageNodeTest {
     assertThat(append(0, cluster.createBytes(SMALL_SIZE))).isEqualTo(APPEND_STATUS_OK);
     assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
     assertThat(disk.getUsedBytes(fileName)).isGreaterThan(SMALL_SIZE);
+  }
 
-    disk.setLatency(Duration.ofMillis(5));
-    for (int index = 0; index < 64; index++) {
-      append(SMALL_SIZE + index, new byte[1]);
+  @Test
+  void keepsUsingTheJournalOnASlowDiskWithSomeFastWrites() {
+    InMemoryDisk disk = cluster.getDisk(NODE);
+    String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
+    for (int offset = 0; offset < 100; offset++) {
+      disk.setLatency(offset % 4 == 0 ? InMemoryDisk.FAST_LATENCY : Duration.ofMillis(5));
+      assertThat(append(offset, new byte[1])).isEqualTo(APPEND_STATUS_OK);
     }
-    long fileSize = disk.getUsedBytes(fileName);
-    assertThat(append(SMALL_SIZE + 64, new byte[SMALL_SIZE])).isEqualTo(APPEND_STATUS_OK);
-    assertThat(disk.getUsedBytes(fileName)).isEqualTo(fileSize);
+
+    assertThat(disk.getUsedBytes(fileName)).isZero();
   }
 
   @Test
