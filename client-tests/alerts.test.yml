@@ -71,6 +71,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: The certificate of a or of its authority expires soon.}
+  - name: A frozen standby pages, and one whose backlog does not shrink gets a ticket
+    interval: 1m
+    input_series:
+      - {series: 'homeward_cluster_standby_state{bucket="frozen", state="FROZEN"}', values: 1x20}
+      - {series: 'homeward_cluster_standby_state{bucket="new", state="SEEDING"}', values: 1x20}
+      - {series: 'homeward_cluster_standby_byte_lag_seconds{bucket="new"}', values: 1000x20}
+      - {series: 'homeward_cluster_standby_awaited_bytes{bucket="new"}', values: 100+1x20}
+      - {series: 'homeward_cluster_standby_byte_lag_seconds{bucket="draining"}', values: 1000x20}
+      - {series: 'homeward_cluster_standby_awaited_bytes{bucket="draining"}', values: 100-1x20}
+      - {series: 'homeward_cluster_standby_byte_lag_seconds{bucket="stuck"}', values: 1000x20}
+      - {series: 'homeward_cluster_standby_awaited_bytes{bucket="stuck"}', values: 100x20}
+    alert_rule_test:
+      - alertname: HomewardStandbyNotFollowing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, bucket: frozen, state: FROZEN}
+            exp_annotations: {summary: The standby of frozen is FROZEN; run homeward status.}
+      - alertname: HomewardStandbyBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, bucket: stuck}
+            exp_annotations: {summary: The standby of stuck falls behind; check its link and its disks.}
   - name: Only the shard that has lost commits pages
     interval: 1m
     input_series:

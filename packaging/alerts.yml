@@ -81,6 +81,21 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "Extents have been under-replicated for an hour."}
+      - alert: HomewardStandbyNotFollowing
+        expr: max by (bucket, state) (homeward_cluster_standby_state{state!~"FOLLOWING|SEEDING"}) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The standby of {{ $labels.bucket }} is {{ $labels.state }}; run homeward status."}
+      # The bytes of a first copy may take weeks.
+      - alert: HomewardStandbyBehind
+        expr: >-
+          max by (bucket) (homeward_cluster_standby_row_lag_seconds) > 60
+          or (max by (bucket) (homeward_cluster_standby_byte_lag_seconds) > 900
+          and max by (bucket) (delta(homeward_cluster_standby_awaited_bytes[15m])) >= 0
+          unless on (bucket) homeward_cluster_standby_state{state="SEEDING"} == 1)
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The standby of {{ $labels.bucket }} falls behind; check its link and its disks."}
       - alert: HomewardShardDegraded
         expr: max by (group) (homeward_cluster_group_unavailable_voters) > 0
         for: 15m

@@ -11,6 +11,7 @@ import io.homeward.cluster.bootstrap.MapSearch;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.bucket.BucketService;
 import io.homeward.cluster.bucket.DeletionRecorder;
+import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.group.FailedReplicas;
 import io.homeward.cluster.group.InboundReachability;
 import io.homeward.cluster.group.LeaderBalancer;
@@ -202,7 +203,9 @@ public final class ClusterNode implements AutoCloseable {
     var enforcer = new AccessEnforcer(view, updater, shardControl, versionCollector, scheduler);
     var deleter = new BucketDeleter(view, updater, shardControl);
     var accessKeys = new AccessKeys(view, updater, enforcer, health, scheduler);
-    var maintenance = new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer);
+    var standbys = new StandbyService(updater, shardControl, random);
+    var maintenance =
+        new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer, standbys);
     var balancer =
         new LeaderBalancer(self.getId(), view, health, groups, reachability, scheduler, random);
     subscriptions.add(
@@ -231,7 +234,9 @@ public final class ClusterNode implements AutoCloseable {
               }
             }));
     return new ClusterServices(
-        new BucketService(view, updater, deleter, enforcer, scheduler, random), accessKeys);
+        new BucketService(view, updater, deleter, enforcer, scheduler, random),
+        accessKeys,
+        standbys);
   }
 
   public int getNodeId() {

@@ -2,6 +2,8 @@ package io.homeward.cluster;
 
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketClient;
+import io.homeward.cluster.bucket.StandbyService;
 
 /** The changes of the map that also involve the index shards. */
-public record ClusterServices(BucketClient buckets, AccessKeys accessKeys) {}
+public record ClusterServices(
+    BucketClient buckets, AccessKeys accessKeys, StandbyService standbys) {}

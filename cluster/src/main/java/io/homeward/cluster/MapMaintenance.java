@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketDeleter;
+import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.topology.MapVoterPlanner;
 import io.homeward.cluster.topology.Topology;
@@ -10,6 +11,7 @@ import io.homeward.cluster.topology.VoterPlanner;
 import io.homeward.cluster.topology.VoterPlanner.VoterMove;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.MapSpread;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import java.time.Duration;
@@ -36,6 +38,7 @@ final class MapMaintenance {
   private final BucketDeleter deleter;
   private final AccessKeys accessKeys;
   private final AccessEnforcer enforcer;
+  private final StandbyService standbys;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private Map<DeletionAttempt, Integer> deletionRoundCounts = Map.of();
 
@@ -45,18 +48,27 @@ final class MapMaintenance {
       Topology topology,
       BucketDeleter deleter,
       AccessKeys accessKeys,
-      AccessEnforcer enforcer) {
+      AccessEnforcer enforcer,
+      StandbyService standbys) {
     this.settings = settings;
     this.health = health;
     this.topology = topology;
     this.deleter = deleter;
     this.accessKeys = accessKeys;
     this.enforcer = enforcer;
+    this.standbys = standbys;
   }
 
   void runRound(ClusterSnapshot snapshot, long epochMillis) {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
     abortStalledDeletions(snapshot);
+    for (Bucket bucket : snapshot.getBuckets()) {
+      if (Standbys.hasStandby(bucket)) {
+        tasks.startUnlessRunning(
+            "check the standby of bucket=" + bucket.getName(),
+            () -> standbys.resyncIfDetached(bucket));
+      }
+    }
     for (AccessKey key : snapshot.getMap().getAccessKeysList()) {
       if (ClusterSnapshot.isExpired(key, epochMillis)) {
         tasks.startUnlessRunning(

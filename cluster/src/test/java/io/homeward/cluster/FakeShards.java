@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import java.time.Duration;
@@ -95,6 +96,11 @@ final class FakeShards implements ShardControl {
             recentRevocations.put(shardId, recent);
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isStandbyDetached(Bucket primary) {
+    return CompletableFuture.completedFuture(false);
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.homeward.gateway.read.ReadService;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.read.VersionLister;
 import io.homeward.gateway.read.VersionReader;
+import io.homeward.gateway.standby.StandbyCopiers;
 import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.CopyService;
 import io.homeward.gateway.upload.DeleteService;
@@ -86,6 +87,7 @@ public final class Gateway implements ObjectStore {
   private final DeleteService deletes;
   private final MultipartService multipart;
   private final RequestAdmission admission;
+  private final StandbyCopiers standbyCopiers;
   private Cancellable maintenanceTimer = () -> {};
   private volatile Readiness uploadReadiness = Readiness.NONE;
   private volatile Readiness readReadiness = Readiness.NONE;
@@ -111,6 +113,7 @@ public final class Gateway implements ObjectStore {
     multipart = new MultipartService(context, index, uploads);
     deletes = new DeleteService(context, index, uploads);
     copies = new CopyService(context, regions, uploads, sources);
+    standbyCopiers = new StandbyCopiers(context, index, regions, uploads, sources);
     admission =
         new RequestAdmission(
             context.getScheduler(),
@@ -143,6 +146,7 @@ public final class Gateway implements ObjectStore {
         context.getScheduler(),
         () -> {
           maintenanceTimer.cancel();
+          standbyCopiers.stopCopiers();
           uploadReadiness = Readiness.NONE;
           readReadiness = Readiness.NONE;
           return uploads
@@ -435,6 +439,7 @@ public final class Gateway implements ObjectStore {
   private void runMaintenance() {
     reads.maintainReads();
     ClusterSnapshot snapshot = context.clusterView().getSnapshot();
+    standbyCopiers.maintainCopiers(snapshot);
     List<String> homeRegions =
         Stream.concat(
                 Stream.of(snapshot.getMap().getDefaultHomeRegion()),

@@ -5,6 +5,8 @@ import io.homeward.common.Scheduler;
 import io.homeward.gateway.encryption.ContentCipher;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.protocol.encryption.SecretRange;
+import io.homeward.protocol.index.AwaitedPage;
+import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ListPartsRequest;
@@ -191,6 +193,12 @@ final class FakeIndex implements IndexClient {
       return scheduler.getNanoTime() - silentSinceNanos <= age.toNanos();
     }
     return catalog.isReachable;
+  }
+
+  @Override
+  public CompletableFuture<AwaitedPage> readAwaitedPage(
+      int shardId, long bucketId, AwaitedPageRequest request) {
+    throw new UnsupportedOperationException("No bucket has a standby");
   }
 
   @Override

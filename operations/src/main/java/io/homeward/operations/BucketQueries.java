@@ -38,7 +38,7 @@ final class BucketQueries {
     return query.apply(newest, getBucket(newest, bucketName));
   }
 
-  private static Bucket getBucket(ClusterSnapshot snapshot, String name) {
+  static Bucket getBucket(ClusterSnapshot snapshot, String name) {
     return snapshot
         .findBucket(name)
         .orElseThrow(

@@ -80,11 +80,14 @@ public final class OperationsNode {
     router.permitMonitoring(AdminMethods.GET_BUCKET_USAGE, AdminMethods.LIST_USAGES);
     router.addMethod(AdminMethods.LIST_LOST_KEYS, new LostKeyFinder(context)::listLostKeys);
     router.addMethod(
-        AdminMethods.CHECK_CONSISTENCY, request -> checkConsistency(request.verifyBlocks()));
+        AdminMethods.CHECK_CONSISTENCY,
+        request ->
+            new StandbyAdmin(context).addComparisons(checkConsistency(request.verifyBlocks())));
     router.requireClientHeader(AdminMethods.CHECK_CONSISTENCY);
     router.permitMonitoring(
         AdminMethods.GET_STATUS, AdminMethods.LOCATE_OBJECT, AdminMethods.LIST_BUCKETS);
     new AccessAdmin(context).registerRoutes(router);
+    new StandbyAdmin(context).registerRoutes(router);
     new BootstrapAdmin(context, authorityCertificate).registerRoutes(router);
     new NodeOperations(context).registerRoutes(router);
     new RegionOperations(context).registerRoutes(router);

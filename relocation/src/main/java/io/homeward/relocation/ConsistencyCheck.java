@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Node;
@@ -111,6 +112,7 @@ final class ConsistencyCheck {
                     leakedReplicaCount,
                     leakedBytes,
                     /* damagedIndexReplicaCount= */ 0,
+                    /* standbyDifferenceCount= */ 0,
                     List.copyOf(unreachable),
                     Stream.concat(problems.stream(), spreadProblems.stream()).toList()));
   }
@@ -231,6 +233,16 @@ final class ConsistencyCheck {
   }
 
   private void addDanglingObject(FoundKey key) {
+    Standbys.findPrimary(snapshot, key.getBucketId())
+        .ifPresent(
+            primary -> {
+              danglingObjectCount++;
+              addProblem(
+                  "dangling: the standby's copy of %s/%s refers to bytes that the index no longer has"
+                      .formatted(
+                          primary.getName(),
+                          UrlEscapers.urlFragmentEscaper().escape(key.getKey())));
+            });
     snapshot
         .findBucket(key.getBucketId())
         .ifPresent(

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *     failure domain, although the active nodes allow that
  * @param leakedReplicaCount replicas that stayed on a disk although no row refers to them
  * @param damagedIndexReplicaCount replicas of the index with a damaged file or a disk error
+ * @param standbyDifferenceCount versions that differ between a bucket and its standby
  * @param unreachable the nodes and shards that could not be checked. A node that is down, and on
  *     which no live extent depends, is not listed.
  * @param problems descriptions of the first findings
@@ -31,6 +32,7 @@ public record FsckReport(
     long leakedReplicaCount,
     long leakedBytes,
     long damagedIndexReplicaCount,
+    long standbyDifferenceCount,
     List<String> unreachable,
     List<String> problems) {
 
@@ -41,6 +43,7 @@ public record FsckReport(
         && concentratedPlacementCount == 0
         && leakedReplicaCount == 0
         && damagedIndexReplicaCount == 0
+        && standbyDifferenceCount == 0
         && unreachable.isEmpty();
   }
 
@@ -50,6 +53,25 @@ public record FsckReport(
    */
   public FsckReport withIndexFindings(
       List<String> faults, List<String> unchecked, List<String> storageFaults) {
+    return withFindings(
+        faults.size(),
+        standbyDifferenceCount,
+        unchecked,
+        Stream.of(faults, storageFaults, problems));
+  }
+
+  /** Adds the outcome of comparing the standbys with their primaries. */
+  public FsckReport withStandbyFindings(
+      long differenceCount, List<String> unchecked, List<String> descriptions) {
+    return withFindings(
+        damagedIndexReplicaCount, differenceCount, unchecked, Stream.of(problems, descriptions));
+  }
+
+  private FsckReport withFindings(
+      long indexFaultCount,
+      long differenceCount,
+      List<String> unchecked,
+      Stream<List<String>> allProblems) {
     return new FsckReport(
         checkedReplicaCount,
         missingExtentCount,
@@ -59,8 +81,9 @@ public record FsckReport(
         concentratedPlacementCount,
         leakedReplicaCount,
         leakedBytes,
-        faults.size(),
+        indexFaultCount,
+        differenceCount,
         Stream.concat(unreachable.stream(), unchecked.stream()).toList(),
-        Stream.of(faults, storageFaults, problems).flatMap(List::stream).toList());
+        allProblems.flatMap(List::stream).toList());
   }
 }

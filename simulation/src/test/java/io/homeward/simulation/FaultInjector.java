@@ -33,7 +33,11 @@ final class FaultInjector {
     /** Shards lose commits, while messages from before the loss are still on their way. */
     LOST_COMMITS,
     /** All faults in three homes, of which one is destroyed. */
-    LOST_REGION
+    LOST_REGION,
+    /** All faults in three homes, while one has the standbys of another's buckets. */
+    STANDBY,
+    /** Only late batches for those standbys, whose sources change their leaders. */
+    LATE_BATCHES
   }
 
   /** Every fault ends within this time. */
@@ -72,6 +76,17 @@ final class FaultInjector {
           case LATE_WORKERS -> List.of(this::delayRelocation);
           case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
           case ALL, CHANGING_DEADLINES, UPGRADE -> listAllFaults();
+          case LATE_BATCHES -> List.of(this::delayStandbyRequests, this::electLeader);
+          case STANDBY ->
+              Stream.concat(
+                      listAllFaults().stream(),
+                      Stream.<Runnable>of(
+                          this::isolateRegion,
+                          this::cutLink,
+                          this::delayStandbyRequests,
+                          this::delayStandbyRequests,
+                          this::electLeader))
+                  .toList();
           case LOST_REGION ->
               Stream.concat(
                       listAllFaults().stream(),
@@ -310,6 +325,11 @@ final class FaultInjector {
   private void delayStep() {
     String step = cluster.choose(STEP_NAMES);
     delayMessages(step, message -> message.isRequest() && getStepName(message).equals(step));
+  }
+
+  private void delayStandbyRequests() {
+    delayMessages(
+        "of standbys", message -> getStepName(message).equals("STANDBY") && random.nextBoolean());
   }
 
   /** Leases expire while their completions are on the way, and the next workers copy slowly. */

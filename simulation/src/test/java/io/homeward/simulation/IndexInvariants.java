@@ -17,6 +17,7 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.state.StoredVersion;
 import io.homeward.simulation.KeyHistories.ObjectKey;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.function.IntFunction;
 final class IndexInvariants {
   final VersionHistories versions;
   final KeystreamInvariants keystreams;
+  final StandbyInvariants standbys;
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
@@ -64,6 +66,7 @@ final class IndexInvariants {
     this.histories = histories;
     this.versions = versions;
     keystreams = new KeystreamInvariants(violations, this::findExtent);
+    standbys = new StandbyInvariants(violations, this::getShard, this::isLive);
     this.isReplicaWritten = isReplicaWritten;
   }
 
@@ -77,9 +80,11 @@ final class IndexInvariants {
     if (!shard.hasApplied(context)) {
       commandListener.accept(command);
       keystreams.observeWrite(command.getWrite());
-      long bucketId = command.getWrite().getBucketId();
-      if (!command.hasWrite()) {
+      boolean isCopy = command.getWrite().getPutObject().getAwaitedNumber() != 0;
+      long bucketId = isCopy ? 0 : command.getWrite().getBucketId();
+      if (!command.hasWrite() || isCopy) {
         applyBackgroundCommand(shard, context, command);
+        standbys.observeCommand(shardId, command);
         versions.checkUnchanged(shardId, shard);
         if (command.hasSetBucketSettings()) {
           versions.recordSettings(command.getSetBucketSettings());
@@ -158,6 +163,13 @@ final class IndexInvariants {
         "I7: replicaId=%d of extentId=%x is deleted while a row refers to it",
         key.getReplicaId(),
         key.getExtentId());
+  }
+
+  List<StoredVersion> listVersions(long bucketId) {
+    return shardsById.values().stream()
+        .flatMap(shard -> shard.listVersions().stream())
+        .filter(version -> version.key().getBucketId() == bucketId)
+        .toList();
   }
 
   List<ExtentRow> listExtents() {

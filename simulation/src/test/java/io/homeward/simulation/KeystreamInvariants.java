@@ -45,6 +45,10 @@ final class KeystreamInvariants {
   }
 
   void observeWrite(Write write) {
+    if (write.getPutObject().getAwaitedNumber() != 0 && !write.getPutObject().hasSecret()) {
+      // A standby's row has the secret already. Reading the standby checks these bytes.
+      return;
+    }
     if (write.hasPutObject()) {
       observeAttempt(write.getPutObject().getSecret(), write.getPutObject().getFragmentsList());
     } else if (write.hasPutPart()) {

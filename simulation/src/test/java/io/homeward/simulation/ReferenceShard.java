@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
 import io.homeward.protocol.cluster.BucketSettings;
@@ -112,6 +113,10 @@ final class ReferenceShard {
         || (usage.getObjectCount() == objectCount
             && usage.getVersionCount() + usage.getDeleteMarkerCount() == rows.size()
             && usage.getBytes() == byteCount);
+  }
+
+  KeyValueReader getStore() {
+    return store;
   }
 
   CatalogReader getCatalog() {

@@ -4,7 +4,11 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.RowBatch;
 import io.homeward.protocol.index.ShardTime;
+import io.homeward.protocol.index.StandbyRow;
+import io.homeward.shard.api.StandbyPositions;
+import io.homeward.shard.state.StandbyStreams;
 import io.homeward.shard.state.catalog.CatalogReader;
 
 /**
@@ -25,6 +29,8 @@ enum RemovedFence {
   TASK_LEASE,
   /** A bucket's settings have no effect. */
   SETTINGS,
+  /** A standby takes a batch from any snapshot. */
+  SNAPSHOT_ORDER,
   /** A resume skips no id. */
   ID_SKIP;
 
@@ -41,6 +47,11 @@ enum RemovedFence {
       return noOperation;
     } else if (this == SETTINGS && command.hasSetBucketSettings()) {
       return noOperation;
+    } else if (this == SNAPSHOT_ORDER && command.getStandby().hasBatch()) {
+      StandbyRow row = StandbyStreams.readRow(store, command.getStandby().getBucketId());
+      RowBatch.Builder batch = rewritten.getStandbyBuilder().getBatchBuilder();
+      batch.setVerifiedCommit(
+          StandbyPositions.getPosition(row, batch.getSourceShardId()).getSnapshotCommit());
     } else if (this == ID_SKIP && command.hasStartResume()) {
       return noOperation;
     } else if (this == CLOSED_BUCKET && command.hasCloseBucket()) {

@@ -6,6 +6,7 @@ import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.bucket.BucketClient;
+import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestEnvironments;
@@ -66,7 +67,9 @@ final class SimulatedNode {
       BucketClient buckets,
       ReplicationAdmin admin,
       ClusterNode member,
-      AccessKeys accessKeys) {}
+      AccessKeys accessKeys,
+      StandbyService standbys,
+      IndexRouter router) {}
 
   // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
   static final ExtentSettings EXTENT_SETTINGS =
@@ -257,7 +260,9 @@ final class SimulatedNode {
             services.buckets(),
             new ReplicationAdmin(rpc, router, view, member.getHealth()),
             member,
-            services.accessKeys());
+            services.accessKeys(),
+            services.standbys(),
+            router);
   }
 
   private void startIndex(

@@ -14,6 +14,7 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.relocation.FsckReport;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
@@ -23,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -48,6 +50,7 @@ final class Simulation {
 
   private final VersionWorkload versionWorkload;
   private final FaultInjector faults;
+  private final List<StandbyOperator> standbys = new ArrayList<>();
   private boolean usesVersions;
 
   Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
@@ -59,7 +62,11 @@ final class Simulation {
             removedFence,
             mix == FaultInjector.Mix.CHANGING_DEADLINES,
             mix == FaultInjector.Mix.UPGRADE ? FeatureVersion.V3 : FeatureVersion.LATEST,
-            mix == FaultInjector.Mix.LOST_REGION
+            Set.of(
+                        FaultInjector.Mix.LOST_REGION,
+                        FaultInjector.Mix.STANDBY,
+                        FaultInjector.Mix.LATE_BATCHES)
+                    .contains(mix)
                 ? SimulatedCluster.Layout.THREE_HOMES
                 : SimulatedCluster.Layout.TWO_REGIONS);
     workloads =
@@ -88,6 +95,7 @@ final class Simulation {
       switch (mix) {
         case LOST_COMMITS -> runWithLostCommits();
         case LOST_REGION -> runWithLostRegion();
+        case STANDBY, LATE_BATCHES -> runWithStandbys();
         case UPGRADE -> runUpgrade(upgrade);
         default -> runWithinToleratedLosses();
       }
@@ -138,6 +146,35 @@ final class Simulation {
       awaitRecovery();
       readEverything();
     }
+    deleteEverything();
+  }
+
+  /** The standbys are added under load and faults, and removed while they have objects. */
+  private void runWithStandbys() {
+    List<CompletableFuture<Void>> additions = new ArrayList<>();
+    for (String name : cluster.getNewestSnapshot().listBucketNames(SimulatedCluster.HOME_REGION)) {
+      var operator = new StandbyOperator(cluster, name);
+      standbys.add(operator);
+      String region =
+          cluster.choose(List.of(SimulatedCluster.NEARBY_REGION, SimulatedCluster.THIRD_REGION));
+      additions.add(
+          Futures.sleep(cluster.timeline, Duration.ofMillis(cluster.random.nextInt(20_000)))
+              .thenCompose(_ -> operator.addStandby(region)));
+    }
+    for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+      runEpisode(faults::injectFault);
+      await(Futures.collectAll(additions));
+      for (StandbyOperator operator : standbys) {
+        awaitCondition(
+            () -> await(operator.hasCaughtUp()),
+            () -> "S4: a standby stays behind: " + await(operator.inspectStandby()));
+        assertThat(await(operator.compareVersions(true)).descriptions()).isEmpty();
+      }
+      awaitRecovery();
+      readEverything();
+      standbys.forEach(operator -> await(operator.readStandby()));
+    }
+    await(standbys.removeFirst().removeStandby());
     deleteEverything();
   }
 
@@ -366,7 +403,15 @@ final class Simulation {
   }
 
   private long countObjectBytes() {
-    return cluster.histories.listLiveVersions().stream()
+    long standbyBytes =
+        standbys.stream()
+            .flatMap(
+                operator -> cluster.invariants.listVersions(operator.getPrimary().getId()).stream())
+            .flatMap(version -> version.fragments().stream())
+            .mapToLong(Fragment::getLength)
+            .sum();
+    return standbyBytes
+        + cluster.histories.listLiveVersions().stream()
             .mapToLong(live -> live.getValue().write().size)
             .sum()
         + versionWorkload.listProtectedVersions().stream()

@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       BucketCommands.ListBuckets.class,
       BucketCommands.ShowUsage.class,
-      BucketCommands.ConfigureBucket.class
+      BucketCommands.ConfigureBucket.class,
+      StandbyCommands.class
     })
 public final class BucketCommands {
   private BucketCommands() {}

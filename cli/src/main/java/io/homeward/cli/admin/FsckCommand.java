@@ -43,6 +43,7 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
         "Leaked replicas:          %d (%s)"
             .formatted(report.leakedReplicaCount(), Units.formatSize(report.leakedBytes())));
     output.println("Damaged index replicas:   " + report.damagedIndexReplicaCount());
+    output.println("Standby differences:      " + report.standbyDifferenceCount());
     output.println("Not checked:              " + TextTable.formatValue(report.unreachable()));
   }
 
@@ -50,6 +51,6 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
   void checkAnswer(FsckReport report) {
     checkState(
         report.isClean(),
-        "Data is missing, damaged, under-replicated, concentrated in one failure domain, leaked or unreachable");
+        "Data is missing, damaged, under-replicated, concentrated in one failure domain, leaked, unreachable or different in a standby");
   }
 }

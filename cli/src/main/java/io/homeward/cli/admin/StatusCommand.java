@@ -26,6 +26,10 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
     output.println();
     printGroups(status, output);
     output.println();
+    if (!status.standbys().isEmpty()) {
+      StandbyCommands.printStandbys(status.standbys(), output);
+      output.println();
+    }
     output.println("Feature version: " + status.featureVersion());
     output.println("Under-replicated extents: " + formatValue(status.underReplicatedExtentCount()));
     status.warnings().forEach(warning -> output.println("Warning: " + warning));

@@ -1,5 +1,6 @@
 package io.homeward.cluster.view;
 
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import java.util.concurrent.CompletableFuture;
@@ -35,4 +36,10 @@ public interface ShardControl {
 
   /** Logs {@code settings}, unless the shard has a later generation. Needs feature version 4. */
   CompletableFuture<Void> setBucketSettings(int shardId, long bucketId, BucketSettings settings);
+
+  /**
+   * Returns whether all shards of both homes answer, and the standby of {@code primary} lacks
+   * changes that only another backfill can bring. It is false while the standby is frozen.
+   */
+  CompletableFuture<Boolean> isStandbyDetached(Bucket primary);
 }

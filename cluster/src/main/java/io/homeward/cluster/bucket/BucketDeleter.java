@@ -8,6 +8,7 @@ import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketDeletion;
@@ -106,6 +107,11 @@ public final class BucketDeleter {
             candidate -> candidate.getId() == bucket.getId(),
             "bucket=" + bucket.getName());
     Bucket current = map.getBuckets(index);
+    // The standby may hold the only copy of a bucket whose home is lost.
+    MapEntries.require(
+        !Standbys.hasStandby(current),
+        Reason.BUCKET_NOT_EMPTY,
+        "bucket=%s has a standby; remove that first".formatted(bucket.getName()));
     if (!current.hasDeletion() || current.getDeletion().getIsReopening()) {
       map.setBuckets(
           index,

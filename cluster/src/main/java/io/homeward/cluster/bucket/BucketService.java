@@ -138,10 +138,9 @@ public final class BucketService implements BucketClient {
     if (deletedBucketId != awaitedBucketId) {
       return new Creation(null, deletedBucketId);
     }
-    // A counter could repeat an id after a forced resume of the map group.
     Bucket bucket =
         Bucket.newBuilder()
-            .setId(random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE))
+            .setId(createBucketId(random))
             .setName(name)
             .setHomeRegion(home)
             .setCreatedAtMillis(scheduler.getEpochMillis())
@@ -316,7 +315,12 @@ public final class BucketService implements BucketClient {
     return map.setBuckets(index, change.apply(map.getBuckets(index).toBuilder()));
   }
 
-  private static int getBucketIndex(ClusterMap.Builder map, String name) {
+  /** A counter could repeat an id after a forced resume of the map group. */
+  static long createBucketId(RandomGenerator random) {
+    return random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE);
+  }
+
+  static int getBucketIndex(ClusterMap.Builder map, String name) {
     return MapEntries.getIndex(
         map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
   }

@@ -2,6 +2,7 @@ package io.homeward.gateway.common;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Revocations;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStoreException;
@@ -116,7 +117,10 @@ public final class IndexAccess {
   private BucketRef authorizeAccess(
       BucketAccess access, ClusterSnapshot snapshot, boolean isMapRefreshed) {
     String name = access.bucket().getName();
-    Bucket bucket = snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name));
+    Bucket bucket =
+        Standbys.selectBucket(
+            snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name)),
+            access.bucket().getId());
     if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())) {
       throw Failures.createUnavailable(
           "The bucket %s was created again in another region.".formatted(name));

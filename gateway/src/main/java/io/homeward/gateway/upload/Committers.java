@@ -20,32 +20,33 @@ public final class Committers {
   public static Committer<ObjectInfo> forObject(
       IndexClient index, String key, ObjectMetadata metadata, WriteCondition condition) {
     return (sessionId, bucket, content) -> {
-      var info =
-          ObjectInfo.newBuilder()
-              .setSize(content.size())
-              .setMd5(content.md5())
-              .setEncryption(ContentKey.getKind(content.secret()))
-              .setMetadata(metadata);
-      if (isPresent(content.checksum())) {
-        info.setChecksum(content.checksum());
-      }
-      var put =
-          PutObject.newBuilder()
-              .setKey(key)
-              .setInfo(info)
-              .addAllFragments(content.fragments())
-              .setCondition(condition)
-              .setVerifyDurability(content.isOld())
-              .addAllInspectedReplicas(content.inspectedReplicas());
-      if (content.secret() != null) {
-        put.setSecret(content.secret());
-      }
+      PutObject.Builder put = createPut(key, content).setCondition(condition);
+      put.getInfoBuilder().setMetadata(metadata);
       PendingWrite<ObjectInfo> write =
           index.putObject(sessionId, bucket, put.build(), content.sinceLastByte());
       return new PendingWrite<>(
           write.answer().thenApply(stored -> VersionNames.addName(bucket.bucketId(), key, stored)),
           write.resolution());
     };
+  }
+
+  public static PutObject.Builder createPut(String key, Upload.Content content) {
+    var info =
+        ObjectInfo.newBuilder()
+            .setSize(content.size())
+            .setMd5(content.md5())
+            .setEncryption(ContentKey.getKind(content.secret()));
+    if (isPresent(content.checksum())) {
+      info.setChecksum(content.checksum());
+    }
+    var put =
+        PutObject.newBuilder()
+            .setKey(key)
+            .setInfo(info)
+            .addAllFragments(content.fragments())
+            .setVerifyDurability(content.isOld())
+            .addAllInspectedReplicas(content.inspectedReplicas());
+    return content.secret() == null ? put : put.setSecret(content.secret());
   }
 
   public static Committer<PartInfo> forPart(

@@ -77,6 +77,30 @@ public final class UploadService {
       long maxSize,
       boolean isLaterPart,
       Committer<T> committer) {
+    return beginUpload(
+        access, key, destination, maxSize, isLaterPart, /* isCiphertext= */ false, committer);
+  }
+
+  /** Like {@link #beginUpload}, for a standby's bytes. It stores ciphertext unchanged. */
+  public <T> CompletableFuture<Upload<T>> beginTransfer(
+      BucketAccess access,
+      String key,
+      Supplier<RegionStatus> destination,
+      long size,
+      boolean isCiphertext,
+      Committer<T> committer) {
+    return beginUpload(
+        access, key, destination, size, /* isLaterPart= */ false, isCiphertext, committer);
+  }
+
+  private <T> CompletableFuture<Upload<T>> beginUpload(
+      BucketAccess access,
+      String key,
+      Supplier<RegionStatus> destination,
+      long maxSize,
+      boolean isLaterPart,
+      boolean isCiphertext,
+      Committer<T> committer) {
     if (!isInService) {
       return CompletableFuture.failedFuture(
           Failures.createUnavailable(
@@ -95,7 +119,7 @@ public final class UploadService {
             writer -> {
               metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
               access.deadline().endAdmission();
-              ContentKey contentKey = context.keys().createKey(access);
+              ContentKey contentKey = isCiphertext ? null : context.keys().createKey(access);
               FlowId flowId = FlowId.create(access.getAccessKeyId(), maxSize);
               RegionStatus region = destination.get();
               LinkRequests.Request linkRequest =
@@ -110,7 +134,7 @@ public final class UploadService {
                       flowId,
                       linkRequest,
                       contentKey);
-              if (contentKey == null) {
+              if (contentKey == null && !isCiphertext) {
                 context.keys().trackPlaintextUpload(body.getStored());
               }
               return new Upload<>(

@@ -56,6 +56,17 @@ public final class AdminMethods {
   public static final AdminMethod<BucketSettings, Empty> CONFIGURE_BUCKET =
       new AdminMethod<>("/api/buckets/configure", CHANGE, BucketSettings.class, Empty.class);
 
+  public static final AdminMethod<StandbyStatus.NewStandby, StandbyStatus> ADD_STANDBY =
+      new AdminMethod<>(
+          "/api/buckets/standby/add", CHANGE, StandbyStatus.NewStandby.class, StandbyStatus.class);
+  public static final AdminMethod<StandbyStatus.Resync, StandbyStatus> RESYNC_STANDBY =
+      new AdminMethod<>(
+          "/api/buckets/standby/resync", CHANGE, StandbyStatus.Resync.class, StandbyStatus.class);
+  public static final AdminMethod<BucketName, Empty> REMOVE_STANDBY =
+      new AdminMethod<>("/api/buckets/standby/remove", CHANGE, BucketName.class, Empty.class);
+  public static final AdminMethod<BucketName, StandbyStatus> GET_STANDBY_STATUS =
+      new AdminMethod<>("/api/buckets/standby", QUERY, BucketName.class, StandbyStatus.class);
+
   public static final AdminMethod<GroupId, Progress> FORCE_RESUME =
       new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupId.class, Progress.class);
   public static final AdminMethod<Empty, Progress> FORCE_RESUME_ALL =

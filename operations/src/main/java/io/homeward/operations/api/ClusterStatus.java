@@ -2,6 +2,7 @@ package io.homeward.operations.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,13 @@ public record ClusterStatus(
     List<NodeStatus> nodes,
     List<GroupStatus> groups,
     List<LinkStatus> links,
+    List<StandbyStatus> standbys,
     List<String> warnings) {
+
+  public ClusterStatus {
+    // Absent in the answer of an earlier release.
+    standbys = Objects.requireNonNullElse(standbys, List.of());
+  }
 
   /**
    * One region. A sum over its nodes is null unless all of them have answered.

@@ -23,6 +23,7 @@ public final class Console {
           "location.js",
           "main.js",
           "overview.js",
+          "standbys.js",
           "usage.js");
 
   private Console() {}

@@ -11,6 +11,7 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import io.homeward.operations.api.StandbyStatus;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.NodeStateResponse;
@@ -45,11 +46,12 @@ public final class StatusCollector {
   /** Blocks for a few seconds at most, and leaves null whatever did not answer. */
   public static ClusterStatus collectStatus(OperationsContext context) {
     var replication = context.callReplication(ReplicationAdmin::getStatus);
+    var standbys = StandbyStatuses.describeAll(context);
     return new StatusCollector(context, NodeReports.collect(context), replication.join())
-        .createStatus();
+        .createStatus(standbys.join());
   }
 
-  private ClusterStatus createStatus() {
+  private ClusterStatus createStatus(List<StandbyStatus> standbys) {
     Map<String, RegionStatus> regions = new LinkedHashMap<>();
     List<LinkStatus> links = new ArrayList<>();
     for (String region : snapshot.getRegionNames()) {
@@ -77,6 +79,7 @@ public final class StatusCollector {
         nodes,
         groups,
         links,
+        standbys,
         Stream.of(
                 Warnings.listWarnings(
                     reports,
@@ -88,6 +91,7 @@ public final class StatusCollector {
                     snapshot.isAccessEnforced()),
                 Warnings.listLostBucketWarnings(snapshot),
                 Warnings.listMapSpreadWarnings(snapshot),
+                StandbyStatuses.listWarnings(snapshot, standbys),
                 DiskWarnings.listWarnings(reports, context.cluster().getHealth()),
                 Warnings.listSpreadWarnings(
                     replication.totals().map(Totals::concentratedExtentCount).orElse(0L),

@@ -5,7 +5,9 @@ import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
+import io.homeward.operations.api.StandbyStatus;
 import io.homeward.operations.api.UsageInfo;
+import io.homeward.shard.client.standby.StandbyState;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -55,6 +57,7 @@ public final class StatusGauges {
     status.nodes().forEach(gauges::addNode);
     status.groups().forEach(gauges::addGroup);
     status.links().forEach(gauges::addLink);
+    status.standbys().forEach(gauges::addStandby);
   }
 
   public static void registerUsages(List<UsageInfo> usages, MeterRegistry meters) {
@@ -67,6 +70,32 @@ public final class StatusGauges {
     add("bucket.versions", "Its current and noncurrent versions", tags, usage.versionCount());
     add("bucket.bytes", "Size of its current and noncurrent versions", tags, usage.bytes());
     add("bucket.delete.markers", "Its delete markers", tags, usage.deleteMarkerCount());
+  }
+
+  private void addStandby(StandbyStatus standby) {
+    Tags tags = Tags.of("bucket", standby.bucket(), "region", standby.standby());
+    for (StandbyState state : StandbyState.values()) {
+      addFlag(
+          "standby.state",
+          "1 if the bucket's standby is in this state",
+          tags.and("state", state.name()),
+          state.name().equals(standby.state()));
+    }
+    add(
+        "standby.row.lag.seconds",
+        "Age of the oldest change that the standby may lack",
+        tags,
+        standby.rowLagSeconds());
+    add(
+        "standby.awaited.bytes",
+        "Bytes of its rows that it has yet to copy",
+        tags,
+        standby.awaitedBytes());
+    add(
+        "standby.byte.lag.seconds",
+        "Time for which it has awaited the oldest of them",
+        tags,
+        standby.byteLagSeconds());
   }
 
   private void addNode(NodeStatus node) {

@@ -3,6 +3,7 @@ import { updateDemoRegions } from "./demo.js";
 import { setOptions } from "./elements.js";
 import { showLocation } from "./location.js";
 import { showOutage, showOverview } from "./overview.js";
+import { showStandbys } from "./standbys.js";
 import { refreshUsage } from "./usage.js";
 
 const REFRESH_MILLIS = 2000;
@@ -12,6 +13,7 @@ const locateForm = document.getElementById("locate-form");
 async function refreshOverview() {
   const [status, uploads] = await Promise.all([getJson("/api/status"), getJson("/api/uploads")]);
   showOverview(status, uploads);
+  showStandbys(status.standbys);
   updateDemoRegions(status);
   const { bucket } = locateForm.elements;
   setOptions(bucket.list, uploads.buckets);

@@ -31,6 +31,7 @@ final class ShardCallers {
       case START_RESUME, MINIMUM_SESSION_EPOCH, FINISH_RESUME, PURGE_OBJECTS -> Callers.INDEX_NODES;
       case MINIMUM_MAP_VERSION, SET_BUCKET_SETTINGS -> Callers.GATEWAYS;
       case CHANGE_LOG -> Callers.INDEX_NODES;
+      case STANDBY -> Callers.INDEX_NODES;
       case COUNT_USAGE_ROWS -> Callers.INDEX_NODES;
       case CATALOG, FENCE_SESSION_ID, TRIM_RELEASES, EXPIRE_UPLOAD_NUMBER, KIND_NOT_SET ->
           Callers.INDEX_NODES;
@@ -43,6 +44,7 @@ final class ShardCallers {
       case LOOKUP -> query.getLookup().getIncludesSecrets() ? Callers.GATEWAYS : Callers.MEMBERS;
       case OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
       case SUBSCRIPTIONS -> Callers.MEMBERS;
+      case STANDBY -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
       case SCAN, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
     };

@@ -1,6 +1,8 @@
 package io.homeward.shard.client;
 
 import io.homeward.common.Deadlines;
+import io.homeward.protocol.index.AwaitedPage;
+import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ListPartsRequest;
@@ -118,6 +120,10 @@ public interface IndexClient {
   CompletableFuture<ListPage> listVersions(BucketRef bucket, ListQuery query);
 
   CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query);
+
+  /** Reads the next bytes that {@code shardId} of the standby {@code bucketId} awaits. */
+  CompletableFuture<AwaitedPage> readAwaitedPage(
+      int shardId, long bucketId, AwaitedPageRequest request);
 
   /** Returns the mean delay that the leaders in {@code homeRegion} have just reported, or 0. */
   long getQueueDelayNanos(String homeRegion, IndexQueue queue);

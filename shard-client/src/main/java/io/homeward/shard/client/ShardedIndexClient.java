@@ -7,6 +7,8 @@ import io.homeward.common.WaitStage;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AbortUpload;
+import io.homeward.protocol.index.AwaitedPage;
+import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.CompleteUpload;
 import io.homeward.protocol.index.DeleteObject;
@@ -20,6 +22,7 @@ import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ScanRequest;
+import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.Write;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
@@ -234,6 +237,15 @@ public final class ShardedIndexClient implements IndexClient {
   @Override
   public CompletableFuture<ListPage> listUploads(BucketRef bucket, ListQuery query) {
     return listPage(bucket, ScanRequest.newBuilder().setQuery(query).setListsUploads(true));
+  }
+
+  @Override
+  public CompletableFuture<AwaitedPage> readAwaitedPage(
+      int shardId, long bucketId, AwaitedPageRequest request) {
+    var query = StandbyQuery.newBuilder().setBucketId(bucketId).setAwaitedPage(request);
+    return router
+        .runQuery(shardId, Query.newBuilder().setStandby(query))
+        .thenApply(result -> result.getStandby().getAwaitedPage());
   }
 
   @Override

@@ -29,6 +29,8 @@ import io.homeward.shard.leader.read.DanglingKeyFinder;
 import io.homeward.shard.leader.read.PartLister;
 import io.homeward.shard.leader.recovery.ResumeRecovery;
 import io.homeward.shard.leader.session.SessionVerifier;
+import io.homeward.shard.leader.standby.CheckpointLogger;
+import io.homeward.shard.leader.standby.StandbySweep;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.ReleaseDelivery;
 import io.homeward.shard.leader.write.UploadExpiry;
@@ -63,6 +65,8 @@ final class LeaderService implements AutoCloseable {
   private final UploadExpiry uploadExpiry;
   private final Cancellable settingsFollower;
   private final Cancellable usageBackfill;
+  private final Cancellable standbySweep;
+  private final Cancellable checkpointLogger;
   private boolean isClosed;
 
   LeaderService(
@@ -86,10 +90,12 @@ final class LeaderService implements AutoCloseable {
             loop,
             group,
             settings.maxChangeLogBytes(),
-            subscription -> ChangeSinks.createSink(loop, group, subscription));
+            subscription -> ChangeSinks.createSink(shard, loop, group, subscription));
     uploadExpiry = new UploadExpiry(loop.router(), group, settings.multipartExpiry());
     settingsFollower = SettingsFollower.start(homeRegion, loop.router(), group);
     usageBackfill = UsageBackfill.start(loop.router(), group);
+    standbySweep = StandbySweep.start(homeRegion, loop.router(), group);
+    checkpointLogger = CheckpointLogger.start(shard, loop.router(), group);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
   }
 
@@ -187,6 +193,8 @@ final class LeaderService implements AutoCloseable {
     uploadExpiry.cancel();
     settingsFollower.cancel();
     usageBackfill.cancel();
+    standbySweep.cancel();
+    checkpointLogger.cancel();
   }
 
   private CompletableFuture<QueryResult> serveQuery(Query query) {

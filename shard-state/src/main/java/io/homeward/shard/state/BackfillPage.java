@@ -19,15 +19,31 @@ public record BackfillPage(List<Entry> entries, ByteString nextCursor) {
 
   public static BackfillPage read(
       KeyValueReader store, SubscriptionOrBuilder subscription, int maxRowCount) {
-    List<Entry> entries = new ArrayList<>();
     List<Byte> tables =
         subscription.getSubscriber().hasEvents()
             ? List.of(RowKeys.OBJECT)
             : List.of(RowKeys.OBJECT, RowKeys.VERSION);
+    return readTables(
+        store, tables, subscription.getBucketId(), subscription.getBackfillCursor(), maxRowCount);
+  }
+
+  /** Reads both tables from {@code startCursor} on, which is empty at the start. */
+  public static BackfillPage readVersions(
+      KeyValueReader store, long bucketId, ByteString startCursor, int maxRowCount) {
+    return readTables(
+        store, List.of(RowKeys.OBJECT, RowKeys.VERSION), bucketId, startCursor, maxRowCount);
+  }
+
+  private static BackfillPage readTables(
+      KeyValueReader store,
+      List<Byte> tables,
+      long bucketId,
+      ByteString startCursor,
+      int maxRowCount) {
+    List<Entry> entries = new ArrayList<>();
     for (byte table : tables) {
-      byte[] prefix = RowKeys.createKey(table, subscription.getBucketId());
-      try (var cursor =
-          Rows.openPrefixCursor(store, prefix, subscription.getBackfillCursor().toByteArray())) {
+      byte[] prefix = RowKeys.createKey(table, bucketId);
+      try (var cursor = Rows.openPrefixCursor(store, prefix, startCursor.toByteArray())) {
         for (; cursor.isValid(); cursor.next()) {
           byte[] rowKey = cursor.getKey();
           if (entries.size() == maxRowCount) {

@@ -15,6 +15,7 @@ import io.homeward.protocol.index.ObjectEvent;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionChanges;
+import io.homeward.protocol.storage.Fragment;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class ChangeLog {
 
   private final NumberAllocator numbers;
   private final BucketSettingsTable settings;
+  private final HeldReleases heldReleases;
   private final Supplier<LogPosition> currentEntry;
   private final Consumer<SubscriptionId> onSubscriptionChanged;
 
@@ -41,10 +43,12 @@ final class ChangeLog {
   ChangeLog(
       NumberAllocator numbers,
       BucketSettingsTable settings,
+      HeldReleases heldReleases,
       Supplier<LogPosition> currentEntry,
       Consumer<SubscriptionId> onSubscriptionChanged) {
     this.numbers = numbers;
     this.settings = settings;
+    this.heldReleases = heldReleases;
     this.currentEntry = currentEntry;
     this.onSubscriptionChanged = onSubscriptionChanged;
   }
@@ -97,6 +101,18 @@ final class ChangeLog {
     if (subscription != null) {
       saveSubscription(batch, markRemoved(subscription));
     }
+  }
+
+  /** Holds the ranges that the next change frees, and returns true, if a standby is attached. */
+  boolean holdForStandby(KeyValueBatch batch, long bucketId, List<Fragment> fragments) {
+    for (Subscription.Builder subscription : subscriptions.row(bucketId).values()) {
+      if (subscription.getSubscriber().hasStandbyBucketId()
+          && ChangeQueues.isAttached(subscription)) {
+        heldReleases.holdRanges(batch, SubscriptionId.of(subscription), fragments);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Call it once the rows of {@code after} are written. */
@@ -186,8 +202,9 @@ final class ChangeLog {
     return subscription.setIsRemoved(true).clearBackfillCursor();
   }
 
-  private static void trimRows(
+  private void trimRows(
       KeyValueBatch batch, Subscription.Builder subscription, long requestedSequence) {
+    long startSequence = subscription.getTrimmedSequence();
     long acknowledgedSequence = subscription.getAcknowledgedSequence();
     long endSequence =
         Math.clamp(requestedSequence, acknowledgedSequence, subscription.getLastSequence());
@@ -211,6 +228,10 @@ final class ChangeLog {
     }
     subscription.setAcknowledgedSequence(
         Math.max(acknowledgedSequence, subscription.getTrimmedSequence()));
+    if (subscription.getSubscriber().hasStandbyBucketId()) {
+      heldReleases.releaseRanges(
+          batch, SubscriptionId.of(subscription), startSequence, subscription.getTrimmedSequence());
+    }
   }
 
   /** The scan is in log order with the writes, so a later change of a key gets a later row. */

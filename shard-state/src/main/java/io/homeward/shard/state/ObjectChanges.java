@@ -2,7 +2,11 @@ package io.homeward.shard.state;
 
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.index.VersionHeadRow;
+import io.homeward.protocol.storage.Fragment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +42,8 @@ final class ObjectChanges {
   KeyState applyObjectChange(
       KeyValueBatch batch, WriteTime time, KeyRows key, KeyState before, KeyState requested) {
     // Releases draw their numbers before the new version, as on a replica of release 0.3.0.
-    releaseIfDestroyed(batch, before.newest(), requested);
-    releaseIfDestroyed(batch, before.noncurrent(), requested);
+    releaseIfDestroyed(batch, key.getBucketId(), before.newest(), requested);
+    releaseIfDestroyed(batch, key.getBucketId(), before.noncurrent(), requested);
     KeyState after = numberNewVersion(batch, requested);
     writeObjectRow(batch, key, before.findCurrent(), after.findCurrent());
     // A marker keeps its row key when it becomes noncurrent or newest, so the deletions come first.
@@ -67,13 +71,21 @@ final class ObjectChanges {
     return new KeyState(numbered.build(), state.noncurrent());
   }
 
-  private void releaseIfDestroyed(KeyValueBatch batch, @Nullable ObjectRow row, KeyState after) {
+  private void releaseIfDestroyed(
+      KeyValueBatch batch, long bucketId, @Nullable ObjectRow row, KeyState after) {
     if (row == null || after.containsVersion(getVersion(row))) {
       return;
     }
-    ownership.releaseRanges(batch, ObjectTable.readAllFragments(batch, row));
+    List<Fragment> fragments = new ArrayList<>(row.getFragmentsList());
+    AwaitedBytes.deleteRow(batch, bucketId, row.getAwaitedNumber());
     for (int index = 0; index < row.getSegmentCount(); index++) {
-      batch.delete(RowKeys.createKey(RowKeys.SEGMENT, getVersion(row), index));
+      SegmentRow segment = ObjectTable.getSegment(batch, row, index);
+      fragments.addAll(segment.getFragmentsList());
+      AwaitedBytes.deleteRow(batch, bucketId, segment.getAwaitedNumber());
+      batch.delete(RowKeys.createSegmentKey(row, index));
+    }
+    if (!changeLog.holdForStandby(batch, bucketId, fragments)) {
+      ownership.releaseRanges(batch, fragments);
     }
   }
 

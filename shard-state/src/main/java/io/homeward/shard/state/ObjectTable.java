@@ -50,20 +50,17 @@ final class ObjectTable {
     changes = new ObjectChanges(numbers, ownership, dates, usage, changeLog);
   }
 
+  ObjectChanges getChanges() {
+    return changes;
+  }
+
   CommandResult putObject(
       KeyValueBatch batch, WriteTime time, long bucketId, PutObject put, boolean isNewKey) {
     var row = ObjectRow.newBuilder().setInfo(put.getInfo());
     if (put.hasSecret()) {
       row.setSecret(put.getSecret());
     }
-    List<SegmentRow> segments = new ArrayList<>();
-    if (put.getFragmentsCount() <= MAX_INLINE_FRAGMENT_COUNT) {
-      row.addAllFragments(put.getFragmentsList());
-    } else {
-      for (List<Fragment> run : Lists.partition(put.getFragmentsList(), FRAGMENTS_PER_SEGMENT)) {
-        segments.add(SegmentRow.newBuilder().addAllFragments(run).build());
-      }
-    }
+    List<SegmentRow> segments = addFragments(row, put.getFragmentsList());
     KeyRows key = readKey(batch, bucketId, put.getKey(), isNewKey);
     ObjectInfo info = addObject(batch, time, key, put.getCondition(), row, segments);
     ownership.acquireRanges(batch, put.getFragmentsList());
@@ -73,6 +70,17 @@ final class ObjectTable {
         .setIsDateAmbiguous(info.getIsDateAmbiguous())
         .setModifiedMillis(info.getLastModifiedMillis())
         .build();
+  }
+
+  /** Adds a few fragments to {@code row}. Returns the segment rows for more. */
+  static List<SegmentRow> addFragments(ObjectRow.Builder row, List<Fragment> fragments) {
+    if (fragments.size() <= MAX_INLINE_FRAGMENT_COUNT) {
+      row.addAllFragments(fragments);
+      return List.of();
+    }
+    return Lists.partition(fragments, FRAGMENTS_PER_SEGMENT).stream()
+        .map(run -> SegmentRow.newBuilder().addAllFragments(run).build())
+        .toList();
   }
 
   KeyRows readKey(KeyValueReader store, long bucketId, String key) {
@@ -135,11 +143,11 @@ final class ObjectTable {
     return stored;
   }
 
-  private static void putSegments(KeyValueBatch batch, long version, List<SegmentRow> segments) {
+  static void putSegments(KeyValueBatch batch, long number, List<SegmentRow> segments) {
     long offset = 0;
     for (int index = 0; index < segments.size(); index++) {
       SegmentRow segment = segments.get(index).toBuilder().setOffset(offset).build();
-      batch.put(RowKeys.createKey(RowKeys.SEGMENT, version, index), segment.toByteArray());
+      batch.put(RowKeys.createKey(RowKeys.SEGMENT, number, index), segment.toByteArray());
       offset += segment.getFragmentsList().stream().mapToLong(Fragment::getLength).sum();
     }
   }
@@ -261,7 +269,7 @@ final class ObjectTable {
   }
 
   static SegmentRow getSegment(KeyValueReader store, ObjectRow row, int index) {
-    byte[] rowKey = RowKeys.createKey(RowKeys.SEGMENT, row.getInfo().getVersion(), index);
+    byte[] rowKey = RowKeys.createSegmentKey(row, index);
     return Objects.requireNonNull(
         Rows.findRow(store, SegmentRow.parser(), rowKey), "An object lacks a segment row");
   }

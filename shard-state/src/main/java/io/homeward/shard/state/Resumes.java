@@ -21,6 +21,18 @@ final class Resumes {
     history = stored == null ? ResumeHistory.getDefaultInstance() : stored;
   }
 
+  /** Returns whether {@code commit} follows the last recorded resume, or has survived them all. */
+  static boolean mayContainCommit(KeyValueReader store, LogPosition commit) {
+    var resumes = new Resumes();
+    resumes.reloadState(store);
+    return commit.getResumeId() == resumes.getLastMark().getId()
+        || resumes.history.getResumesList().stream()
+            .anyMatch(
+                resume ->
+                    resume.getPreviousId() == commit.getResumeId()
+                        && commit.getIndex() <= resume.getPreviousLastIndex());
+  }
+
   ResumeMark getLastMark() {
     return history.getResumesCount() == 0
         ? ResumeMark.getDefaultInstance()

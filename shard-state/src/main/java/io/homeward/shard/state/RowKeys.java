@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.homeward.protocol.index.ObjectRow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -84,6 +85,18 @@ final class RowKeys {
   /** To a ResumeHistory. */
   static final byte RESUME_HISTORY = 0x20;
 
+  /** Standby bucket id, to a StandbyRow. */
+  static final byte STANDBY = 0x30;
+
+  /** Standby bucket id and number, to an AwaitedRow. */
+  static final byte AWAITED = 0x31;
+
+  /** Standby bucket id, to its AwaitedTotals. */
+  static final byte AWAITED_TOTALS = 0x32;
+
+  /** Bucket id, subscriber id and number, to a ReleaseRow that waits for the standby. */
+  static final byte HELD_RELEASE = 0x33;
+
   /** The size of a table byte and one number. */
   static final int PREFIX_SIZE = 1 + Long.BYTES;
 
@@ -117,6 +130,13 @@ final class RowKeys {
 
   static byte[] createObjectKey(long bucketId, String key) {
     return Bytes.concat(createKey(OBJECT, bucketId), key.getBytes(UTF_8));
+  }
+
+  static byte[] createSegmentKey(ObjectRow row, int index) {
+    return createKey(
+        SEGMENT,
+        row.getSegmentNumber() != 0 ? row.getSegmentNumber() : row.getInfo().getVersion(),
+        index);
   }
 
   static String getObjectKey(byte[] rowKey) {

@@ -8,6 +8,7 @@ import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.ResumeMark;
+import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
@@ -33,6 +34,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final ChangeLog changeLog;
   private final ObjectTable objects;
   private final UploadTable uploads;
+  private final StandbyVersions standbyVersions;
+  private final StandbyStreams standbyStreams;
   private @Nullable EntryContext lastEntry;
 
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
@@ -49,12 +52,18 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       ExtentCatalog catalog,
       IntConsumer onReleaseQueued,
       Consumer<SubscriptionId> onSubscriptionChanged) {
-    changeLog =
-        new ChangeLog(
-            numbers, settings, () -> findLastCommit().orElseThrow(), onSubscriptionChanged);
     this.catalog = catalog;
     var ownership = new RangeOwnership(numbers, onReleaseQueued);
+    changeLog =
+        new ChangeLog(
+            numbers,
+            settings,
+            new HeldReleases(numbers, ownership),
+            () -> findLastCommit().orElseThrow(),
+            onSubscriptionChanged);
     objects = new ObjectTable(numbers, ownership, dates, settings, usage, changeLog);
+    standbyVersions = new StandbyVersions(numbers, ownership, objects.getChanges());
+    standbyStreams = new StandbyStreams(settings, standbyVersions);
     uploads = new UploadTable(numbers, ownership, objects);
   }
 
@@ -160,6 +169,13 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       }
       case CHANGE_LOG ->
           changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
+      case STANDBY -> {
+        return fences.isBucketClosed(command.getStandby().getBucketId())
+            ? createRefusal(
+                new IndexException(
+                    IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The standby is removed"))
+            : standbyStreams.applyCommand(batch, context.epochMillis(), command.getStandby());
+      }
       case COUNT_USAGE_ROWS -> usage.countRows(batch, command.getCountUsageRows());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
@@ -208,7 +224,14 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     var time = new WriteTime(nowMillis, write);
     fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
     return switch (write.getMutationCase()) {
-      case PUT_OBJECT -> objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
+      case PUT_OBJECT ->
+          write.getPutObject().getAwaitedNumber() != 0
+              ? standbyVersions.storeAwaitedBytes(
+                  batch,
+                  time.withCause(ChangeCause.CHANGE_CAUSE_INTERNAL),
+                  bucketId,
+                  write.getPutObject())
+              : objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
       case DELETE_OBJECTS -> objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
       case PUT_TAGS -> objects.putTags(batch, time, bucketId, write.getPutTags());
       case CREATE_UPLOAD ->

@@ -82,13 +82,18 @@ class LeaderClockDateTest {
     var dates = new ModificationDates();
     numbers.reloadState(batch);
     dates.reloadState(batch);
+    var ownership = new RangeOwnership(numbers, _ -> {});
     return new ObjectTable(
         numbers,
-        new RangeOwnership(numbers, _ -> {}),
+        ownership,
         dates,
         new BucketSettingsTable(),
         new UsageCounters(),
         new ChangeLog(
-            numbers, new BucketSettingsTable(), LogPosition::getDefaultInstance, _ -> {}));
+            numbers,
+            new BucketSettingsTable(),
+            new HeldReleases(numbers, ownership),
+            LogPosition::getDefaultInstance,
+            _ -> {}));
   }
 }

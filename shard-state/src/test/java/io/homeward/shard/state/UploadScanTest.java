@@ -34,7 +34,11 @@ class UploadScanTest {
               new BucketSettingsTable(),
               new UsageCounters(),
               new ChangeLog(
-                  numbers, new BucketSettingsTable(), LogPosition::getDefaultInstance, _ -> {})));
+                  numbers,
+                  new BucketSettingsTable(),
+                  new HeldReleases(numbers, ownership),
+                  LogPosition::getDefaultInstance,
+                  _ -> {})));
   private long nextOffset;
 
   @ParameterizedTest(name = "maxRowCount={0}")

@@ -180,7 +180,8 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return runCommand(shardId, command).thenApply(_ -> null);
   }
 
-  CompletableFuture<CommandResult> runCommand(int shardId, Command.Builder command) {
+  /** Runs an idempotent command, and returns its result whatever its status. */
+  public CompletableFuture<CommandResult> runCommand(int shardId, Command.Builder command) {
     var request = ShardRequest.newBuilder().setShardId(shardId).setCommand(command).build();
     return callShard(shardId, () -> request, createDeadlineNanos())
         .thenApply(response -> response.message().getCommandResult());

@@ -16,6 +16,9 @@ enum RequestClass {
   /** The leader may read a thousand blocks from disk, so an early hedge would only add load. */
   SCANNING(TrafficClass.READ, 1200);
 
+  /** A standby's longer batches, as of a backfill, would delay the commits on their link. */
+  private static final int MAX_UNPACED_BATCH_BYTES = 16 << 10;
+
   private final TrafficClass trafficClass;
   private final long extraDelayNanos;
 
@@ -25,6 +28,9 @@ enum RequestClass {
   }
 
   static RequestClass classify(ShardRequest request) {
+    if (request.getCommand().hasStandby()) {
+      return request.getSerializedSize() > MAX_UNPACED_BATCH_BYTES ? SCANNING : COMPOUND;
+    }
     if (request.hasCommand()) {
       Write write = request.getCommand().getWrite();
       boolean isCompound =
@@ -41,6 +47,10 @@ enum RequestClass {
       case LIST -> query.getList().getQuery().getDelimiter().isEmpty() ? LARGE : SCANNING;
       case SCAN -> query.getScan().getQuery().getDelimiter().isEmpty() ? COMPOUND : SCANNING;
       case FIND_KEYS, DANGLING_KEYS_CURSOR -> SCANNING;
+      case STANDBY ->
+          query.getStandby().hasScanCursor() || query.getStandby().hasFindDigests()
+              ? SCANNING
+              : COMPOUND;
       default -> COMPOUND;
     };
   }

@@ -1,7 +1,9 @@
 package io.homeward.shard.client.routing;
 
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.BucketAttempt;
@@ -10,6 +12,8 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.shard.client.standby.StandbyInspector;
+import io.homeward.shard.client.standby.StandbyState;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of the map's leader through a router. */
@@ -50,6 +54,17 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
         Command.newBuilder()
             .setSetBucketSettings(
                 SetBucketSettings.newBuilder().setBucketId(bucketId).setSettings(settings)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isStandbyDetached(Bucket primary) {
+    return Futures.startOn(
+            router.getScheduler(), () -> new StandbyInspector(router).inspectStandby(primary))
+        .thenApply(
+            report ->
+                report.getState() == StandbyState.DETACHED
+                    && report.findAttachment().getAsLong()
+                        == Standbys.getAttachment(primary.getSettings()));
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

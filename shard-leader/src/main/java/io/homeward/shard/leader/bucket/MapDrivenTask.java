@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Repeats a step of a leader until it finds no work, at the start and after each map change. */
-final class MapDrivenTask implements Cancellable {
+public final class MapDrivenTask implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(MapDrivenTask.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -25,7 +25,7 @@ final class MapDrivenTask implements Cancellable {
   private boolean isCancelled;
 
   /** {@code step} returns whether work may remain. */
-  MapDrivenTask(
+  public MapDrivenTask(
       IndexRouter router,
       Duration stepInterval,
       Function<ClusterSnapshot, CompletableFuture<Boolean>> step) {

@@ -1,10 +1,13 @@
 package io.homeward.shard.leader.changes;
 
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.shard.leader.ShardLoop;
+import io.homeward.shard.leader.standby.StandbySink;
+import io.homeward.shard.state.SubscriptionId;
 import java.util.Optional;
 
 /** Selects the sink for each kind of subscriber. */
@@ -13,10 +16,16 @@ public final class ChangeSinks {
 
   /** Without a sink, the subscription's rows accumulate. */
   public static Optional<ChangeSink> createSink(
-      ShardLoop loop, ReplicatedGroup<Command, CommandResult> group, Subscription subscription) {
+      Shard shard,
+      ShardLoop loop,
+      ReplicatedGroup<Command, CommandResult> group,
+      Subscription subscription) {
     return switch (subscription.getSubscriber().getKindCase()) {
       case EVENTS -> Optional.empty();
-      case STANDBY_BUCKET_ID, KIND_NOT_SET -> Optional.empty();
+      case STANDBY_BUCKET_ID ->
+          Optional.of(
+              new StandbySink(shard, SubscriptionId.of(subscription), loop.router(), group));
+      case KIND_NOT_SET -> Optional.empty();
     };
   }
 }

@@ -8,8 +8,8 @@ import io.homeward.shard.leader.outbox.Outbox.Batch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,8 +38,8 @@ public final class OutboxDelivery<B> implements Cancellable {
   private final Delays delays;
   private final Deque<Batch<B>> unsentBatches = new ArrayDeque<>();
 
-  /** The first sequences of the batches that are read, but not yet delivered. */
-  private final NavigableSet<Long> undeliveredSequences = new TreeSet<>();
+  /** By the first sequence of each batch that is read but not delivered, the last one before it. */
+  private final NavigableMap<Long, Long> undeliveredSequences = new TreeMap<>();
 
   private long readSequence;
 
@@ -90,7 +90,7 @@ public final class OutboxDelivery<B> implements Cancellable {
         untrimmedSequence = batch.firstSequence();
       }
       unsentBatches.add(batch);
-      undeliveredSequences.add(batch.firstSequence());
+      undeliveredSequences.put(batch.firstSequence(), readSequence);
       readSequence = batch.lastSequence();
     }
     isReading = false;
@@ -134,9 +134,11 @@ public final class OutboxDelivery<B> implements Cancellable {
         MIN_RETRY_DELAY);
   }
 
-  /** Returns a sequence up to which every row is delivered. */
+  /** Returns the sequence of a row up to which every row is delivered, or 0. */
   private long getDeliveredSequence() {
-    return undeliveredSequences.isEmpty() ? readSequence : undeliveredSequences.first() - 1;
+    return undeliveredSequences.isEmpty()
+        ? readSequence
+        : undeliveredSequences.firstEntry().getValue();
   }
 
   /** Repeats {@code call} until it succeeds. {@code onSuccess} runs in a later task. */

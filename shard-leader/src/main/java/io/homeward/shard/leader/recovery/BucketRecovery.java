@@ -55,6 +55,14 @@ final class BucketRecovery {
     return reopenBuckets().thenCompose(newest -> closeBuckets(newest).thenApply(_ -> newest));
   }
 
+  /**
+   * A standby is removed with its objects, which are then purged like those that a resume brings
+   * back.
+   */
+  boolean hasRemovedStandby() {
+    return listDeletedBuckets(view.getSnapshot()).stream().anyMatch(DeletedBucket::getWasStandby);
+  }
+
   /** Closes the buckets whose deletion may have found them closed and empty before the resume. */
   private CompletableFuture<?> closeBuckets(ClusterSnapshot snapshot) {
     return Futures.collectAll(

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Until then the shard serves no write and no session, and reads only once it refuses old maps.
  * A new leader continues from the shard's header. Afterwards, each leader runs {@link
- * BucketRecovery} whenever the map changes.
+ * BucketRecovery} whenever the map changes. So does that of a home whose standby was removed.
  */
 public final class ResumeRecovery implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(ResumeRecovery.class);
@@ -111,7 +111,7 @@ public final class ResumeRecovery implements Cancellable {
                 recoverBuckets();
               });
       repeatUntilTrue(this::fenceOldMaps).thenRun(() -> hasFencedOldMaps = true);
-    } else if (header.getResumeNumber() != 0) {
+    } else if (header.getResumeNumber() != 0 || buckets.hasRemovedStandby()) {
       recoverBuckets();
     }
   }

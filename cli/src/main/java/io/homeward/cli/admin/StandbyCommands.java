@@ -1,0 +1,120 @@
+package io.homeward.cli.admin;
+
+import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.BucketName;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.StandbyStatus;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands for a bucket's standby. */
+@Command(
+    name = "standby",
+    description = "Keep a second copy of a bucket in another home region.",
+    subcommands = {
+      StandbyCommands.AddStandby.class,
+      StandbyCommands.ShowStatus.class,
+      StandbyCommands.ResyncStandby.class,
+      StandbyCommands.RemoveStandby.class
+    })
+final class StandbyCommands {
+  private StandbyCommands() {}
+
+  static void printStandbys(List<StandbyStatus> standbys, PrintWriter output) {
+    var table =
+        new TextTable(
+            "BUCKET",
+            "PRIMARY",
+            "STANDBY",
+            "STATE",
+            "ROW LAG",
+            "AWAITED",
+            "BYTE LAG",
+            "ROWS COMPLETE UNTIL");
+    for (StandbyStatus status : standbys) {
+      table.addRow(
+          status.bucket(),
+          status.primary(),
+          status.standby(),
+          status.state(),
+          formatSeconds(status.rowLagSeconds()),
+          TextTable.formatSize(status.awaitedBytes()),
+          formatSeconds(status.byteLagSeconds()),
+          status.rowsCompleteUntil());
+    }
+    table.print(output);
+  }
+
+  private static @Nullable String formatSeconds(@Nullable Double seconds) {
+    return seconds == null ? null : String.format(Locale.ROOT, "%.1f s", seconds);
+  }
+
+  /** A command that prints the status of one bucket's standby. */
+  abstract static class StandbyCommand extends QueryCommand<StandbyStatus> {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket.")
+    String bucket;
+
+    @Override
+    void printText(StandbyStatus status, PrintWriter output) {
+      printStandbys(List.of(status), output);
+    }
+  }
+
+  @Command(name = "add", description = "Add a standby. It is seeded in the background.")
+  static final class AddStandby extends StandbyCommand {
+    @Option(
+        names = "--region",
+        required = true,
+        paramLabel = "REGION",
+        description = "A home region other than the bucket's.")
+    private String region;
+
+    @Override
+    StandbyStatus fetchAnswer(AdminClient client) {
+      return client.call(AdminMethods.ADD_STANDBY, new StandbyStatus.NewStandby(bucket, region));
+    }
+  }
+
+  @Command(name = "status", description = "Show a standby's state, lag and awaited bytes.")
+  static final class ShowStatus extends StandbyCommand {
+    @Override
+    StandbyStatus fetchAnswer(AdminClient client) {
+      return client.call(AdminMethods.GET_STANDBY_STATUS, new BucketName(bucket));
+    }
+  }
+
+  @Command(
+      name = "resync",
+      description =
+          "Make a standby's rows equal to the primary's, and copy the bytes that it lacks.")
+  static final class ResyncStandby extends StandbyCommand {
+    @Option(
+        names = "--accept-data-loss",
+        description = "Let a frozen standby discard the writes that the primary has lost.")
+    private boolean acceptsDataLoss;
+
+    @Override
+    StandbyStatus fetchAnswer(AdminClient client) {
+      return client.call(
+          AdminMethods.RESYNC_STANDBY, new StandbyStatus.Resync(bucket, acceptsDataLoss));
+    }
+  }
+
+  @Command(name = "remove", description = "Delete a standby with all its rows and bytes.")
+  static final class RemoveStandby extends AdminCommand {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket.")
+    private String bucket;
+
+    @Override
+    void run(AdminClient client, PrintWriter output) {
+      client.call(AdminMethods.REMOVE_STANDBY, new BucketName(bucket));
+      output.println(
+          "Bucket %s has no standby. Its space is freed in the background.".formatted(bucket));
+    }
+  }
+}

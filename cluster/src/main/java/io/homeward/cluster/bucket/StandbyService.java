@@ -1,0 +1,190 @@
+package io.homeward.cluster.bucket;
+
+import static io.homeward.cluster.map.MapEntries.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.Standbys;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.cluster.Subscriber;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds and removes the standbys of buckets. Each operation is one change of the map, which the
+ * leaders of both homes' shards then follow. Any thread may call it, and futures fail with a {@link
+ * ClusterException}.
+ */
+public final class StandbyService {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyService.class);
+
+  private final MapUpdater updater;
+  private final ShardControl shardControl;
+  private final RandomGenerator random;
+
+  public StandbyService(MapUpdater updater, ShardControl shardControl, RandomGenerator random) {
+    this.updater = updater;
+    this.shardControl = shardControl;
+    this.random = random;
+  }
+
+  /** Starts seeding a standby in {@code region}, unless the bucket has one there. */
+  public CompletableFuture<Bucket> addStandby(String name, String region) {
+    return changeBucket(
+        name,
+        (map, bucket) -> {
+          if (Standbys.hasStandby(bucket)) {
+            String currentRegion = bucket.getSettings().getStandby().getHomeRegion();
+            require(
+                currentRegion.equals(region),
+                Reason.ALREADY_EXISTS,
+                "bucket=%s already has a standby in region=%s".formatted(name, currentRegion));
+            return;
+          }
+          checkNewStandby(new ClusterSnapshot(map.build()), bucket.build(), region);
+          bucket
+              .getSettingsBuilder()
+              .getStandbyBuilder()
+              .setId(BucketService.createBucketId(random))
+              .setHomeRegion(region);
+          attachStandby(bucket.getSettingsBuilder(), map.getVersion());
+        });
+  }
+
+  /** Deletes the standby with all its rows and bytes. It needs neither home to be reachable. */
+  public CompletableFuture<Bucket> removeStandby(String name) {
+    return changeBucket(
+        name,
+        (map, bucket) -> {
+          requireStandby(bucket);
+          BucketSettings.Builder settings = bucket.getSettingsBuilder();
+          BucketDeleter.evictOldestRecordIfFull(map);
+          map.addDeletedBucketsBuilder()
+              .setId(settings.getStandby().getId())
+              .setHomeRegion(settings.getStandby().getHomeRegion())
+              .setAttempt(map.getVersion())
+              .setWasStandby(true);
+          removeSubscriber(settings.clearStandby()).setGeneration(map.getVersion());
+        });
+  }
+
+  /**
+   * Repeats the backfill, which makes the standby's rows equal to the primary's and copies only the
+   * bytes that it lacks.
+   *
+   * @param acceptsLoss also discards the versions whose commits the primary has lost
+   */
+  public CompletableFuture<Bucket> resyncStandby(String name, boolean acceptsLoss) {
+    return changeBucket(
+        name,
+        (map, bucket) -> {
+          requireStandby(bucket);
+          attachStandby(bucket.getSettingsBuilder(), map.getVersion());
+          if (acceptsLoss) {
+            bucket
+                .getSettingsBuilder()
+                .getStandbyBuilder()
+                .setConsentedAttachment(map.getVersion());
+          }
+        });
+  }
+
+  /** The map's leader calls it repeatedly, for each bucket with a standby. */
+  public CompletableFuture<?> resyncIfDetached(Bucket primary) {
+    return shardControl
+        .isStandbyDetached(primary)
+        .thenCompose(
+            isDetached -> {
+              if (!isDetached) {
+                return completedFuture(primary);
+              }
+              LOG.warn(
+                  "The standby of bucket={} lacks changes, and gets another backfill",
+                  primary.getName());
+              long attachment = Standbys.getAttachment(primary.getSettings());
+              return changeBucket(
+                  primary.getName(),
+                  (map, bucket) -> {
+                    if (Standbys.getAttachment(bucket.getSettings()) == attachment) {
+                      attachStandby(bucket.getSettingsBuilder(), map.getVersion());
+                    }
+                  });
+            });
+  }
+
+  private static void checkNewStandby(ClusterSnapshot snapshot, Bucket bucket, String region) {
+    require(
+        snapshot.featureVersion() >= FeatureVersion.V4,
+        Reason.INVALID_ARGUMENT,
+        "A standby needs feature version 4; upgrade every node first");
+    List<String> otherHomes =
+        snapshot.getHomeRegionNames().stream()
+            .filter(home -> !home.equals(bucket.getHomeRegion()))
+            .toList();
+    require(
+        otherHomes.contains(region),
+        Reason.INVALID_ARGUMENT,
+        "region=%s cannot hold the standby of bucket=%s, whose home is %s; the other regions with an index are %s"
+            .formatted(region, bucket.getName(), bucket.getHomeRegion(), otherHomes));
+    require(
+        !snapshot.getActiveNodes(region, Role.ROLE_GATEWAY).isEmpty(),
+        Reason.INVALID_ARGUMENT,
+        "region=%s has no gateway, which would copy the standby's bytes".formatted(region));
+    require(
+        !snapshot.isRegionLost(bucket.getHomeRegion()),
+        Reason.INVALID_ARGUMENT,
+        "bucket=%s was lost with its home region=%s"
+            .formatted(bucket.getName(), bucket.getHomeRegion()));
+    require(
+        !bucket.hasDeletion(),
+        Reason.UNAVAILABLE,
+        "bucket=%s is being deleted".formatted(bucket.getName()));
+  }
+
+  private static void requireStandby(Bucket.Builder bucket) {
+    require(
+        Standbys.hasStandby(bucket),
+        Reason.NOT_FOUND,
+        "bucket=%s has no standby".formatted(bucket.getName()));
+  }
+
+  /** A map version as the attachment rises, also across a resume of the map. */
+  private static void attachStandby(BucketSettings.Builder settings, long mapVersion) {
+    long standbyId = settings.getStandby().getId();
+    removeSubscriber(settings)
+        .setGeneration(mapVersion)
+        .addSubscribersBuilder()
+        .setId(standbyId)
+        .setStandbyBucketId(standbyId)
+        .setAttachment(mapVersion)
+        .setRequestsBackfill(true);
+  }
+
+  private static BucketSettings.Builder removeSubscriber(BucketSettings.Builder settings) {
+    List<Subscriber> others =
+        settings.getSubscribersList().stream().filter(each -> !each.hasStandbyBucketId()).toList();
+    return settings.clearSubscribers().addAllSubscribers(others);
+  }
+
+  private CompletableFuture<Bucket> changeBucket(
+      String name, BiConsumer<ClusterMap.Builder, Bucket.Builder> change) {
+    return updater.updateMap(
+        map -> {
+          int index = BucketService.getBucketIndex(map, name);
+          Bucket.Builder bucket = map.getBuckets(index).toBuilder();
+          change.accept(map, bucket);
+          return map.setBuckets(index, bucket).getBuckets(index);
+        });
+  }
+}

@@ -1,0 +1,155 @@
+package io.homeward.shard.client.standby;
+
+import io.homeward.protocol.index.SourceShardState;
+import io.homeward.protocol.index.StandbyCheckpoint;
+import io.homeward.protocol.index.StandbyShardState;
+import io.homeward.protocol.index.StreamPosition;
+import io.homeward.protocol.index.Subscription;
+import io.homeward.shard.api.StandbyPositions;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * The shards' answers about one standby. Each side is empty unless all of its shards have answered.
+ *
+ * @param sourcesByShardId read after {@code startMillis}
+ * @param standbyShards read after the sources, and in hash order
+ */
+public record StandbyReport(
+    long startMillis,
+    Map<Integer, SourceShardState> sourcesByShardId,
+    List<StandbyShardState> standbyShards) {
+
+  public StandbyState getState() {
+    if (standbyShards.isEmpty()) {
+      return StandbyState.UNREACHABLE;
+    }
+    if (sourcesByShardId.isEmpty()) {
+      return StandbyState.PRIMARY_UNREACHABLE;
+    }
+    if (sourcesByShardId.values().stream().anyMatch(SourceShardState::getIsDiverged)) {
+      return StandbyState.FROZEN;
+    }
+    if (findAttachment().isEmpty()) {
+      return StandbyState.SEEDING;
+    }
+    if (sourcesByShardId.keySet().stream().anyMatch(this::hasGap)) {
+      return StandbyState.DETACHED;
+    }
+    return hasReached(
+            StandbyCheckpoint.newBuilder().setAttachment(findAttachment().getAsLong()).build())
+        ? StandbyState.FOLLOWING
+        : StandbyState.SEEDING;
+  }
+
+  /** Returns the attachment that all source shards have logged. */
+  public OptionalLong findAttachment() {
+    List<Long> attachments =
+        streamSubscriptions().map(each -> each.getSubscriber().getAttachment()).distinct().toList();
+    return attachments.size() == 1 && attachments.getFirst() != 0
+        ? OptionalLong.of(attachments.getFirst())
+        : OptionalLong.empty();
+  }
+
+  /** Returns the positions that include every write acknowledged before {@code startMillis}. */
+  public StandbyCheckpoint createCheckpoint() {
+    var checkpoint =
+        StandbyCheckpoint.newBuilder()
+            .setTimeMillis(startMillis)
+            .setAttachment(findAttachment().orElseThrow());
+    sourcesByShardId.forEach(
+        (shardId, source) ->
+            checkpoint.putSequencesBySourceShardId(
+                shardId, source.getSubscription().getLastSequence()));
+    return checkpoint.build();
+  }
+
+  public boolean hasReached(StandbyCheckpoint checkpoint) {
+    return !standbyShards.isEmpty()
+        && standbyShards.stream()
+            .allMatch(shard -> StandbyPositions.hasReached(shard.getRow(), checkpoint));
+  }
+
+  /**
+   * Returns a time, on the standby's clock, up to which it has the row of every acknowledged write.
+   * It needs no source. There is none during a backfill, or after a shard has lost those rows.
+   */
+  public Optional<Long> findCompleteMillis() {
+    return standbyShards.stream()
+        .limit(1)
+        .map(first -> first.getRow().getCheckpoint())
+        .filter(this::hasReached)
+        .map(StandbyCheckpoint::getTimeMillis)
+        .findFirst();
+  }
+
+  /** Returns for how long the standby may have lacked a change. */
+  public Optional<Long> findRowLagMillis(long nowMillis) {
+    StandbyState state = getState();
+    boolean isQueueComplete =
+        state == StandbyState.FOLLOWING
+            || (state == StandbyState.UNREACHABLE
+                && findAttachment().isPresent()
+                && streamSubscriptions()
+                    .allMatch(
+                        each ->
+                            each.getDetachmentReason().isEmpty()
+                                && each.getBackfillCursor().isEmpty()));
+    Optional<Long> sinceMillis =
+        isQueueComplete
+            ? Optional.of(
+                sourcesByShardId.values().stream()
+                    .map(SourceShardState::getOldestChangeMillis)
+                    .filter(millis -> millis != 0)
+                    .reduce(nowMillis, Math::min))
+            : findCompleteMillis();
+    return sinceMillis.map(millis -> Math.max(0, nowMillis - millis));
+  }
+
+  public Optional<Long> findAwaitedByteCount() {
+    return standbyShards.stream().map(shard -> shard.getAwaited().getByteCount()).reduce(Long::sum);
+  }
+
+  /** Returns for how long the oldest awaited bytes have been awaited, or 0. */
+  public Optional<Long> findByteLagMillis(long nowMillis) {
+    return standbyShards.stream()
+        .map(StandbyShardState::getAwaited)
+        .map(
+            awaited ->
+                awaited.getRowCount() == 0
+                    ? 0
+                    : Math.max(0, nowMillis - awaited.getFirstQueuedMillis()))
+        .reduce(Math::max);
+  }
+
+  private Stream<Subscription> streamSubscriptions() {
+    return sourcesByShardId.values().stream().map(SourceShardState::getSubscription);
+  }
+
+  /**
+   * A resume of a standby shard may have lost acknowledged changes, and one of the map an
+   * attachment.
+   */
+  private boolean hasGap(int sourceShardId) {
+    Subscription source =
+        Objects.requireNonNull(sourcesByShardId.get(sourceShardId)).getSubscription();
+    long attachment = source.getSubscriber().getAttachment();
+    return !source.getDetachmentReason().isEmpty()
+        || standbyShards.stream()
+            .map(StandbyShardState::getRow)
+            .anyMatch(
+                row -> {
+                  StreamPosition position = StandbyPositions.getPosition(row, sourceShardId);
+                  long sequence =
+                      position.getAttachment() == attachment
+                          ? position.getSequence()
+                          : source.getAttachedSequence();
+                  return row.getAttachment() > attachment
+                      || sequence < source.getAcknowledgedSequence();
+                });
+  }
+}

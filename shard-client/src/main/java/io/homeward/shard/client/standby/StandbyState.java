@@ -1,0 +1,16 @@
+package io.homeward.shard.client.standby;
+
+/** How a standby relates to its primary. Where several apply, the first one is reported. */
+public enum StandbyState {
+  /** A shard of the standby's home does not answer. */
+  UNREACHABLE,
+  /** A shard of the primary's home does not answer. */
+  PRIMARY_UNREACHABLE,
+  /** The primary has lost commits that the standby has. Their stream waits for consent. */
+  FROZEN,
+  /** A stream has a gap, which only another backfill closes. */
+  DETACHED,
+  /** A backfill runs, or the sweep that follows a repeated one. */
+  SEEDING,
+  FOLLOWING
+}

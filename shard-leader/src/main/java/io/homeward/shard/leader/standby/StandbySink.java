@@ -1,0 +1,180 @@
+package io.homeward.shard.leader.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.common.Futures;
+import io.homeward.consensus.ReadSize;
+import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.KeyUpdate;
+import io.homeward.protocol.index.RowBatch;
+import io.homeward.protocol.index.StandbyCommand;
+import io.homeward.protocol.index.StreamPosition;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.api.KeyHash;
+import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.shard.leader.changes.ChangeBatch;
+import io.homeward.shard.leader.changes.ChangeSink;
+import io.homeward.shard.state.ChangeQueues;
+import io.homeward.shard.state.StandbySnapshot;
+import io.homeward.shard.state.StandbySnapshot.ChangedVersion;
+import io.homeward.shard.state.SubscriptionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends one source shard's changes to every shard of the standby, a batch at a time. It sends the
+ * versions as they are now, so a batch can be repeated.
+ */
+public final class StandbySink implements ChangeSink {
+  private static final int MAX_ROW_COUNT = 1024;
+
+  /** The batches of one snapshot, by standby shard, and what has to follow them. */
+  private record Round(
+      long standbyId,
+      Map<Integer, RowBatch.Builder> batchesByShardId,
+      List<ChangedVersion> remaining) {}
+
+  private final Shard shard;
+  private final SubscriptionId id;
+  private final IndexRouter router;
+  private final ReplicatedGroup<Command, CommandResult> group;
+
+  /** Of the standby shards that have refused the last batch. */
+  private final Map<Integer, StreamPosition> refusedPositionsByShardId = new HashMap<>();
+
+  public StandbySink(
+      Shard shard,
+      SubscriptionId id,
+      IndexRouter router,
+      ReplicatedGroup<Command, CommandResult> group) {
+    this.shard = shard;
+    this.id = id;
+    this.router = router;
+    this.group = group;
+  }
+
+  @Override
+  public int getMaxRowCount() {
+    return MAX_ROW_COUNT;
+  }
+
+  @Override
+  public int getMaxBatchCount() {
+    return 1;
+  }
+
+  @Override
+  public CompletableFuture<?> deliverBatch(ChangeBatch changes) {
+    return sendVersions(changes, StandbySnapshot.listChangedVersions(changes.rows()));
+  }
+
+  private CompletableFuture<Void> sendVersions(ChangeBatch changes, List<ChangedVersion> versions) {
+    ClusterSnapshot map = router.getClusterView().getSnapshot();
+    Map<Integer, StreamPosition> refusedPositions = Map.copyOf(refusedPositionsByShardId);
+    return group
+        .readInBackground(
+            ReadSize.MANY_ROWS,
+            store ->
+                ChangeQueues.findSubscription(store, id)
+                    // A detachment has discarded the changes otherwise.
+                    .filter(
+                        subscription ->
+                            subscription.getAcknowledgedSequence()
+                                < changes.rows().getLast().getSequence())
+                    .map(
+                        subscription ->
+                            readRound(
+                                new StandbySnapshot(store, subscription),
+                                map,
+                                refusedPositions,
+                                changes,
+                                versions)))
+        .thenCompose(
+            round ->
+                round.map(next -> sendRound(next, changes)).orElseGet(() -> completedFuture(null)));
+  }
+
+  /**
+   * Returns no batches if the standby's home has no shards, or has rows that this shard has lost.
+   */
+  private Round readRound(
+      StandbySnapshot snapshot,
+      ClusterSnapshot map,
+      Map<Integer, StreamPosition> refusedPositions,
+      ChangeBatch changes,
+      List<ChangedVersion> versions) {
+    StandbyBucket standby = snapshot.getStandby();
+    List<Shard> targets = map.getShards(standby.getHomeRegion());
+    if (targets.isEmpty() || refusedPositions.values().stream().anyMatch(snapshot::isDiverged)) {
+      return new Round(standby.getId(), Map.of(), versions);
+    }
+    StandbySnapshot.Page page = snapshot.readPage(versions);
+    RowBatch common =
+        snapshot
+            .createBatch(
+                changes.previousSequence(), page.remaining().isEmpty() ? changes.rows() : List.of())
+            .setSourceShardId(shard.getId())
+            .setSourceShardCount(map.getShards(shard.getHomeRegion()).size())
+            .build();
+    Map<Integer, RowBatch.Builder> batchesByShardId = new TreeMap<>();
+    for (Shard target : targets) {
+      RowBatch.Builder batch = common.toBuilder();
+      StreamPosition refused = refusedPositions.get(target.getId());
+      // The snapshot follows the refusal and contains that commit, so it is not older.
+      batchesByShardId.put(
+          target.getId(),
+          refused == null ? batch : batch.setVerifiedCommit(refused.getSnapshotCommit()));
+    }
+    var bucket = new BucketRef(standby.getId(), standby.getHomeRegion(), map.getVersion());
+    for (KeyUpdate update : page.updates()) {
+      Objects.requireNonNull(batchesByShardId.get(KeyHash.getShardId(map, bucket, update.getKey())))
+          .addUpdates(update);
+    }
+    return new Round(standby.getId(), batchesByShardId, page.remaining());
+  }
+
+  private CompletableFuture<Void> sendRound(Round round, ChangeBatch changes) {
+    if (round.batchesByShardId().isEmpty()) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_PRECONDITION_FAILED,
+          "The standby is frozen, or its home was removed");
+    }
+    return Futures.collectAll(
+            round.batchesByShardId().entrySet().stream()
+                .map(entry -> sendBatch(entry.getKey(), round.standbyId(), entry.getValue()))
+                .toList())
+        .thenCompose(
+            _ ->
+                round.remaining().isEmpty()
+                    ? completedFuture(null)
+                    : sendVersions(changes, round.remaining()));
+  }
+
+  private CompletableFuture<Void> sendBatch(int shardId, long standbyId, RowBatch.Builder batch) {
+    return router
+        .runCommand(
+            shardId,
+            Command.newBuilder()
+                .setStandby(StandbyCommand.newBuilder().setBucketId(standbyId).setBatch(batch)))
+        .thenAccept(
+            result -> {
+              if (result.hasStreamPosition()) {
+                refusedPositionsByShardId.put(shardId, result.getStreamPosition());
+              } else {
+                refusedPositionsByShardId.remove(shardId);
+              }
+              IndexException.checkStatus(result.getStatus(), result.getMessage());
+            });
+  }
+}

@@ -1,0 +1,175 @@
+package io.homeward.shard.state;
+
+import com.google.protobuf.ByteString;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.ChangeCause;
+import io.homeward.protocol.index.ChangeRow;
+import io.homeward.protocol.index.KeyUpdate;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.RowBatch;
+import io.homeward.protocol.index.StreamPosition;
+import io.homeward.protocol.index.Subscription;
+import io.homeward.protocol.index.VersionCopy;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Reads what a source shard sends to its standby. {@code store} must be one linearizable read. */
+public final class StandbySnapshot {
+  /** Once a page has this size, it takes no further version or part. */
+  private static final int MAX_PAGE_BYTES = 512 << 10;
+
+  /** A version that a change has written or destroyed. The parts before the index are sent. */
+  public record ChangedVersion(String key, long version, int firstPartIndex) {}
+
+  /** The updates of the first changed versions, and the versions that did not fit. */
+  public record Page(List<KeyUpdate> updates, List<ChangedVersion> remaining) {}
+
+  private final KeyValueReader store;
+  private final Subscription subscription;
+  private final BucketSettings settings;
+
+  public StandbySnapshot(KeyValueReader store, Subscription subscription) {
+    this.store = store;
+    this.subscription = subscription;
+    settings = BucketSettingsTable.readSettings(store, subscription.getBucketId());
+  }
+
+  public static List<ChangedVersion> listChangedVersions(List<ChangeRow> changes) {
+    return changes.stream()
+        .flatMap(
+            change ->
+                Stream.concat(
+                        change.getVersions().getWrittenVersionsList().stream(),
+                        change.getVersions().getDestroyedVersionsList().stream())
+                    .map(version -> new ChangedVersion(change.getKey(), version, 0)))
+        .distinct()
+        .toList();
+  }
+
+  public StandbyBucket getStandby() {
+    return settings.getStandby();
+  }
+
+  /**
+   * Returns what the batches to all standby shards have in common. The queue must not be empty.
+   *
+   * @param deliveredChanges the changes that the standby has in full after this batch
+   */
+  public RowBatch.Builder createBatch(long previousSequence, List<ChangeRow> deliveredChanges) {
+    ChangeRow last =
+        ChangeQueues.readChanges(store, subscription, subscription.getLastSequence() - 1, 1)
+            .getFirst();
+    var batch =
+        RowBatch.newBuilder()
+            .setPreviousSequence(previousSequence)
+            .setIsFirst(previousSequence <= subscription.getAttachedSequence());
+    batch
+        .getSettingsBuilder()
+        .setGeneration(settings.getGeneration())
+        .setVersioning(settings.getVersioning());
+    batch
+        .getPositionBuilder()
+        .setAttachment(subscription.getSubscriber().getAttachment())
+        .setSequence(
+            deliveredChanges.isEmpty()
+                ? previousSequence
+                : deliveredChanges.getLast().getSequence())
+        .setSnapshotSequence(last.getSequence())
+        .setSnapshotCommit(last.getVersions().getPosition())
+        .setIsSeeded(
+            deliveredChanges.stream()
+                .anyMatch(change -> change.getCause() == ChangeCause.CHANGE_CAUSE_BACKFILL_END));
+    return batch;
+  }
+
+  /**
+   * Each update also has its key's newest version. A changed version may be destroyed already, and
+   * the standby would otherwise show an older one until the next change arrives.
+   */
+  public Page readPage(List<ChangedVersion> changedVersions) {
+    Map<String, UpdateBuilder> buildersByKey = new LinkedHashMap<>();
+    Deque<ChangedVersion> remaining = new ArrayDeque<>(changedVersions);
+    int pageBytes = 0;
+    while (!remaining.isEmpty() && pageBytes < MAX_PAGE_BYTES) {
+      ChangedVersion changed = remaining.remove();
+      UpdateBuilder update = buildersByKey.computeIfAbsent(changed.key(), UpdateBuilder::new);
+      pageBytes -= update.countedBytes;
+      update.addVersion(changed, MAX_PAGE_BYTES - pageBytes).ifPresent(remaining::addFirst);
+      update.countedBytes = update.byteCount;
+      pageBytes += update.countedBytes;
+    }
+    return new Page(
+        buildersByKey.values().stream().map(UpdateBuilder::build).toList(), List.copyOf(remaining));
+  }
+
+  /**
+   * Returns whether a standby shard at {@code position} has rows from commits that this shard has
+   * lost, and no operator has accepted that. It may then hold their only copy.
+   */
+  public boolean isDiverged(StreamPosition position) {
+    return position.hasSnapshotCommit()
+        && position.getAttachment() >= getStandby().getConsentedAttachment()
+        && (position.getSnapshotSequence() > subscription.getLastSequence()
+            || !Resumes.mayContainCommit(store, position.getSnapshotCommit()));
+  }
+
+  private final class UpdateBuilder {
+    final KeyRows rows;
+    final KeyUpdate.Builder update;
+    final NavigableMap<Long, VersionCopy.Builder> copiesByVersion = new TreeMap<>();
+    int byteCount;
+    int countedBytes;
+
+    UpdateBuilder(String key) {
+      rows = KeyRows.read(store, subscription.getBucketId(), key);
+      update = KeyUpdate.newBuilder().setKey(key);
+      byteCount = key.length();
+      Optional.ofNullable(rows.findNewest()).ifPresent(this::addRow);
+    }
+
+    /** Returns the rest of {@code changed}, if its parts take the update past {@code maxBytes}. */
+    Optional<ChangedVersion> addVersion(ChangedVersion changed, int maxBytes) {
+      ObjectRow row = rows.findByNumber(changed.version());
+      if (row == null) {
+        update.addDestroyedVersions(changed.version());
+        return Optional.empty();
+      }
+      VersionCopy.Builder copy = addRow(row).setFirstPartIndex(changed.firstPartIndex());
+      for (int index = changed.firstPartIndex(); index < VersionCopies.countParts(row); index++) {
+        if (byteCount >= maxBytes && copy.getPartsCount() > 0) {
+          return Optional.of(new ChangedVersion(changed.key(), changed.version(), index));
+        }
+        ByteString part =
+            VersionCopies.exportPart(store, rows.getBucketId(), row, index).toByteString();
+        copy.addParts(part);
+        byteCount += part.size();
+      }
+      return Optional.empty();
+    }
+
+    KeyUpdate build() {
+      copiesByVersion.descendingMap().values().forEach(update::addVersions);
+      return update.build();
+    }
+
+    private VersionCopy.Builder addRow(ObjectRow row) {
+      return copiesByVersion.computeIfAbsent(
+          row.getInfo().getVersion(),
+          _ -> {
+            ByteString copy =
+                VersionCopies.exportRow(store, rows.getBucketId(), row).toByteString();
+            byteCount += copy.size();
+            return VersionCopy.newBuilder().setRow(copy);
+          });
+    }
+  }
+}

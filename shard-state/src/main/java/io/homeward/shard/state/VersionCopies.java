@@ -1,0 +1,88 @@
+package io.homeward.shard.state;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.index.AwaitedRow;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.SegmentRow;
+import io.homeward.protocol.storage.Fragment;
+import java.util.List;
+
+/**
+ * Converts a version's rows to the form that is equal in both homes, apart from its fragments. It
+ * clears only the fields that belong to one shard, so any other field reaches the standby.
+ */
+final class VersionCopies {
+  private VersionCopies() {}
+
+  /** Returns {@code row} with all fragments of a put. A multipart object's are in its parts. */
+  static ObjectRow exportRow(KeyValueReader store, long bucketId, ObjectRow row) {
+    ObjectRow.Builder copy = clearLocalFields(row);
+    if (countParts(row) == 0) {
+      copy.addAllFragments(ObjectTable.readAllFragments(store, row))
+          .addAllFragments(readAwaitedFragments(store, bucketId, row.getAwaitedNumber()));
+    }
+    return copy.build();
+  }
+
+  static SegmentRow exportPart(KeyValueReader store, long bucketId, ObjectRow row, int index) {
+    SegmentRow part = ObjectTable.getSegment(store, row, index);
+    return part.toBuilder()
+        .clearAwaitedNumber()
+        .addAllFragments(readAwaitedFragments(store, bucketId, part.getAwaitedNumber()))
+        .build();
+  }
+
+  /** Returns {@code copy} with the bytes that {@code local}, its predecessor, has or awaits. */
+  static ObjectRow.Builder keepLocalBytes(ObjectRow copy, ObjectRow local) {
+    ObjectRow.Builder row =
+        copy.toBuilder()
+            .clearFragments()
+            .addAllFragments(local.getFragmentsList())
+            .setSegmentCount(local.getSegmentCount())
+            .setSegmentNumber(local.getSegmentNumber())
+            .setAwaitedNumber(local.getAwaitedNumber())
+            .setIsSecretLocal(local.getIsSecretLocal());
+    return local.hasSecret() ? row.setSecret(local.getSecret()) : row.clearSecret();
+  }
+
+  static long computeDigest(KeyValueReader store, ObjectRow row) {
+    ObjectRow.Builder content = clearLocalFields(row);
+    if (row.getIsSecretLocal()) {
+      content.clearSecret().clearIsSecretLocal();
+    }
+    Hasher hasher = Hashing.sha256().newHasher().putBytes(content.build().toByteArray());
+    for (int index = 0; index < countParts(row); index++) {
+      SegmentRow.Builder part =
+          ObjectTable.getSegment(store, row, index).toBuilder()
+              .clearFragments()
+              .clearAwaitedNumber();
+      if (part.getIsSecretLocal()) {
+        part.clearSecret().clearIsSecretLocal();
+      }
+      hasher.putBytes(part.build().toByteArray());
+    }
+    return hasher.hash().asLong();
+  }
+
+  /** Returns the number of segment rows that are parts. */
+  static int countParts(ObjectRow row) {
+    return row.getInfo().getPartCount() == 0 ? 0 : row.getSegmentCount();
+  }
+
+  private static ObjectRow.Builder clearLocalFields(ObjectRow row) {
+    return row.toBuilder()
+        .clearFragments()
+        .setSegmentCount(countParts(row))
+        .clearSegmentNumber()
+        .clearAwaitedNumber()
+        .clearAttachment();
+  }
+
+  private static List<Fragment> readAwaitedFragments(
+      KeyValueReader store, long bucketId, long number) {
+    AwaitedRow awaited = AwaitedBytes.findRow(store, bucketId, number);
+    return awaited == null ? List.of() : awaited.getFragmentsList();
+  }
+}

@@ -1,0 +1,114 @@
+package io.homeward.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.homeward.protocol.encryption.ContentSecret;
+import io.homeward.protocol.index.AwaitedRow;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.RowBatch;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StandbyStreamsTest {
+  private static final ContentSecret SECRET =
+      ContentSecret.newBuilder().setValue(ByteString.copyFromUtf8("secret")).build();
+
+  private final TestShard standby = new TestShard();
+  private final TestStream stream = new TestStream(standby, 1, 1);
+  private final TestShard source = stream.source;
+
+  @BeforeEach
+  void attachStandby() {
+    stream.attach(1);
+    stream.catchUp();
+  }
+
+  @Test
+  void refusesABatchAfterAGap() {
+    source.putObject("first", 1);
+    stream.acknowledge(stream.readBatches(1).getFirst());
+    source.putObject("second", 1);
+
+    assertThat(stream.applyBatch(stream.readBatches(1).getFirst()).getMessage())
+        .contains("lacks changes");
+    assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID)).isEmpty();
+  }
+
+  @Test
+  void sendsALargeObjectInPagesAndAdvancesOnlyWithTheLast() {
+    stream.uploadInParts("large", 400, 200);
+    List<RowBatch> batches = stream.readBatches(1);
+
+    assertThat(batches)
+        .hasSizeGreaterThan(2)
+        .allMatch(batch -> batch.getSerializedSize() < 600 << 10);
+    assertThat(batches.subList(0, batches.size() - 1))
+        .allMatch(batch -> batch.getPosition().getSequence() == batch.getPreviousSequence());
+    batches.forEach(stream::applyBatch);
+    assertDigestsAreEqual();
+    assertThat(AwaitedBytes.readTotals(standby.store, TestStream.STANDBY_ID).getByteCount())
+        .isEqualTo(400 * 200 * (5L << 20));
+  }
+
+  @Test
+  void keepsTheSourcesSecretAndRefusesAnother() {
+    source.putObject(source.createPut("key", 1).setSecret(SECRET));
+    stream.catchUp();
+    AwaitedRow awaited = TestStream.listAwaited(standby).getFirst();
+
+    assertThat(awaited.getIsEncrypted()).isTrue();
+    assertThat(
+            TestStream.commitCopy(
+                standby, TestStream.createCopy(standby, awaited).setSecret(SECRET)))
+        .isEqualTo(IndexStatus.INDEX_STATUS_PRECONDITION_FAILED);
+    assertThat(TestStream.commitCopy(standby, TestStream.createCopy(standby, awaited)))
+        .isEqualTo(IndexStatus.INDEX_STATUS_OK);
+    assertThat(getCurrentRow().getSecret()).isEqualTo(SECRET);
+  }
+
+  @Test
+  void keepsLocalBytesAndSecretThroughAnotherBackfill() {
+    source.putObject("key", 20);
+    stream.catchUp();
+    TestStream.commitCopy(
+        standby,
+        TestStream.createCopy(standby, TestStream.listAwaited(standby).getFirst())
+            .setSecret(SECRET));
+    ObjectRow copied = getCurrentRow();
+
+    stream.attach(2);
+    stream.catchUp();
+
+    assertThat(copied.getSecret()).isEqualTo(SECRET);
+    assertThat(getCurrentRow()).isEqualTo(copied.toBuilder().setAttachment(2).build());
+    assertThat(TestStream.listAwaited(standby)).isEmpty();
+    assertDigestsAreEqual();
+  }
+
+  @Test
+  void holdsOnlyItsOwnBucketsReleasesUntilADetachment() {
+    for (long bucketId : List.of(TestShard.BUCKET_ID, TestShard.BUCKET_ID, 9L, 9L)) {
+      source.applyWrite(source.createWrite(bucketId).setPutObject(source.createPut("key", 1)));
+    }
+    assertThat(source.countRows(RowKeys.RELEASE)).isEqualTo(1);
+
+    stream.applyToLog(TestStream.ID.createCommand().setDetachmentReason("test"));
+    stream.applyToLog(TestStream.ID.createCommand().setAcknowledgedSequence(0));
+
+    assertThat(source.countRows(RowKeys.RELEASE)).isEqualTo(2);
+    assertThat(source.countRows(RowKeys.HELD_RELEASE)).isZero();
+  }
+
+  private ObjectRow getCurrentRow() {
+    return KeyRows.read(standby.store, TestStream.STANDBY_ID, "key").findCurrent();
+  }
+
+  private void assertDigestsAreEqual() {
+    assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID))
+        .isNotEmpty()
+        .isEqualTo(TestStream.listDigests(source, TestShard.BUCKET_ID));
+  }
+}
