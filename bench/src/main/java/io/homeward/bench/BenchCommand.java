@@ -225,6 +225,11 @@ public final class BenchCommand implements Callable<Integer> {
               description =
                   "Also reads, lists and deletes versions. The bucket's versioning must be enabled.")
           boolean usesVersions,
+      @Option(
+              names = "--expiry",
+              description =
+                  "Tags half of the overwrites with expires=true. A lifecycle rule may expire those.")
+          boolean usesExpiry,
       @Parameters(paramLabel = "HISTORY_FILE") Path historyFile)
       throws IOException {
     if (!(stepRate > 0)) {
@@ -233,7 +238,10 @@ public final class BenchCommand implements Callable<Integer> {
     try (var workload =
         CheckedWorkload.start(
             options.resolveTarget(),
-            WorkloadOptions.DEFAULTS.withRate(stepRate).withVersions(usesVersions))) {
+            WorkloadOptions.DEFAULTS
+                .withRate(stepRate)
+                .withVersions(usesVersions)
+                .withExpiry(usesExpiry))) {
       Uninterruptibles.sleepUninterruptibly(loadDuration);
       workload.stopLoad();
       var result = new WorkloadResult(workload.getHistory(), List.of());

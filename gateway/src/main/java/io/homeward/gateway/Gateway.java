@@ -44,6 +44,7 @@ import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.ExpirationDate;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
@@ -56,6 +57,7 @@ import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.api.LifecycleRules;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import io.homeward.storage.ExtentReader;
@@ -251,6 +253,16 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
+  public Optional<ExpirationDate> findExpiration(Bucket bucket, String key, ObjectInfo info) {
+    return getLifecycleRules(bucket).findExpiration(key, info);
+  }
+
+  @Override
+  public Optional<ExpirationDate> findAbortDate(Bucket bucket, UploadInfo upload) {
+    return getLifecycleRules(bucket).findAbortDate(upload);
+  }
+
+  @Override
   public boolean allowsVersioning() {
     return versions.isSupported();
   }
@@ -430,6 +442,12 @@ public final class Gateway implements ObjectStore {
 
   private <T> CompletableFuture<T> adoptMapChange(CompletableFuture<T> change) {
     return Failures.translate(Futures.completeOn(context.getScheduler(), change));
+  }
+
+  private LifecycleRules getLifecycleRules(Bucket bucket) {
+    return new LifecycleRules(
+        bucket.getSettings().getLifecycle().getRulesList(),
+        LifecycleRules.getDayMillis(context.clusterView().getSnapshot()));
   }
 
   private BucketClient getBucketClient(RequestDeadline deadline) {

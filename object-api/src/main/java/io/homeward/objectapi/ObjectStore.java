@@ -3,6 +3,7 @@ package io.homeward.objectapi;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.ExpirationDate;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ListPage;
@@ -91,6 +92,12 @@ public interface ObjectStore {
    */
   CompletableFuture<Void> changeBucketSettings(
       Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline);
+
+  /** Returns when the lifecycle rules of {@code bucket} expire {@code info} if it stays current. */
+  Optional<ExpirationDate> findExpiration(Bucket bucket, String key, ObjectInfo info);
+
+  /** Returns when the lifecycle rules of {@code bucket} abort {@code upload}. */
+  Optional<ExpirationDate> findAbortDate(Bucket bucket, UploadInfo upload);
 
   /** Enables or suspends versioning. */
   default CompletableFuture<Void> setBucketVersioning(

@@ -22,6 +22,7 @@ import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.ExpirationDate;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.CompletedPart;
@@ -314,6 +315,16 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public boolean encryptsByDefault(Bucket bucket) {
     return false;
+  }
+
+  @Override
+  public Optional<ExpirationDate> findExpiration(Bucket bucket, String key, ObjectInfo info) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<ExpirationDate> findAbortDate(Bucket bucket, UploadInfo upload) {
+    return Optional.empty();
   }
 
   @Override

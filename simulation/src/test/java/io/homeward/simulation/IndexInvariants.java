@@ -35,6 +35,7 @@ final class IndexInvariants {
   final VersionHistories versions;
   final KeystreamInvariants keystreams;
   final StandbyInvariants standbys;
+  final ExpiryChecker expiries;
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
@@ -67,6 +68,7 @@ final class IndexInvariants {
     this.versions = versions;
     keystreams = new KeystreamInvariants(violations, this::findExtent);
     standbys = new StandbyInvariants(violations, this::getShard, this::isLive);
+    expiries = new ExpiryChecker(versions, violations);
     this.isReplicaWritten = isReplicaWritten;
   }
 
@@ -81,8 +83,13 @@ final class IndexInvariants {
       commandListener.accept(command);
       keystreams.observeWrite(command.getWrite());
       boolean isCopy = command.getWrite().getPutObject().getAwaitedNumber() != 0;
-      long bucketId = isCopy ? 0 : command.getWrite().getBucketId();
-      if (!command.hasWrite() || isCopy) {
+      long bucketId =
+          command.hasExpireObjects()
+              ? command.getExpireObjects().getBucketId()
+              : isCopy ? 0 : command.getWrite().getBucketId();
+      if (command.hasExpireObjects()) {
+        expiries.applyAndCheck(shardId, shard, context, command);
+      } else if (!command.hasWrite() || isCopy) {
         applyBackgroundCommand(shard, context, command);
         standbys.observeCommand(shardId, command);
         versions.checkUnchanged(shardId, shard);
@@ -115,7 +122,7 @@ final class IndexInvariants {
     shardsById.put(shardId, rolledBack);
     unprotectedExtentIds.addAll(issuedExtentIds);
     histories.recordLoss(this::lookUp);
-    versions.recordLoss(shardId, rolledBack);
+    versions.adoptState(shardId, rolledBack);
   }
 
   /** From now on, the extents that are still in {@code region} may be reported as lost. */

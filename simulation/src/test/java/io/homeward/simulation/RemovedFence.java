@@ -4,10 +4,16 @@ import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.extents.CompleteTask;
 import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.Expiry;
+import io.homeward.protocol.index.ExpiryKind;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.RowBatch;
 import io.homeward.protocol.index.ShardTime;
 import io.homeward.protocol.index.StandbyRow;
+import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.shard.api.StandbyPositions;
+import io.homeward.shard.state.ShardQueries;
 import io.homeward.shard.state.StandbyStreams;
 import io.homeward.shard.state.catalog.CatalogReader;
 
@@ -31,6 +37,8 @@ enum RemovedFence {
   SETTINGS,
   /** A standby takes a batch from any snapshot. */
   SNAPSHOT_ORDER,
+  /** An expiry applies to whichever version is current. */
+  EXPIRY_CONDITION,
   /** A resume skips no id. */
   ID_SKIP;
 
@@ -56,6 +64,22 @@ enum RemovedFence {
       return noOperation;
     } else if (this == CLOSED_BUCKET && command.hasCloseBucket()) {
       return noOperation;
+    } else if (this == EXPIRY_CONDITION && command.hasExpireObjects()) {
+      for (Expiry.Builder expiry : rewritten.getExpireObjectsBuilder().getExpiriesBuilderList()) {
+        if (expiry.getKind() == ExpiryKind.EXPIRY_KIND_CURRENT) {
+          Query lookup =
+              Query.newBuilder()
+                  .setBucketId(command.getExpireObjects().getBucketId())
+                  .setMapVersion(Long.MAX_VALUE)
+                  .setLookup(LookupRequest.newBuilder().setKey(expiry.getKey()))
+                  .build();
+          ObjectInfo current = ShardQueries.runQuery(store, lookup).getLookup().getInfo();
+          // A new version has no tags.
+          if (current.getVersion() != expiry.getVersion()) {
+            expiry.setVersion(current.getVersion()).clearTagsFingerprint();
+          }
+        }
+      }
     } else if (this == TASK_LEASE && command.getCatalog().hasCompleteTask()) {
       CompleteTask.Builder completion = rewritten.getCatalogBuilder().getCompleteTaskBuilder();
       new CatalogReader(store)

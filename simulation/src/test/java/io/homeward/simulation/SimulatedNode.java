@@ -86,10 +86,9 @@ final class SimulatedNode {
           EXTENT_SETTINGS.repairDelay(),
           EXTENT_SETTINGS.sessionTimeout(),
           EXTENT_SETTINGS.minCodedBytes());
-  private static final IndexSettings INDEX_SETTINGS =
+  static final IndexSettings INDEX_SETTINGS =
       new IndexSettings(Duration.ofSeconds(60), IndexSettings.DEFAULTS.maxChangeLogBytes());
-  private static final ClusterSettings CLUSTER_SETTINGS =
-      new ClusterSettings(Duration.ofSeconds(10));
+  static final ClusterSettings CLUSTER_SETTINGS = new ClusterSettings(Duration.ofSeconds(10));
   private static final MeterRegistry METERS = new CompositeMeterRegistry();
 
   final Node self;

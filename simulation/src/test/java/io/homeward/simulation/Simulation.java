@@ -53,6 +53,9 @@ final class Simulation {
   private final List<StandbyOperator> standbys = new ArrayList<>();
   private boolean usesVersions;
 
+  /** Null unless the versioned bucket has lifecycle rules. */
+  private ExpiryWorkload expiryWorkload;
+
   Simulation(long seed, FaultInjector.Mix mix, RemovedFence removedFence) {
     this.seed = seed;
     this.mix = mix;
@@ -83,6 +86,16 @@ final class Simulation {
     return run();
   }
 
+  /** Like {@link #runWithVersions}, with lifecycle rules that finally empty that bucket. */
+  String runWithExpiry(boolean isVersioned) {
+    expiryWorkload = new ExpiryWorkload(cluster, workloads.getFirst());
+
+    versionWorkload.changesVersioning = isVersioned;
+    String summary = runWithVersions();
+    assertThat(cluster.invariants.expiries.changeCount).as("expiries").isPositive();
+    return summary + " expiryCount=" + cluster.invariants.expiries.changeCount;
+  }
+
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
   String run() {
     try {
@@ -91,6 +104,9 @@ final class Simulation {
       runFor(Duration.ofSeconds(5));
       if (usesVersions) {
         await(versionWorkload.createBucket());
+      }
+      if (expiryWorkload != null) {
+        expiryWorkload.shortenDay();
       }
       switch (mix) {
         case LOST_COMMITS -> runWithLostCommits();
@@ -137,6 +153,9 @@ final class Simulation {
     workload.startRandomRequest();
     if (usesVersions) {
       versionWorkload.startRandomRequest();
+    }
+    if (expiryWorkload != null) {
+      expiryWorkload.startRandomRequest();
     }
   }
 
@@ -307,6 +326,9 @@ final class Simulation {
     runFor(FaultInjector.MAX_FAULT_DURATION.multipliedBy(2));
     awaitCondition(
         () -> workloads.stream().allMatch(Workload::isIdle), () -> "A request was never answered");
+    if (expiryWorkload != null) {
+      await(expiryWorkload.removeRules());
+    }
   }
 
   private void awaitExtentsAtHome() {
@@ -370,6 +392,12 @@ final class Simulation {
 
   private void deleteEverything() {
     listLiveKeys().forEach(this::deleteObject);
+    if (expiryWorkload != null) {
+      await(expiryWorkload.expireEverything());
+      awaitCondition(
+          () -> cluster.invariants.versions.listLiveVersions().isEmpty(),
+          () -> "L3: " + cluster.invariants.versions.listLiveVersions() + " never expired");
+    }
     if (usesVersions) {
       await(versionWorkload.deleteEverything());
     }

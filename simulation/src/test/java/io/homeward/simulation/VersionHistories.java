@@ -139,8 +139,8 @@ final class VersionHistories {
     }
   }
 
-  /** Takes over the state of a shard that has lost commits. */
-  void recordLoss(int shardId, ReferenceShard shard) {
+  /** Takes over the state of a shard that has lost commits or expired versions. */
+  void adoptState(int shardId, ReferenceShard shard) {
     addNewVersions(shardId, shard);
     destroyMissingVersions(shardId, shard);
   }

@@ -28,8 +28,8 @@ import java.util.function.Function;
 
 /** Random requests on a bucket whose versioning is enabled and suspended, with checked answers. */
 final class VersionWorkload {
-  private static final String BUCKET_NAME = "versioned";
-  private static final int KEY_COUNT = 6;
+  static final String BUCKET_NAME = "versioned";
+  static final int KEY_COUNT = 6;
   private static final WriteCondition NO_CONDITION = WriteCondition.getDefaultInstance();
   private static final Comparator<ListedObject> LISTING_ORDER =
       Comparator.comparing(ListedObject::getKey)
@@ -37,6 +37,9 @@ final class VersionWorkload {
 
   /** Exceeds the deadline of a request, whose answer a gateway's crash may prevent. */
   private static final Duration SETTING_TIMEOUT = Duration.ofSeconds(12);
+
+  /** False keeps the bucket unversioned. */
+  boolean changesVersioning = true;
 
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -80,7 +83,7 @@ final class VersionWorkload {
       send(client -> readCurrent(client, key));
     } else if (choice < 95) {
       listVersions();
-    } else if (settingChange.isDone()) {
+    } else if (changesVersioning && settingChange.isDone()) {
       setVersioning(random.nextInt(3) > 0 ? VERSIONING_STATE_ENABLED : VERSIONING_STATE_SUSPENDED);
     }
   }

@@ -45,6 +45,8 @@ final class RequestSigner {
         request.query.entrySet().stream()
             .map(entry -> entry.getKey() + "=" + QUERY_ESCAPER.escape(entry.getValue()))
             .collect(joining("&"));
+    String tagging = request.headers.get("x-amz-tagging");
+    String signedHeaders = tagging == null ? SIGNED_HEADERS : SIGNED_HEADERS + ";x-amz-tagging";
     String canonicalRequest =
         String.join(
             "\n",
@@ -53,9 +55,9 @@ final class RequestSigner {
             query,
             "host:" + host,
             "x-amz-content-sha256:" + PAYLOAD_HASH,
-            "x-amz-date:" + timestamp,
+            "x-amz-date:" + timestamp + (tagging == null ? "" : "\nx-amz-tagging:" + tagging),
             "",
-            SIGNED_HEADERS,
+            signedHeaders,
             PAYLOAD_HASH);
     String textToSign =
         String.join(
@@ -76,7 +78,7 @@ final class RequestSigner {
             HttpHeaderNames.AUTHORIZATION,
             "AWS4-HMAC-SHA256 Credential="
                 + (target.accessKey() + "/" + scope)
-                + (", SignedHeaders=" + SIGNED_HEADERS)
+                + (", SignedHeaders=" + signedHeaders)
                 + (", Signature=" + signingFunction.hashString(textToSign, UTF_8)));
     request.headers.forEach(head.headers()::add);
     return head;

@@ -13,6 +13,7 @@ import java.util.List;
  * @param entries what a listing returned, in its order
  * @param detail the HTTP status and error code, or the cause of a failure
  * @param versionId the version that the request names, or else the one in its answer
+ * @param mayExpire of a PUT: a lifecycle rule may delete its object at any later time
  */
 public record Operation(
     Type type,
@@ -27,7 +28,9 @@ public record Operation(
     String condition,
     List<Entry> entries,
     String detail,
-    String versionId) {
+    String versionId,
+    boolean mayExpire) {
+
   /** The condition {@code If-None-Match: *}. */
   public static final String IF_ABSENT = "*";
 
@@ -71,9 +74,40 @@ public record Operation(
     }
   }
 
-  /** The history files of earlier releases lack {@code versionId}. */
+  /** The history files of earlier releases lack {@code versionId} and {@code mayExpire}. */
   public Operation {
     versionId = Strings.nullToEmpty(versionId);
+  }
+
+  public Operation(
+      Type type,
+      String key,
+      String region,
+      String endpoint,
+      long startNanos,
+      long endNanos,
+      Outcome outcome,
+      String etag,
+      long contentId,
+      String condition,
+      List<Entry> entries,
+      String detail,
+      String versionId) {
+    this(
+        type,
+        key,
+        region,
+        endpoint,
+        startNanos,
+        endNanos,
+        outcome,
+        etag,
+        contentId,
+        condition,
+        entries,
+        detail,
+        versionId,
+        /* mayExpire= */ false);
   }
 
   public boolean hasFailed() {

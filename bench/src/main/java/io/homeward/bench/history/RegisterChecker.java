@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,7 +19,8 @@ import java.util.stream.Collectors;
  *
  * <p>A write without a definite outcome is optional, and its condition is ignored. The search
  * applies one only directly before an operation that needs it. One that was answered with an error
- * may not follow a write that began after that answer.
+ * may not follow a write that began after that answer. An expiry is likewise applied only before an
+ * operation that needs it, and only to a value whose PUT allows it.
  */
 final class RegisterChecker {
   private static final String ABSENT = "";
@@ -32,9 +34,13 @@ final class RegisterChecker {
   private final List<Operation> definite = new ArrayList<>();
   private final List<Operation> optional = new ArrayList<>();
   private final Set<String> observedValues = new HashSet<>();
+  private final Set<String> expirableValues = new HashSet<>();
 
   RegisterChecker(List<Operation> operations) {
     for (Operation operation : operations) {
+      if (operation.mayExpire()) {
+        expirableValues.add(operation.etag());
+      }
       if (!operation.hasFailed()) {
         definite.add(operation);
         observedValues.add(operation.isWrite() ? operation.condition() : operation.etag());
@@ -89,6 +95,9 @@ final class RegisterChecker {
     }
     for (int index : candidates) {
       if (!isLegal(definite.get(index), state.value())) {
+        if (isLegalAfterExpiry(definite.get(index), state.value())) {
+          successors.add(applyAfterExpiry(state, index));
+        }
         addOptionalWrites(state, index, earliestEndNanos, successors);
       }
     }
@@ -98,17 +107,33 @@ final class RegisterChecker {
   private void addOptionalWrites(State state, int index, long nowNanos, List<State> successors) {
     Operation operation = definite.get(index);
     // Deletes, and values that nobody saw, are interchangeable: the first to expire suffices.
-    Set<Operation.Type> usedTypes = new HashSet<>();
+    Set<Map.Entry<Operation.Type, Boolean>> usedKinds = new HashSet<>();
     for (int i = 0; i < optional.size(); i++) {
       Operation write = optional.get(i);
       if (!state.applied().get(definite.size() + i)
           && write.startNanos() <= nowNanos
           && getExpiryNanos(write) >= state.latestWriteStartNanos()
-          && isLegal(operation, write.etag())
-          && (observedValues.contains(write.etag()) || usedTypes.add(write.type()))) {
-        successors.add(apply(apply(state, definite.size() + i, write), index, operation));
+          && (isLegal(operation, write.etag()) || isLegalAfterExpiry(operation, write.etag()))
+          && (observedValues.contains(write.etag())
+              || usedKinds.add(Map.entry(write.type(), write.mayExpire())))) {
+        State written = apply(state, definite.size() + i, write);
+        successors.add(
+            isLegal(operation, write.etag())
+                ? apply(written, index, operation)
+                : applyAfterExpiry(written, index));
       }
     }
+  }
+
+  private boolean isLegalAfterExpiry(Operation operation, String value) {
+    return expirableValues.contains(value) && isLegal(operation, ABSENT);
+  }
+
+  private State applyAfterExpiry(State state, int index) {
+    return apply(
+        new State(state.applied(), ABSENT, state.latestWriteStartNanos()),
+        index,
+        definite.get(index));
   }
 
   private static boolean isLegal(Operation operation, String value) {

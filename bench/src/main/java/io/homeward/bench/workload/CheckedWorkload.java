@@ -158,6 +158,13 @@ public final class CheckedWorkload implements AutoCloseable {
       }
     } else if (percentile < 30) {
       uploadNewKey();
+    } else if (percentile < 40 && options.usesExpiry()) {
+      writeSharedKey(
+          key,
+          region ->
+              observe(
+                  key,
+                  client.putObject(region, key.name, createContent(), "", /* mayExpire= */ true)));
     } else if (percentile < 50) {
       writeSharedKey(key, region -> upload(region, key.name).ifPresent(put -> observe(key, put)));
     } else if (percentile < 60) {

@@ -54,7 +54,15 @@ final class RecordingClient implements AutoCloseable {
   }
 
   Operation putObject(String region, String key, Content content, String condition) {
+    return putObject(region, key, content, condition, /* mayExpire= */ false);
+  }
+
+  Operation putObject(
+      String region, String key, Content content, String condition, boolean mayExpire) {
     S3Request request = S3Request.createPut(key, content);
+    if (mayExpire) {
+      request.withHeader("x-amz-tagging", "expires=true");
+    }
     if (condition.equals(Operation.IF_ABSENT)) {
       request.withHeader("If-None-Match", condition);
     } else if (!condition.isEmpty()) {
@@ -63,6 +71,7 @@ final class RecordingClient implements AutoCloseable {
     String etag = content.computeMd5(0, content.size()).toString();
     var attempt = new Attempt(Operation.Type.PUT, key, region, request);
     attempt.isCorrupt = attempt.response.isSuccess() && !attempt.response.etag().equals(etag);
+    attempt.mayExpire = mayExpire;
     return attempt.record(etag, content.id(), condition, List.of());
   }
 
@@ -209,6 +218,7 @@ final class RecordingClient implements AutoCloseable {
     final long startNanos = getNanoTime();
     S3Response response;
     boolean isCorrupt;
+    boolean mayExpire;
     String namedVersionId = "";
 
     Attempt(Operation.Type type, String key, String region, S3Request request) {
@@ -238,7 +248,8 @@ final class RecordingClient implements AutoCloseable {
               condition,
               entries,
               response.isSuccess() ? "" : response.describe(),
-              namedVersionId.isEmpty() ? response.versionId() : namedVersionId);
+              namedVersionId.isEmpty() ? response.versionId() : namedVersionId,
+              mayExpire);
       history.add(operation);
       if (operation.isWrite() && operation.outcome() == Outcome.OK) {
         acknowledgedWriteCount.incrementAndGet();

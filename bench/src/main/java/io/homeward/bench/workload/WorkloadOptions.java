@@ -14,6 +14,8 @@ import java.util.List;
  * @param readBackTimeout how long the final read-back retries a failing read
  * @param usesVersions adds reads, deletions and listings of versions; the bucket's versioning must
  *     be enabled
+ * @param usesExpiry tags half of the overwrites with expires=true, which a lifecycle rule may
+ *     select
  */
 public record WorkloadOptions(
     double rate,
@@ -22,10 +24,24 @@ public record WorkloadOptions(
     double multipartFraction,
     Duration requestTimeout,
     Duration readBackTimeout,
-    boolean usesVersions) {
+    boolean usesVersions,
+    boolean usesExpiry) {
   public static final WorkloadOptions DEFAULTS =
       new WorkloadOptions(
-          30, List.of(), 2_000_000, 0.01, Duration.ofSeconds(20), Duration.ofMinutes(3), false);
+          30,
+          List.of(),
+          2_000_000,
+          0.01,
+          Duration.ofSeconds(20),
+          Duration.ofMinutes(3),
+          false,
+          false);
+
+  public WorkloadOptions {
+    if (usesVersions && usesExpiry) {
+      throw new IllegalArgumentException("--versions and --expiry exclude each other");
+    }
+  }
 
   public WorkloadOptions withRate(double newRate) {
     return new WorkloadOptions(
@@ -35,7 +51,8 @@ public record WorkloadOptions(
         multipartFraction,
         requestTimeout,
         readBackTimeout,
-        usesVersions);
+        usesVersions,
+        usesExpiry);
   }
 
   public WorkloadOptions withWriteRegions(String... regions) {
@@ -46,7 +63,8 @@ public record WorkloadOptions(
         multipartFraction,
         requestTimeout,
         readBackTimeout,
-        usesVersions);
+        usesVersions,
+        usesExpiry);
   }
 
   public WorkloadOptions withSizes(long newMaxSizeBytes, double newMultipartFraction) {
@@ -57,7 +75,8 @@ public record WorkloadOptions(
         newMultipartFraction,
         requestTimeout,
         readBackTimeout,
-        usesVersions);
+        usesVersions,
+        usesExpiry);
   }
 
   public WorkloadOptions withVersions(boolean newUsesVersions) {
@@ -68,6 +87,19 @@ public record WorkloadOptions(
         multipartFraction,
         requestTimeout,
         readBackTimeout,
-        newUsesVersions);
+        newUsesVersions,
+        usesExpiry);
+  }
+
+  public WorkloadOptions withExpiry(boolean newUsesExpiry) {
+    return new WorkloadOptions(
+        rate,
+        writeRegions,
+        maxSizeBytes,
+        multipartFraction,
+        requestTimeout,
+        readBackTimeout,
+        usesVersions,
+        newUsesExpiry);
   }
 }

@@ -30,6 +30,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsTheExpiryOnlyOfAPutThatAllowsIt() {
+    assertAccepted(putExpiring(0, 1, "a", OK), get(2, 3, "a"), get(4, 5, ""));
+    assertAccepted(putExpiring(0, 1, "a", OK), putIf(2, 3, "b", Operation.IF_ABSENT, OK));
+    assertAccepted(put(0, 1, "a", OK), putExpiring(2, 3, "b", Outcome.UNKNOWN), get(4, 5, ""));
+
+    assertRejected(putExpiring(0, 1, "a", OK), put(2, 3, "b", OK), get(4, 5, ""));
+    assertRejected(putExpiring(0, 1, "a", OK), get(2, 3, ""), get(4, 5, "a"));
+    assertRejected(put(0, 1, "a", OK), putExpiring(2, 3, "b", OK), get(4, 5, "a"));
+  }
+
+  @Test
   void rejectsLostStaleAndResurrectedObjects() {
     assertRejected(put(0, 1, "a", OK), get(2, 3, ""));
     assertRejected(put(0, 1, "a", OK), put(2, 3, "b", OK), get(4, 5, "a"));
@@ -119,6 +130,24 @@ class HistoryCheckerTest {
 
   private static Operation put(long start, long end, String etag, Outcome outcome) {
     return putIf(start, end, etag, "", outcome);
+  }
+
+  private static Operation putExpiring(long start, long end, String etag, Outcome outcome) {
+    return new Operation(
+        Operation.Type.PUT,
+        KEY,
+        "",
+        "",
+        start,
+        end,
+        outcome,
+        etag,
+        etag.hashCode(),
+        "",
+        List.of(),
+        "",
+        "",
+        true);
   }
 
   private static Operation putIf(

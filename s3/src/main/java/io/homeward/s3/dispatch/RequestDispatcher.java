@@ -23,6 +23,7 @@ import io.homeward.s3.operation.bucket.EncryptionOperations;
 import io.homeward.s3.operation.bucket.OwnershipOperations;
 import io.homeward.s3.operation.bucket.PublicAccessOperations;
 import io.homeward.s3.operation.bucket.VersioningOperations;
+import io.homeward.s3.operation.lifecycle.LifecycleOperations;
 import io.homeward.s3.operation.listing.Listing;
 import io.homeward.s3.operation.multipart.MultipartOperations;
 import io.homeward.s3.operation.object.CopyOperations;
@@ -171,6 +172,9 @@ public final class RequestDispatcher implements RequestHandler {
       case GET_BUCKET_OWNERSHIP_CONTROLS -> OwnershipOperations.getControls(context);
       case PUT_BUCKET_OWNERSHIP_CONTROLS -> OwnershipOperations.putControls(context);
       case DELETE_BUCKET_OWNERSHIP_CONTROLS -> OwnershipOperations.deleteControls(context);
+      case GET_BUCKET_LIFECYCLE_CONFIGURATION -> LifecycleOperations.getRules(context);
+      case PUT_BUCKET_LIFECYCLE_CONFIGURATION -> LifecycleOperations.putRules(context);
+      case DELETE_BUCKET_LIFECYCLE -> LifecycleOperations.deleteRules(context);
       case GET_BUCKET_TAGGING -> BucketTagOperations.getTagging(context);
       case PUT_BUCKET_TAGGING -> BucketTagOperations.putTagging(context);
       case DELETE_BUCKET_TAGGING -> BucketTagOperations.deleteTagging(context);

@@ -52,6 +52,7 @@ public enum S3Error {
   NO_SUCH_BUCKET_POLICY("NoSuchBucketPolicy", 404),
   NO_SUCH_CORS_CONFIGURATION("NoSuchCORSConfiguration", 404),
   NO_SUCH_KEY("NoSuchKey", 404),
+  NO_SUCH_LIFECYCLE_CONFIGURATION("NoSuchLifecycleConfiguration", 404),
   NO_SUCH_PUBLIC_ACCESS_BLOCK("NoSuchPublicAccessBlockConfiguration", 404),
   NO_SUCH_TAG_SET("NoSuchTagSet", 404),
   NO_SUCH_UPLOAD("NoSuchUpload", 404),

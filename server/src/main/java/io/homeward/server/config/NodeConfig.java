@@ -65,6 +65,7 @@ public record NodeConfig(
         .setRepairDelayMillis(extents.repairDelay().toMillis())
         .setSessionTimeoutMillis(extents.sessionTimeout().toMillis())
         .setMinCodedBytes(extents.minCodedBytes())
+        .setLifecycleDayMillis(simulation.getSharedLifecycleDayMillis())
         .setMultipartExpiryMillis(index.multipartExpiry().toMillis())
         .setVoterReplacementDelayMillis(membership.voterReplacementDelay().toMillis())
         .build();

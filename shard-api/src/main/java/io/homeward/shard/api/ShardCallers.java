@@ -32,7 +32,7 @@ final class ShardCallers {
       case MINIMUM_MAP_VERSION, SET_BUCKET_SETTINGS -> Callers.GATEWAYS;
       case CHANGE_LOG -> Callers.INDEX_NODES;
       case STANDBY -> Callers.INDEX_NODES;
-      case COUNT_USAGE_ROWS -> Callers.INDEX_NODES;
+      case COUNT_USAGE_ROWS, EXPIRE_OBJECTS -> Callers.INDEX_NODES;
       case CATALOG, FENCE_SESSION_ID, TRIM_RELEASES, EXPIRE_UPLOAD_NUMBER, KIND_NOT_SET ->
           Callers.INDEX_NODES;
     };

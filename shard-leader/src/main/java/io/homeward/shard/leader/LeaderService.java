@@ -19,6 +19,7 @@ import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
+import io.homeward.shard.leader.bucket.ExpiryTask;
 import io.homeward.shard.leader.bucket.SettingsFollower;
 import io.homeward.shard.leader.bucket.UsageBackfill;
 import io.homeward.shard.leader.catalog.CatalogLeader;
@@ -67,6 +68,7 @@ final class LeaderService implements AutoCloseable {
   private final Cancellable usageBackfill;
   private final Cancellable standbySweep;
   private final Cancellable checkpointLogger;
+  private final Cancellable expiryTask;
   private boolean isClosed;
 
   LeaderService(
@@ -96,6 +98,7 @@ final class LeaderService implements AutoCloseable {
     usageBackfill = UsageBackfill.start(loop.router(), group);
     standbySweep = StandbySweep.start(homeRegion, loop.router(), group);
     checkpointLogger = CheckpointLogger.start(shard, loop.router(), group);
+    expiryTask = ExpiryTask.start(homeRegion, loop, group, recovery::isRunning);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
   }
 
@@ -195,6 +198,7 @@ final class LeaderService implements AutoCloseable {
     usageBackfill.cancel();
     standbySweep.cancel();
     checkpointLogger.cancel();
+    expiryTask.cancel();
   }
 
   private CompletableFuture<QueryResult> serveQuery(Query query) {

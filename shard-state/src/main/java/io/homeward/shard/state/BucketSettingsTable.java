@@ -32,6 +32,9 @@ final class BucketSettingsTable {
     if (isVersioned(stored) && !isVersioned(next)) {
       next = next.toBuilder().setVersioning(VersioningState.VERSIONING_STATE_SUSPENDED).build();
     }
+    if (!next.getLifecycle().equals(stored.getLifecycle())) {
+      Expiries.deleteProgress(batch, command.getBucketId());
+    }
     settingsByBucketId.put(command.getBucketId(), next);
     batch.put(createRowKey(command.getBucketId()), next.toByteArray());
     return true;

@@ -111,6 +111,10 @@ final class Fences {
     return true;
   }
 
+  boolean isResuming() {
+    return header.getIsResuming();
+  }
+
   void finishResume(KeyValueBatch batch) {
     putHeader(batch, header.toBuilder().clearIsResuming().build());
   }

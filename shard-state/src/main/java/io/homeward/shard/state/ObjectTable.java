@@ -167,7 +167,7 @@ final class ObjectTable {
   }
 
   /** Sets {@code changed} to the marker that it adds or the version that it destroys. */
-  private IndexStatus deleteObject(
+  IndexStatus deleteObject(
       KeyValueBatch batch,
       WriteTime time,
       KeyRows key,
@@ -239,8 +239,7 @@ final class ObjectTable {
   }
 
   /** If {@code row} is the key's newest version, its predecessor takes over. */
-  private void destroyVersion(
-      KeyValueBatch batch, WriteTime time, KeyRows key, @Nullable ObjectRow row) {
+  void destroyVersion(KeyValueBatch batch, WriteTime time, KeyRows key, @Nullable ObjectRow row) {
     if (row == null) {
       return;
     }

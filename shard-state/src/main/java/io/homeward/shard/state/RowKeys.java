@@ -82,6 +82,9 @@ final class RowKeys {
   /** Bucket id, subscriber id and sequence, to a ChangeRow. */
   static final byte CHANGE = 0x16;
 
+  /** Bucket id, to an ExpiryProgress. */
+  static final byte EXPIRY_PROGRESS = 0x18;
+
   /** To a ResumeHistory. */
   static final byte RESUME_HISTORY = 0x20;
 

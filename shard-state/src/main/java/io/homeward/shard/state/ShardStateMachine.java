@@ -36,6 +36,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final UploadTable uploads;
   private final StandbyVersions standbyVersions;
   private final StandbyStreams standbyStreams;
+  private final Expiries expiries;
   private @Nullable EntryContext lastEntry;
 
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
@@ -65,6 +66,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     standbyVersions = new StandbyVersions(numbers, ownership, objects.getChanges());
     standbyStreams = new StandbyStreams(settings, standbyVersions);
     uploads = new UploadTable(numbers, ownership, objects);
+    expiries = new Expiries(fences, settings, objects, uploads);
   }
 
   @Override
@@ -130,6 +132,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       case CLOSE_BUCKET -> {
         fences.setBucketClosed(batch, command.getCloseBucket(), true);
         long bucketId = command.getCloseBucket().getBucketId();
+        Expiries.deleteProgress(batch, bucketId);
         return CommandResult.newBuilder()
             .setModifiedMillis(ModificationDates.readBucketMillis(batch, bucketId))
             .build();
@@ -177,6 +180,9 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
             : standbyStreams.applyCommand(batch, context.epochMillis(), command.getStandby());
       }
       case COUNT_USAGE_ROWS -> usage.countRows(batch, command.getCountUsageRows());
+      case EXPIRE_OBJECTS -> {
+        return expiries.expireObjects(batch, context.epochMillis(), command.getExpireObjects());
+      }
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "The command at index=" + context.index() + " needs a newer release");

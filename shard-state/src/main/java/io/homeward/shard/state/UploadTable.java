@@ -107,7 +107,7 @@ public final class UploadTable {
       batch.delete(RowKeys.createKey(RowKeys.PART, getNumber(upload), part.getPartNumber()));
     }
     closeUpload(batch, upload, parts);
-    ObjectInfo completed = stored.toBuilder().clearMetadata().build();
+    ObjectInfo completed = removeHeaders(stored);
     putUpload(
         batch,
         getNumber(upload),
@@ -119,10 +119,31 @@ public final class UploadTable {
     return CommandResult.newBuilder().setCompletedObject(completed).build();
   }
 
+  /** The tags stay, because x-amz-expiration depends on them. */
+  private static ObjectInfo removeHeaders(ObjectInfo info) {
+    ObjectInfo.Builder reduced = info.toBuilder().clearMetadata();
+    if (info.getMetadata().getTagsCount() > 0) {
+      reduced.getMetadataBuilder().addAllTags(info.getMetadata().getTagsList());
+    }
+    return reduced.build();
+  }
+
   CommandResult abortUpload(KeyValueBatch batch, long bucketId, AbortUpload abort) {
     deleteUpload(
         batch, getNumber(getOpenUpload(batch, bucketId, abort.getKey(), abort.getUploadId())));
     return CommandResult.getDefaultInstance();
+  }
+
+  /** Returns false if the upload has been completed or aborted. */
+  boolean abortIfOpen(KeyValueBatch batch, String uploadId) {
+    long number = parseUploadId(uploadId);
+    UploadRow upload =
+        Rows.findRow(batch, UploadRow.parser(), RowKeys.createKey(RowKeys.UPLOAD, number));
+    if (upload == null || upload.hasCompletedObject()) {
+      return false;
+    }
+    deleteUpload(batch, number);
+    return true;
   }
 
   /** Deletes an upload in any state, if it exists. */

@@ -10,6 +10,7 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.s3.operation.EncryptionHeaders;
+import io.homeward.s3.operation.ExpirationHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.object.TagOperations;
 import io.homeward.s3.wire.AmzHeaders;
@@ -58,7 +59,10 @@ public final class MultipartOperations {
             access ->
                 inheritMetadata(context, upload)
                     .thenCompose(info -> context.store().createUpload(access, info))
-                    .thenApply(created -> describeCreation(context, access, created)));
+                    .thenApply(
+                        created ->
+                            ExpirationHeaders.addAbortDate(
+                                describeCreation(context, access, created), context, created)));
   }
 
   private static S3Response describeCreation(
@@ -108,6 +112,7 @@ public final class MultipartOperations {
               ChecksumFormat.writeObjectElements(document, info);
               S3Response response = S3Response.createXml(document);
               EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
+              ExpirationHeaders.addExpiration(response, context, context.getKey(), info);
               return VersionHeaders.addWrittenVersion(response, info);
             });
   }
@@ -141,11 +146,14 @@ public final class MultipartOperations {
                 maxPartCount > 0 ? page : page.toBuilder().clearParts().clearTruncated().build())
         .thenApply(
             page ->
-                S3Response.createXml(
-                    describeParts(startDocument("ListPartsResult", context), page)
-                        .add("UploadId", uploadId)
-                        .add("PartNumberMarker", marker)
-                        .add("MaxParts", maxPartCount)));
+                ExpirationHeaders.addAbortDate(
+                    S3Response.createXml(
+                        describeParts(startDocument("ListPartsResult", context), page)
+                            .add("UploadId", uploadId)
+                            .add("PartNumberMarker", marker)
+                            .add("MaxParts", maxPartCount)),
+                    context,
+                    page.getUpload()));
   }
 
   private static CompletableFuture<UploadInfo> inheritMetadata(

@@ -17,6 +17,7 @@ import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.Conditions;
 import io.homeward.s3.operation.EncryptionHeaders;
+import io.homeward.s3.operation.ExpirationHeaders;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.multipart.UploadEncryption;
@@ -166,7 +167,10 @@ public final class CopyOperations {
         .thenApply(
             info ->
                 EncryptionHeaders.addHeaders(
-                    describeObject(info), info.getEncryption(), access.encryption()));
+                    ExpirationHeaders.addExpiration(
+                        describeObject(info), context, context.getKey(), info),
+                    info.getEncryption(),
+                    access.encryption()));
   }
 
   private static S3Response describeObject(ObjectInfo info) {

@@ -17,6 +17,7 @@ import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.FormDecoder;
 import io.homeward.s3.operation.Conditions;
 import io.homeward.s3.operation.EncryptionHeaders;
+import io.homeward.s3.operation.ExpirationHeaders;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.Operation;
 import io.homeward.s3.operation.RequestContext;
@@ -253,6 +254,7 @@ public final class FormUpload {
           };
     }
     EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
+    ExpirationHeaders.addExpiration(response, context, key, info);
     return VersionHeaders.addWrittenVersion(response, info)
         .setHeader(AmzHeaders.ETAG, entityTag)
         .setHeader(HttpHeaderNames.LOCATION, location);

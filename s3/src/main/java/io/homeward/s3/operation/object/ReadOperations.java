@@ -12,6 +12,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.s3.auth.CorsRules;
 import io.homeward.s3.operation.Conditions;
 import io.homeward.s3.operation.EncryptionHeaders;
+import io.homeward.s3.operation.ExpirationHeaders;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.AmzHeaders;
@@ -143,6 +144,7 @@ public final class ReadOperations {
     headers.set(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     MetadataHeaders.writeContentHeaders(headers, info.getMetadata());
     TagOperations.writeCountHeader(headers, access, info);
+    ExpirationHeaders.addExpiration(response, context, context.getKey(), info);
     if (isPartial) {
       headers.set(HttpHeaderNames.CONTENT_RANGE, formatContentRange(span, info));
     } else if (span.offset() > 0) {

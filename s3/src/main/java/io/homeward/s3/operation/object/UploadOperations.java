@@ -13,6 +13,7 @@ import io.homeward.s3.body.ContentVerifier.VerifiedContent;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.Conditions;
 import io.homeward.s3.operation.EncryptionHeaders;
+import io.homeward.s3.operation.ExpirationHeaders;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.operation.multipart.UploadEncryption;
 import io.homeward.s3.operation.multipart.UploadIds;
@@ -54,6 +55,7 @@ public final class UploadOperations {
               response.setHeader(AmzHeaders.ETAG, EntityTags.format(info));
               writeChecksumHeaders(response.headers(), info);
               EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
+              ExpirationHeaders.addExpiration(response, context, key, info);
               return VersionHeaders.addWrittenVersion(response, info);
             });
   }
