@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -55,8 +58,10 @@ public final class GroupLog {
 
   static final int PREFIX_LENGTH = Integer.BYTES + 1;
 
-  /** JRaft forgets an entry once it is applied, but asks for its term with every message. */
-  private static final int RECENT_ENTRY_COUNT = 16;
+  /**
+   * JRaft forgets an entry once it is applied, but still reads it for followers that are behind.
+   */
+  private static final int RECENT_ENTRY_COUNT = 128;
 
   private static final long LINEAGE_INDEX = 1;
   private static final long WRITE_COUNT_INDEX = 2;
@@ -162,19 +167,63 @@ public final class GroupLog {
   }
 
   public void appendEntries(List<LogEntry> entries) {
-    writeWithTerm(
-        term,
-        batch -> {
-          for (LogEntry entry : entries) {
-            long index = entry.getId().getIndex();
-            byte[] encoded = CODEC.encoder().encode(entry);
-            batch.put(createKey(Section.ENTRIES, index), encoded);
-            if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-              batch.put(createKey(Section.CONFIGURATIONS, index), encoded);
-            }
-          }
-        });
-    entries.forEach(entry -> recentEntries.set(getSlot(entry.getId().getIndex()), entry));
+    appendToSharedLog(sharedLog, Map.of(this, entries));
+  }
+
+  /** Appends to several logs with one sync, and returns the failure of each one that has failed. */
+  public static Map<GroupLog, RuntimeException> appendTogether(
+      Map<GroupLog, List<LogEntry>> entriesByLog) {
+    Map<GroupLog, RuntimeException> failures = new HashMap<>();
+    // After a failure, a stopping group may still use the instance that others have replaced.
+    for (SharedLog target :
+        entriesByLog.keySet().stream().map(log -> log.sharedLog).distinct().toList()) {
+      Map<GroupLog, List<LogEntry>> appends =
+          Maps.filterKeys(entriesByLog, log -> log.sharedLog.equals(target));
+      try {
+        appendToSharedLog(target, appends);
+      } catch (RuntimeException e) {
+        appends.keySet().forEach(log -> failures.put(log, e));
+      }
+    }
+    return failures;
+  }
+
+  private static void appendToSharedLog(SharedLog target, Map<GroupLog, List<LogEntry>> appends) {
+    Map<GroupLog, Long> termsByLog = Maps.toMap(appends.keySet(), GroupLog::getTerm);
+    List<Integer> groupIds = appends.keySet().stream().map(log -> log.groupId).toList();
+    try (var batch = new WriteBatch()) {
+      for (var append : appends.entrySet()) {
+        append.getKey().addEntries(batch, append.getValue());
+      }
+      for (var logTerm : termsByLog.entrySet()) {
+        logTerm.getKey().addTerm(batch, logTerm.getValue());
+      }
+      target.writeSynced(groupIds, batch);
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(DiskException.wrap("groupIds=" + groupIds, e));
+    }
+    termsByLog.forEach((log, term) -> log.storedTerm = term);
+    appends.forEach(
+        (log, entries) ->
+            entries.forEach(
+                entry -> log.recentEntries.set(getSlot(entry.getId().getIndex()), entry)));
+  }
+
+  private void addEntries(WriteBatch batch, List<LogEntry> entries) throws RocksDBException {
+    for (LogEntry entry : entries) {
+      long index = entry.getId().getIndex();
+      byte[] encoded = CODEC.encoder().encode(entry);
+      batch.put(createKey(Section.ENTRIES, index), encoded);
+      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+        batch.put(createKey(Section.CONFIGURATIONS, index), encoded);
+      }
+    }
+  }
+
+  private void addTerm(WriteBatch batch, long newTerm) throws RocksDBException {
+    if (newTerm != storedTerm) {
+      batch.put(createKey(Section.TERM, 0), Longs.toByteArray(newTerm));
+    }
   }
 
   /** Deletes the entries in {@code [startIndex, endIndex)}. */
@@ -282,9 +331,7 @@ public final class GroupLog {
     writeSynced(
         batch -> {
           filler.fill(batch);
-          if (newTerm != storedTerm) {
-            batch.put(createKey(Section.TERM, 0), Longs.toByteArray(newTerm));
-          }
+          addTerm(batch, newTerm);
         });
     storedTerm = newTerm;
   }

@@ -1,5 +1,6 @@
 package io.homeward.consensus.disk;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.homeward.common.DurableFiles;
 import java.io.IOException;
@@ -32,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The RocksDB database that holds the Raft logs of all groups of a node, whose group commit lets
- * concurrent appends share one fsync. Any thread may call it.
+ * The RocksDB database that holds the Raft logs of all groups of a node, so that their appends can
+ * share one fsync. Any thread may call it.
  *
  * <p>Its first failure is final and stops every group: a later fsync could succeed although the
  * kernel has dropped the earlier pages. {@link LogOpener} then opens a new instance. The loss of a
@@ -67,7 +68,7 @@ final class SharedLog implements AutoCloseable {
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
   /** A group's writes must reach the database in the order of their counts. */
-  private final Map<Integer, Object> writeLocksByGroupId = new ConcurrentHashMap<>();
+  private final Object countLock = new Object();
 
   private final Object rescueLock = new Object();
 
@@ -161,13 +162,23 @@ final class SharedLog implements AutoCloseable {
 
   /** Like {@link #writeSynced(WriteBatch)}, and adds the group's next count to {@code batch}. */
   void writeSynced(int groupId, WriteBatch batch) {
-    synchronized (writeLocksByGroupId.computeIfAbsent(groupId, _ -> new Object())) {
-      long count = writeCounts.getCount(groupId) + 1;
+    writeSynced(List.of(groupId), batch);
+  }
+
+  /** Like {@link #writeSynced(int, WriteBatch)}, for a batch with writes of several groups. */
+  void writeSynced(List<Integer> groupIds, WriteBatch batch) {
+    synchronized (countLock) {
+      Map<Integer, Long> countsByGroupId =
+          Maps.toMap(groupIds, groupId -> writeCounts.getCount(groupId) + 1);
       callAsWrite(
           _ -> {
-            batch.put(GroupLog.createWriteCountKey(groupId), Longs.toByteArray(count));
+            for (var count : countsByGroupId.entrySet()) {
+              batch.put(
+                  GroupLog.createWriteCountKey(count.getKey()),
+                  Longs.toByteArray(count.getValue()));
+            }
             writeBatch(batch);
-            writeCounts.recordCount(groupId, count);
+            writeCounts.recordCounts(countsByGroupId);
             return batch;
           });
     }

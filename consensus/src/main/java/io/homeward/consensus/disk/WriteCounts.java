@@ -93,12 +93,15 @@ final class WriteCounts implements Closeable {
     return slot == null ? 0 : slot.count();
   }
 
-  /** {@code count} must be durable in the database. */
-  synchronized void recordCount(int groupId, long count) throws IOException {
-    Slot previous = slotsByGroupId.get(groupId);
-    var slot = new Slot(previous == null ? getEndPosition() : previous.position(), count);
-    writeSlot(groupId, slot);
-    slotsByGroupId.put(groupId, slot);
+  /** The counts must be durable in the database. */
+  synchronized void recordCounts(Map<Integer, Long> countsByGroupId) throws IOException {
+    countsByGroupId.forEach(
+        (groupId, count) -> {
+          Slot previous = slotsByGroupId.get(groupId);
+          slotsByGroupId.put(
+              groupId, new Slot(previous == null ? getEndPosition() : previous.position(), count));
+        });
+    writeSlots();
   }
 
   private long getEndPosition() {
@@ -108,11 +111,16 @@ final class WriteCounts implements Closeable {
         .orElse(0);
   }
 
-  private void writeSlot(int groupId, Slot slot) throws IOException {
-    ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES).putInt(groupId).putLong(slot.count());
-    record.putInt(computeChecksum(record.array(), 0));
-    file.seek(slot.position());
-    file.write(record.array());
+  private void writeSlots() throws IOException {
+    ByteBuffer records = ByteBuffer.allocate((int) getEndPosition());
+    slotsByGroupId.forEach(
+        (groupId, slot) -> {
+          int position = (int) slot.position();
+          records.position(position).putInt(groupId).putLong(slot.count());
+          records.putInt(computeChecksum(records.array(), position));
+        });
+    file.seek(0);
+    file.write(records.array());
     isSynced = false;
   }
 
@@ -128,9 +136,7 @@ final class WriteCounts implements Closeable {
       file.close();
       file = new RandomAccessFile(path.toFile(), "rw");
       identity = PathIdentity.trackExisting(path);
-      for (var entry : slotsByGroupId.entrySet()) {
-        writeSlot(entry.getKey(), entry.getValue());
-      }
+      writeSlots();
     }
     boolean needsSync = !isSynced;
     isSynced = true;

@@ -61,11 +61,29 @@ public final class JraftRuntime {
 
   private final int hostNumber = HOST_COUNT.incrementAndGet();
   private final RpcClient rpcClient;
+  private final NetworkInbox networkInbox;
+  private final LogWriter logWriter;
+  private final AppendDispatcher appendDispatcher;
   private final ThreadPoolExecutor blockingExecutor = new GroupThreadPool();
   private final Map<Integer, String> groupNames = new ConcurrentHashMap<>();
 
   public JraftRuntime(RpcClient rpcClient) {
     this.rpcClient = rpcClient;
+    networkInbox = new NetworkInbox(rpcClient.getScheduler());
+    logWriter = new LogWriter(rpcClient.getScheduler(), networkInbox);
+    appendDispatcher = new AppendDispatcher(rpcClient.getScheduler(), logWriter::getRoundAgeNanos);
+  }
+
+  NetworkInbox getNetworkInbox() {
+    return networkInbox;
+  }
+
+  LogWriter getLogWriter() {
+    return logWriter;
+  }
+
+  AppendDispatcher getAppendDispatcher() {
+    return appendDispatcher;
   }
 
   public RpcClient getRpcClient() {

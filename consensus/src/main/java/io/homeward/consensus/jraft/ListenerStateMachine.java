@@ -31,6 +31,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
   private final int nodeId;
   private final RaftListener listener;
   private volatile boolean isStarted;
+  private volatile boolean isLeading;
   private long term;
 
   ListenerStateMachine(int nodeId, RaftListener listener) {
@@ -101,14 +102,21 @@ final class ListenerStateMachine extends StateMachineAdapter {
     isStarted = true;
   }
 
+  /** Any thread may call it. */
+  boolean isLeading() {
+    return isLeading;
+  }
+
   @Override
   public void onLeaderStart(long leaderTerm) {
+    isLeading = true;
     term = leaderTerm;
     listener.onLeadershipChanged(new Leadership(term, nodeId, true));
   }
 
   @Override
   public void onLeaderStop(Status status) {
+    isLeading = false;
     reportLeaderLoss(status);
   }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the events of a {@link RaftNode} on one thread, in log order. No method may wait for a
+ * Receives the events of a {@link RaftNode} one at a time, in log order. No method may wait for a
  * scheduler, which may itself be waiting for room in that thread's queue.
  */
 public interface RaftListener {

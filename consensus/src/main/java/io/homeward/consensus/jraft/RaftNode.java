@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.GroupDisk;
@@ -24,10 +25,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JRaft node that runs under one {@link Member} identity, once. Any thread may call it. Its
@@ -45,6 +48,7 @@ public final class RaftNode {
   private final NodeImpl node;
   private final ListenerStateMachine stateMachine;
   private final NodeOptions options;
+  private final SharedLogServices storage;
   private final RaftReceiver receiver;
   private final ReadIndexRequest readIndexRequest;
 
@@ -52,6 +56,7 @@ public final class RaftNode {
   private final ReadWriteLock stopLock = new ReentrantReadWriteLock();
 
   private final RunningTasks blockingRequests = new RunningTasks();
+  private volatile @Nullable NodeQueues queues;
   private volatile boolean isStopped;
 
   public RaftNode(
@@ -72,10 +77,12 @@ public final class RaftNode {
             .setGroupId(node.getGroupId())
             .setServerId(node.getServerId().toString())
             .build();
-    options = new RaftSender.RoutedNodeOptions(runtime, groupId, listener::isStalled);
+    options =
+        new RaftSender.RoutedNodeOptions(runtime, groupId, listener::isStalled, this::listVoters);
     stateMachine = new ListenerStateMachine(member.getNodeId(), listener);
     options.setFsm(stateMachine);
-    options.setServiceFactory(new SharedLogServices(disk.getLog(), listener::onFailure, meters));
+    storage = new SharedLogServices(disk.getLog(), listener::onFailure, meters);
+    options.setServiceFactory(storage);
     options.setSnapshotUri(disk.getSnapshotDirectory().toString());
     options.setSnapshotIntervalSecs(0);
     options.setRpcInstallSnapshotTimeout((int) SNAPSHOT_INSTALL_TIMEOUT.toMillis());
@@ -111,6 +118,7 @@ public final class RaftNode {
           "JRaft cannot start " + node.getNodeId() + "; see its log messages",
           null);
     }
+    queues = new NodeQueues(runtime, node, storage, stateMachine::isLeading);
     stateMachine.markStarted();
   }
 
@@ -123,6 +131,7 @@ public final class RaftNode {
     } catch (InterruptedException e) {
       throw new IllegalStateException("Interrupted while stopping " + node.getNodeId(), e);
     }
+    Optional.ofNullable(queues).ifPresent(NodeQueues::close);
     blockingRequests.interruptAll();
     stopLock.writeLock().lock();
     try {
@@ -156,7 +165,12 @@ public final class RaftNode {
       response.completeExceptionally(
           new ConsensusException(ConsensusException.Reason.REFUSED, "The replica is stalled"));
     } else if (request.getKind() == RaftRequest.Kind.KIND_APPEND_ENTRIES) {
-      receiver.handleRequest(request, response);
+      var acknowledgement = new CompletableFuture<RaftResponse>();
+      receiver.handleRequest(request, acknowledgement);
+      return acknowledgement.isDone()
+          ? acknowledgement
+          : acknowledgement.whenCompleteAsync(
+              (_, _) -> {}, runtime.getLogWriter()::runAcknowledgement);
     } else {
       runtime
           .getBlockingExecutor()
@@ -183,14 +197,33 @@ public final class RaftNode {
     return member;
   }
 
-  /** {@code proposal} runs only on a failure. A success arrives with the committed entry. */
-  public void propose(long expectedTerm, byte[] data, Closure proposal) {
-    node.apply(new Task(ByteBuffer.wrap(data), proposal, expectedTerm));
+  /**
+   * {@code proposal} runs only on a failure, and not after {@link #stop}. A success arrives with
+   * the committed entry.
+   *
+   * @param caller the current scheduler, whose other proposals and reads share packets with this
+   *     one
+   */
+  public void propose(Scheduler caller, long expectedTerm, byte[] data, Closure proposal) {
+    runtime
+        .getNetworkInbox()
+        .addTask(
+            caller,
+            () -> {
+              if (!isStopped) {
+                node.apply(new Task(ByteBuffer.wrap(data), proposal, expectedTerm));
+              }
+            });
   }
 
   /** Returns whether a majority, asked after this call, still follows this node in {@code term}. */
-  public CompletableFuture<Boolean> confirmLeadership(long term) {
+  public CompletableFuture<Boolean> confirmLeadership(Scheduler caller, long term) {
     var isConfirmed = new CompletableFuture<Boolean>();
+    runtime.getNetworkInbox().addTask(caller, () -> sendHeartbeats(term, isConfirmed));
+    return isConfirmed;
+  }
+
+  private void sendHeartbeats(long term, CompletableFuture<Boolean> isConfirmed) {
     node.handleReadIndexRequest(
         readIndexRequest,
         new RpcResponseClosureAdapter<ReadIndexResponse>() {
@@ -200,7 +233,6 @@ public final class RaftNode {
                 status.isOk() && getResponse().getSuccess() && disk.getLog().getTerm() == term);
           }
         });
-    return isConfirmed;
   }
 
   /** Call it on one thread, after {@link #start}. An unchanged value restarts no timer. */
@@ -257,6 +289,8 @@ public final class RaftNode {
   }
 
   public CompletableFuture<Void> transferLeadership(Member voter) {
+    // JRaft waits until the voter has every entry.
+    runtime.getNetworkScheduler().execute(runtime.getAppendDispatcher()::flushAll);
     return runOperation(done -> done.run(node.transferLeadershipTo(Members.toPeerId(voter))));
   }
 

@@ -21,24 +21,33 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one JRaft node's requests. It never blocks, because JRaft calls it under its locks. */
-final class RaftSender implements RpcClient {
+final class RaftSender implements RpcClient, AppendMessage.Source {
   /** The only way to pass state through JRaft to its client. */
   static final class RoutedNodeOptions extends NodeOptions {
     private final JraftRuntime runtime;
     private final int groupId;
     private final BooleanSupplier isStalled;
+    private final Supplier<List<Member>> listVoters;
     private final Map<Integer, Long> heartbeatMillisByNodeId = new ConcurrentHashMap<>();
 
-    RoutedNodeOptions(JraftRuntime runtime, int groupId, BooleanSupplier isStalled) {
+    RoutedNodeOptions(
+        JraftRuntime runtime,
+        int groupId,
+        BooleanSupplier isStalled,
+        Supplier<List<Member>> listVoters) {
+      this.listVoters = listVoters;
       this.runtime = runtime;
       this.groupId = groupId;
       this.isStalled = isStalled;
@@ -59,6 +68,9 @@ final class RaftSender implements RpcClient {
 
   private record MessageType(Kind kind, Parser<? extends Message> responseParser) {}
 
+  private static final MessageType APPEND_TYPE =
+      new MessageType(Kind.KIND_APPEND_ENTRIES, RpcRequests.AppendEntriesResponse.parser());
+
   /** JRaft would discard a heartbeat response after half an election timeout, yet it is valid. */
   private static final long MIN_TIMEOUT_MILLIS = 2000;
 
@@ -78,62 +90,86 @@ final class RaftSender implements RpcClient {
       InvokeCallback callback,
       long timeoutMillis)
       throws RemotingException {
-    JraftRuntime runtime = Objects.requireNonNull(options).runtime;
+    JraftRuntime runtime = getOptions().runtime;
     MessageType type = getMessageType(request);
     Member target = Members.fromEndpoint(endpoint);
+    // Only the responses to appends are frequent, and only the others wait for the disk.
+    Executor executor =
+        type.kind() == Kind.KIND_APPEND_ENTRIES ? Runnable::run : runtime.getBlockingExecutor();
+    Runnable task;
+    if (getOptions().isStalled.getAsBoolean()) {
+      var failure = new RemotingException("The replica is stalled");
+      task = () -> executor.execute(() -> callback.complete(null, failure));
+    } else if (request instanceof RpcRequests.AppendEntriesRequest append) {
+      task =
+          () ->
+              runtime
+                  .getAppendDispatcher()
+                  .addMessage(new AppendMessage(this, target, append, callback));
+    } else {
+      task =
+          () -> {
+            runtime.getAppendDispatcher().flushAll();
+            sendRequest(target, type, (Message) request, timeoutMillis)
+                .whenCompleteAsync(callback::complete, executor);
+          };
+    }
+    // Always queued, so that requests from different threads keep their order.
+    runtime.getNetworkScheduler().execute(task);
+  }
+
+  @Override
+  public List<Member> listVoters() {
+    return getOptions().listVoters.get();
+  }
+
+  @Override
+  public CompletableFuture<Message> sendAppend(
+      Member target, RpcRequests.AppendEntriesRequest request) {
+    long sendNanos = System.nanoTime();
+    if (request.getEntriesCount() > 0 || request.hasData()) {
+      return sendRequest(target, APPEND_TYPE, request, getOptions().getRpcDefaultTimeout());
+    }
+    return sendRequest(target, APPEND_TYPE, request, MIN_TIMEOUT_MILLIS)
+        .thenApply(
+            response -> {
+              getOptions()
+                  .heartbeatMillisByNodeId
+                  .put(
+                      target.getNodeId(),
+                      TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sendNanos));
+              return response;
+            });
+  }
+
+  private CompletableFuture<Message> sendRequest(
+      Member target, MessageType type, Message request, long timeoutMillis) {
     RaftRequest wrapped =
         RaftRequest.newBuilder()
-            .setGroupId(options.groupId)
+            .setGroupId(getOptions().groupId)
             .setTargetInstanceId(target.getInstanceId())
             .setKind(type.kind())
-            .setBody(((Message) request).toByteString())
+            .setBody(request.toByteString())
             .build();
     var callOptions =
         new CallOptions(
             type.kind() == Kind.KIND_GET_FILE ? TrafficClass.WRITE : TrafficClass.CONSENSUS,
             Duration.ofMillis(
-                Longs.max(timeoutMillis, options.getElectionTimeoutMs(), MIN_TIMEOUT_MILLIS)));
-    boolean isHeartbeat =
-        request instanceof RpcRequests.AppendEntriesRequest append && append.getEntriesCount() == 0;
-    long sendNanos = System.nanoTime();
-    // Only the responses to appends are frequent, and only the others wait for the disk.
-    Executor executor =
-        type.kind() == Kind.KIND_APPEND_ENTRIES ? Runnable::run : runtime.getBlockingExecutor();
-    if (options.isStalled.getAsBoolean()) {
-      var failure = new RemotingException("The replica is stalled");
-      runtime
-          .getNetworkScheduler()
-          .execute(() -> executor.execute(() -> callback.complete(null, failure)));
-      return;
-    }
-    // Always queued, so that requests from different threads keep their order.
-    runtime
-        .getNetworkScheduler()
-        .execute(
-            () ->
-                runtime
-                    .getRpcClient()
-                    .call(target.getNodeId(), JraftRuntime.RAFT_METHOD, wrapped, callOptions)
-                    .thenApply(
-                        response -> {
-                          if (isHeartbeat) {
-                            recordHeartbeat(target.getNodeId(), sendNanos);
-                          }
-                          return parseResponse(type, response);
-                        })
-                    .whenCompleteAsync(callback::complete, executor));
+                Longs.max(timeoutMillis, getOptions().getElectionTimeoutMs(), MIN_TIMEOUT_MILLIS)));
+    return getOptions()
+        .runtime
+        .getRpcClient()
+        .call(target.getNodeId(), JraftRuntime.RAFT_METHOD, wrapped, callOptions)
+        .thenApply(response -> parseResponse(type, response));
   }
 
-  private void recordHeartbeat(int nodeId, long sendNanos) {
-    Objects.requireNonNull(options)
-        .heartbeatMillisByNodeId
-        .put(nodeId, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sendNanos));
+  private RoutedNodeOptions getOptions() {
+    return Objects.requireNonNull(options);
   }
 
   private static MessageType getMessageType(Object request) throws RemotingException {
     return switch (request) {
-      case RpcRequests.AppendEntriesRequest _ ->
-          new MessageType(Kind.KIND_APPEND_ENTRIES, RpcRequests.AppendEntriesResponse.parser());
+      case RpcRequests.AppendEntriesRequest _ -> APPEND_TYPE;
       case RpcRequests.RequestVoteRequest _ ->
           new MessageType(Kind.KIND_REQUEST_VOTE, RpcRequests.RequestVoteResponse.parser());
       case RpcRequests.TimeoutNowRequest _ ->

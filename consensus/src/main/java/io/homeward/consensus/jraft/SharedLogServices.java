@@ -19,7 +19,11 @@ import io.homeward.consensus.disk.GroupLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,11 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
   private final GroupLog log;
   private final Consumer<Throwable> onFailure;
   private final Timer syncWait;
+  private final EntryTerms terms = new EntryTerms();
   private volatile boolean hasFailed;
+
+  /** Whether {@link #appendTogether} has handled the entries that JRaft appends now. */
+  private boolean isAppendDone;
 
   SharedLogServices(GroupLog log, Consumer<Throwable> onFailure, MeterRegistry meters) {
     this.log = log;
@@ -61,14 +69,43 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
         write.run();
       }
     } catch (UncheckedIOException e) {
-      hasFailed = true;
-      onFailure.accept(e);
+      recordFailure(e);
     }
     return !hasFailed;
   }
 
+  /**
+   * Writes the entries of several groups with one sync, and then runs {@code replayAppends}, in
+   * which JRaft must append exactly these entries. It gets the outcome of that write.
+   */
+  static void appendTogether(
+      Map<SharedLogServices, List<LogEntry>> appends, Runnable replayAppends) {
+    Map<GroupLog, List<LogEntry>> entriesByLog = new LinkedHashMap<>();
+    appends.forEach(
+        (storage, entries) -> {
+          entries.forEach(entry -> storage.terms.recordEntry(entry.getId()));
+          if (!storage.hasFailed) {
+            entriesByLog.put(storage.log, entries);
+          }
+        });
+    long startNanos = System.nanoTime();
+    Map<GroupLog, RuntimeException> failures = GroupLog.appendTogether(entriesByLog);
+    long syncNanos = System.nanoTime() - startNanos;
+    for (SharedLogServices storage : appends.keySet()) {
+      storage.syncWait.record(syncNanos, TimeUnit.NANOSECONDS);
+      storage.isAppendDone = true;
+      Optional.ofNullable(failures.get(storage.log)).ifPresent(storage::recordFailure);
+    }
+    replayAppends.run();
+    appends.keySet().forEach(storage -> storage.isAppendDone = false);
+  }
+
+  private void recordFailure(RuntimeException failure) {
+    hasFailed = true;
+    onFailure.accept(failure);
+  }
+
   private final class EntryStorage implements LogStorage {
-    private final EntryTerms terms = new EntryTerms();
 
     @Override
     public boolean init(LogStorageOptions options) {
@@ -145,8 +182,10 @@ final class SharedLogServices extends DefaultJRaftServiceFactory {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
-      entries.forEach(entry -> terms.recordEntry(entry.getId()));
-      return tryWrite(() -> syncWait.record(() -> log.appendEntries(entries))) ? entries.size() : 0;
+      if (!isAppendDone) {
+        appendTogether(Map.of(SharedLogServices.this, entries), () -> {});
+      }
+      return hasFailed ? 0 : entries.size();
     }
 
     @Override

@@ -199,7 +199,7 @@ final class ProposalQueue<C extends MessageLite, R> {
             .setEpochMillis(scheduler.getEpochMillis())
             .addAllTargetVoterNodeIds(proposal.targetVoterNodeIds)
             .addAllCommands(proposal.encodedCommands);
-    node.propose(clock.term(), batch.build().toByteArray(), proposal);
+    node.propose(scheduler, clock.term(), batch.build().toByteArray(), proposal);
     scheduleFlush();
   }
 

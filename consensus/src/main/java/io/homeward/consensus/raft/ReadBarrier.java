@@ -54,7 +54,7 @@ final class ReadBarrier {
     waiting = new ArrayList<>();
     long startedRoundNumber = ++roundNumber;
     Leadership leadership = tracker.getLeadership();
-    Futures.completeOn(scheduler, node.confirmLeadership(leadership.term()))
+    Futures.completeOn(scheduler, node.confirmLeadership(scheduler, leadership.term()))
         .thenAccept(
             isConfirmed -> {
               if (startedRoundNumber == roundNumber) {
