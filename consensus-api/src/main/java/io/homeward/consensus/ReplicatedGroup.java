@@ -34,7 +34,8 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
 
   /**
    * Like {@link #read}, for rows that are probably not cached. {@code query} may run on another
-   * thread, on a snapshot, so that commands are applied while it waits for the disk.
+   * thread, on a snapshot, so that commands are applied while it waits for the disk. It may be
+   * interrupted by an exception and repeated, so it must have no side effects.
    */
   <T> CompletableFuture<T> readInBackground(ReadSize size, Function<KeyValueReader, T> query);
 

@@ -1,9 +1,11 @@
 package io.homeward.server;
 
+import com.google.common.collect.Streams;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
+import io.homeward.common.Scheduler;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
@@ -21,11 +23,14 @@ import io.homeward.s3.S3Settings;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.shard.client.ShardedIndexClient;
+import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.leader.IndexNode;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
 import io.homeward.shard.leader.read.FirstBytesReader;
 import io.homeward.shard.leader.read.ReadLoops;
+import io.homeward.shard.leader.thread.ForwardingRpcClient;
+import io.homeward.shard.leader.thread.ShardThreads;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.node.StorageNode;
 import java.io.IOException;
@@ -96,12 +101,17 @@ final class NodeRoles {
   }
 
   void startIndex() {
+    ShardThreads threads = services.shardThreads().orElseThrow();
     var index =
         new IndexNode(
             config.node().id(),
             services.groupHost(),
             services.cluster().getGroups(),
-            services.shardLoops().stream().map(this::createShardLoop).toList(),
+            Streams.zip(
+                    threads.getSchedulers().stream(),
+                    services.loops().stream(),
+                    this::createShardLoop)
+                .toList(),
             new ReadLoops(
                 services.listingLoop().router(),
                 services.loops().stream()
@@ -112,6 +122,7 @@ final class NodeRoles {
                     .toList()),
             config.index());
     index.start(services.rpcServer(), services.eventLoops().getSchedulers());
+    shutdown.add("shard placement", (AutoCloseable) threads.start(index::hasLeaderOn)::cancel);
     services.cluster().publishSettings(config.toSharedSettings());
     shutdown.addAsync("index", index::shutDown);
   }
@@ -146,15 +157,17 @@ final class NodeRoles {
     return gateways;
   }
 
-  private ShardLoop createShardLoop(NodeLoop loop) {
+  private ShardLoop createShardLoop(Scheduler scheduler, NodeLoop carrier) {
+    var client = new ForwardingRpcClient(carrier.rpc(), scheduler);
+    IndexRouter router = shutdown.add("index router", new IndexRouter(client, view, health));
     return new ShardLoop(
-        loop.router(),
+        router,
         new LeaderEnvironment(
-            loop.rpc(),
-            loop.router(),
+            client,
+            router,
             view,
             health,
-            loop.random(),
+            NodeRuntime.createRandom(),
             config.extents(),
             services.meters()));
   }

@@ -38,6 +38,7 @@ import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.client.routing.SharedPolls;
 import io.homeward.shard.client.witness.CommitWitness;
+import io.homeward.shard.leader.thread.ShardThreads;
 import io.homeward.storage.ClusterStorageTopology;
 import io.homeward.storage.read.ClusterExtentReader;
 import io.homeward.storage.read.SharedReadState;
@@ -189,14 +190,14 @@ public final class NodeRuntime implements AutoCloseable {
     EventLoops eventLoops = startLoops("loop", loopCount);
     // Their threads start with their first task, so a node without the index role has none of them.
     EventLoops shardLoops = startLoops("shard", config.hasRole(NodeRole.INDEX) ? loopCount : 1);
+    EventLoopScheduler indexLoop = startLoops("index", 1).getScheduler(0);
     EventLoopScheduler consensusLoop = startLoops("consensus", 1).getScheduler(0);
     EventLoops listingLoops = startLoops("listing", 1);
     // A node with one event loop has too few cores to gain from further threads.
     boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
     // Small uploads, their replicas and their commits share one thread, which then rarely sleeps.
     EventLoopScheduler dataLoop = eventLoops.getScheduler(0);
-    EventLoopScheduler datagramLoop =
-        config.hasRole(NodeRole.INDEX) ? startLoops("quic", 1).getScheduler(0) : dataLoop;
+
     EventLoops copyLoops = hasStorageThreads ? startLoops("copy", 1) : eventLoops;
     SerialScheduler replicaScheduler =
         shutdown.add("replica scheduler", new SerialScheduler(copyLoops.getScheduler(0)));
@@ -211,11 +212,11 @@ public final class NodeRuntime implements AutoCloseable {
     RpcNodeOptions rpcOptions = createRpcOptions();
     var authorizer = new MapAuthorizer(nodeId, mapCopy::getSnapshot, mapCopy::getFeatureVersion);
     RpcNode rpc =
-        shutdown.add(
-            "RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, datagramLoop, meters));
+        shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
+      rpc.setDatagramServingLoop(indexLoop);
     }
     if (hasStorageThreads) {
       rpc.setServingLoop(TrafficClass.SMALL_WRITE, dataLoop);
@@ -292,8 +293,8 @@ public final class NodeRuntime implements AutoCloseable {
                 : loops)
             .getFirst(),
         config.hasRole(NodeRole.INDEX)
-            ? createNodeLoops(shardLoops.getSchedulers(), rpc, cluster, topology)
-            : List.of(),
+            ? Optional.of(ShardThreads.create(indexLoop, shardLoops.getSchedulers()))
+            : Optional.empty(),
         (config.hasRole(NodeRole.INDEX)
                 ? createNodeLoops(listingLoops.getSchedulers(), rpc, cluster, topology)
                 : loops)
@@ -366,7 +367,7 @@ public final class NodeRuntime implements AutoCloseable {
             .orElse(OptionalLong.empty()));
   }
 
-  private static RandomGenerator createRandom() {
+  static RandomGenerator createRandom() {
     return new SplittableRandom(SEEDS.nextLong());
   }
 }

@@ -5,6 +5,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.rpc.RpcServer;
+import io.homeward.shard.leader.thread.ShardThreads;
 import io.homeward.storage.StorageTopology;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Optional;
  *
  * @param replicaScheduler owns the replicas and the disks, and acknowledges appends
  * @param copyLoop runs relocations with their coding, and the read cache
- * @param shardLoops run only index shards, and are empty without the index role
+ * @param shardThreads run only index shards, and are absent without the index role
  * @param listingLoop merges the listings of an index node
  */
 record NodeServices(
@@ -24,7 +25,7 @@ record NodeServices(
     List<NodeLoop> loops,
     Scheduler replicaScheduler,
     NodeLoop copyLoop,
-    List<NodeLoop> shardLoops,
+    Optional<ShardThreads> shardThreads,
     NodeLoop listingLoop,
     RpcServer rpcServer,
     GroupHost groupHost,

@@ -96,11 +96,16 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   /** Returns whether {@link #get} would read no file. */
   public boolean isCached(byte[] key) {
     try {
-      database.get(cacheOnlyOptions, key);
+      getCached(key);
       return true;
     } catch (RocksDBException _) {
       return false;
     }
+  }
+
+  /** Like {@link #get}, but fails instead of reading a file, and reports no failure. */
+  byte @Nullable [] getCached(byte[] key) throws RocksDBException {
+    return database.get(cacheOnlyOptions, key);
   }
 
   /** Returns the present rows, for one other thread to read beside later writes. */

@@ -72,10 +72,6 @@ final class LogApplier<C extends MessageLite, R> {
     return store == null ? new EmptyReader() : store;
   }
 
-  RocksKeyValueStore.RowSnapshot openSnapshot() {
-    return getHealthyStore().openSnapshot();
-  }
-
   AppliedState getAppliedState() {
     return appliedState;
   }
@@ -146,22 +142,30 @@ final class LogApplier<C extends MessageLite, R> {
 
   @SuppressWarnings("unchecked") // Only this group's ProposalQueue proposes entries.
   private ParsedEntry<C, R> parseEntry(CommittedEntry entry) throws IOException {
-    LogBatch batch = LogBatch.parseFrom(entry.data().duplicate());
-    MessageSchema.checkKnown(batch, UnsafeByteOperations.unsafeWrap(entry.data()));
-    requireVersion("A log entry", batch.getFormatVersion(), ProposalQueue.FORMAT_VERSION);
     var proposal = (ProposalQueue<C, R>.Proposal) entry.proposal();
-    List<C> commands = proposal == null ? new ArrayList<>() : proposal.getCommands();
-    if (proposal == null) {
-      for (ByteString encoded : batch.getCommandsList()) {
-        C command = stateMachine.getCommandParser().parseFrom(encoded);
-        MessageSchema.checkKnown(command, encoded);
-        commands.add(command);
-      }
-    }
+    LogBatch batch = proposal == null ? parseBatch(entry) : proposal.getBatch();
+    List<C> commands = proposal == null ? parseCommands(batch) : proposal.getCommands();
     var context =
         new EntryContext(
             entry.term(), entry.index(), batch.getStampMillis(), batch.getEpochMillis());
     return new ParsedEntry<>(context, commands, batch.getTargetVoterNodeIdsList(), proposal);
+  }
+
+  private static LogBatch parseBatch(CommittedEntry entry) throws IOException {
+    LogBatch batch = LogBatch.parseFrom(entry.data().duplicate());
+    MessageSchema.checkKnown(batch, UnsafeByteOperations.unsafeWrap(entry.data()));
+    requireVersion("A log entry", batch.getFormatVersion(), ProposalQueue.FORMAT_VERSION);
+    return batch;
+  }
+
+  private List<C> parseCommands(LogBatch batch) throws IOException {
+    List<C> commands = new ArrayList<>(batch.getCommandsCount());
+    for (ByteString encoded : batch.getCommandsList()) {
+      C command = stateMachine.getCommandParser().parseFrom(encoded);
+      MessageSchema.checkKnown(command, encoded);
+      commands.add(command);
+    }
+    return commands;
   }
 
   private void applyEntries(List<ParsedEntry<C, R>> entries, long byteCount, long committedNanos) {
@@ -245,7 +249,7 @@ final class LogApplier<C extends MessageLite, R> {
     }
   }
 
-  private RocksKeyValueStore getHealthyStore() {
+  RocksKeyValueStore getHealthyStore() {
     if (hasFailed) {
       throw new IllegalStateException("The state machine has failed");
     }

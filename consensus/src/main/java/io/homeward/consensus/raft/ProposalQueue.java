@@ -16,7 +16,6 @@ import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.protocol.consensus.LogBatch;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -52,6 +51,11 @@ final class ProposalQueue<C extends MessageLite, R> {
     private int byteCount;
     private final long openedNanos = scheduler.getNanoTime();
     private long proposedNanos;
+    private LogBatch batch = LogBatch.getDefaultInstance();
+
+    LogBatch getBatch() {
+      return batch;
+    }
 
     List<C> getCommands() {
       return commands;
@@ -84,6 +88,7 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Scheduler scheduler;
   private final LeadershipTracker tracker;
   private final RaftNode node;
+  private final BatchPace pace;
   private final long batchIntervalNanos;
   private final Timer queueWait;
   private final Timer replicationWait;
@@ -91,7 +96,7 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Deque<Proposal> waiting = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private long lastEntryNanos;
-  private long nextEntryNanos;
+
   private boolean isFlushScheduled;
 
   ProposalQueue(Scheduler scheduler, LeadershipTracker tracker, RaftNode node, HostContext host) {
@@ -102,8 +107,8 @@ final class ProposalQueue<C extends MessageLite, R> {
     queueWait = WaitStage.SHARD_QUEUE.register(host.meters());
     replicationWait = WaitStage.REPLICATION.register(host.meters());
     applyWait = WaitStage.APPLY.register(host.meters());
-    nextEntryNanos = scheduler.getNanoTime();
-    lastEntryNanos = nextEntryNanos;
+    pace = new BatchPace(scheduler);
+    lastEntryNanos = scheduler.getNanoTime();
   }
 
   CompletableFuture<R> addCommand(C command) {
@@ -169,11 +174,9 @@ final class ProposalQueue<C extends MessageLite, R> {
       return;
     }
     isFlushScheduled = true;
-    long delayNanos = nextEntryNanos - scheduler.getNanoTime();
-    if (delayNanos > 0 && waiting.size() == 1) {
-      scheduler.schedule(Duration.ofNanos(delayNanos), this::flush);
+    if (waiting.size() == 1) {
+      pace.scheduleBatch(this::flush);
     } else {
-      // Commands that arrive in the same pass of the event loop share the entry.
       scheduler.execute(this::flush);
     }
   }
@@ -189,17 +192,16 @@ final class ProposalQueue<C extends MessageLite, R> {
     long nowNanos = scheduler.getNanoTime();
     proposal.proposedNanos = nowNanos;
     queueWait.record(nowNanos - proposal.openedNanos, NANOSECONDS);
-    // The intervals of all groups begin together, so that their entries share packets and fsyncs.
-    long intervalNanos = chooseInterval(proposal.commands.size(), nowNanos);
-    nextEntryNanos = nowNanos + intervalNanos - Math.floorMod(nowNanos, Math.max(1, intervalNanos));
-    LogBatch.Builder batch =
+    pace.recordBatch(chooseInterval(proposal.commands.size(), nowNanos));
+    proposal.batch =
         LogBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setStampMillis(clock.stampMillis())
             .setEpochMillis(scheduler.getEpochMillis())
             .addAllTargetVoterNodeIds(proposal.targetVoterNodeIds)
-            .addAllCommands(proposal.encodedCommands);
-    node.propose(scheduler, clock.term(), batch.build().toByteArray(), proposal);
+            .addAllCommands(proposal.encodedCommands)
+            .build();
+    node.propose(scheduler, clock.term(), proposal.batch.toByteArray(), proposal);
     scheduleFlush();
   }
 

@@ -19,6 +19,7 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
+import io.homeward.consensus.disk.CachedRowReader;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.membership.GroupFinder;
@@ -236,13 +237,21 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   public <T> CompletableFuture<T> readInBackground(
       ReadSize size, Function<KeyValueReader, T> query) {
     return callAsLeader(leader -> leader.getReadBarrier().awaitConfirmation())
-        .thenCompose(
-            _ ->
-                Futures.completeOn(
-                    scheduler,
-                    host.readThreads()
-                        .runQuery(supervisor.getApplier().openSnapshot(), size, query)))
+        .thenCompose(_ -> runQuery(size, query))
         .exceptionallyCompose(this::redirectAfterDiskFailure);
+  }
+
+  /** A few cached rows take less time than the hand-over to another thread. */
+  private <T> CompletableFuture<T> runQuery(ReadSize size, Function<KeyValueReader, T> query) {
+    RocksKeyValueStore rows = supervisor.getApplier().getHealthyStore();
+    Optional<CompletableFuture<T>> cachedResult =
+        size == ReadSize.FEW_ROWS
+            ? CachedRowReader.tryQuery(rows, reader -> completedFuture(query.apply(reader)))
+            : Optional.empty();
+    return cachedResult.orElseGet(
+        () ->
+            Futures.completeOn(
+                scheduler, host.readThreads().runQuery(rows.openSnapshot(), size, query)));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.LeadershipTracker;
 import io.homeward.consensus.jraft.RaftNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +20,16 @@ final class ReadBarrier {
   private final Scheduler scheduler;
   private final LeadershipTracker tracker;
   private final RaftNode node;
+  private final BatchPace pace;
+  private final long intervalNanos;
   private List<CompletableFuture<Void>> waiting = new ArrayList<>();
   private List<CompletableFuture<Void>> confirming = new ArrayList<>();
   private long roundNumber;
 
-  ReadBarrier(Scheduler scheduler, LeadershipTracker tracker, RaftNode node) {
+  /** At most one round starts per {@code interval}. */
+  ReadBarrier(Scheduler scheduler, LeadershipTracker tracker, RaftNode node, Duration interval) {
+    intervalNanos = interval.toNanos();
+    pace = new BatchPace(scheduler);
     this.scheduler = scheduler;
     this.tracker = tracker;
     this.node = node;
@@ -33,7 +39,7 @@ final class ReadBarrier {
   CompletableFuture<Void> awaitConfirmation() {
     var confirmation = new CompletableFuture<Void>();
     if (waiting.isEmpty() && confirming.isEmpty()) {
-      scheduler.execute(this::startRound);
+      pace.scheduleBatch(this::startRound);
     }
     waiting.add(confirmation);
     return confirmation;
@@ -52,6 +58,7 @@ final class ReadBarrier {
     }
     confirming = waiting;
     waiting = new ArrayList<>();
+    pace.recordBatch(intervalNanos);
     long startedRoundNumber = ++roundNumber;
     Leadership leadership = tracker.getLeadership();
     Futures.completeOn(scheduler, node.confirmLeadership(scheduler, leadership.term()))
@@ -67,7 +74,7 @@ final class ReadBarrier {
     List<CompletableFuture<Void>> finished = confirming;
     confirming = new ArrayList<>();
     if (!waiting.isEmpty()) {
-      scheduler.execute(this::startRound);
+      pace.scheduleBatch(this::startRound);
     }
     for (CompletableFuture<Void> confirmation : finished) {
       if (isConfirmed) {

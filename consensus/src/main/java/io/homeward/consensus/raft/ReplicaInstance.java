@@ -85,7 +85,12 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
             this,
             context.host().meters());
     proposals = new ProposalQueue<>(scheduler, context.tracker(), node, context.host());
-    readBarrier = new ReadBarrier(scheduler, context.tracker(), node);
+    readBarrier =
+        new ReadBarrier(
+            scheduler,
+            context.tracker(),
+            node,
+            context.host().settings().batchInterval().dividedBy(2));
     erasure = new ErasureCycle(context, node, proposals);
   }
 

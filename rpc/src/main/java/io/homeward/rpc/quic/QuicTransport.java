@@ -38,12 +38,6 @@ public final class QuicTransport implements AutoCloseable {
   /** The gauge of the paths to a region, with the tags target_region and transport. */
   public static final String PATH_GAUGE_NAME = "homeward.quic.paths";
 
-  /**
-   * Under load, requests wait up to this long to share a datagram. Responses never wait, since
-   * those of one log entry come together.
-   */
-  private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
-
   /** A handshake needs no credentials to start, and its source address may be forged. */
   private static final int MAX_HANDSHAKE_COUNT = 1024;
 
@@ -75,7 +69,7 @@ public final class QuicTransport implements AutoCloseable {
   private Cancellable checkTimer = () -> {};
   private boolean isStarted;
   private int handshakeCount;
-  private long nextBatchNanos = System.nanoTime();
+
   private @Nullable Cancellable timer;
   private long timerNanos;
 
@@ -158,7 +152,8 @@ public final class QuicTransport implements AutoCloseable {
   void enqueueMessage(QuicSession session, Message message) {
     outbox.add(new QueuedMessage(session, message));
     if (isFlushRequested.compareAndSet(false, true)) {
-      execute(this::startBatch);
+      // Messages that are queued before it runs, such as those of one log entry, share datagrams.
+      execute(this::flushSessions);
     }
   }
 
@@ -166,15 +161,6 @@ public final class QuicTransport implements AutoCloseable {
   void scheduleFlush(QuicSession session, long delayNanos) {
     if (delayNanos != Long.MAX_VALUE) {
       busySessions.add(session);
-      armTimer(delayNanos);
-    }
-  }
-
-  private void startBatch() {
-    long delayNanos = nextBatchNanos - System.nanoTime();
-    if (delayNanos <= 0) {
-      flushSessions();
-    } else {
       armTimer(delayNanos);
     }
   }
@@ -189,22 +175,22 @@ public final class QuicTransport implements AutoCloseable {
       timer.cancel();
     }
     timerNanos = dueNanos;
-    timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::flushSessions);
+    timer =
+        scheduler.schedule(
+            Duration.ofNanos(delayNanos),
+            () -> {
+              timer = null;
+              flushSessions();
+            });
   }
 
+  /** Leaves the timer as it is: an early wake-up costs less than a system call for each batch. */
   private void flushSessions() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
     long nowNanos = System.nanoTime();
     isFlushRequested.set(false);
     for (QueuedMessage queued = outbox.poll(); queued != null; queued = outbox.poll()) {
       queued.session().addMessage(queued.message(), nowNanos);
       busySessions.add(queued.session());
-      if (queued.session().isOutbound()) {
-        nextBatchNanos = nowNanos + BATCH_INTERVAL_NANOS;
-      }
     }
     long minDelayNanos = Long.MAX_VALUE;
     for (QuicSession session : List.copyOf(busySessions)) {

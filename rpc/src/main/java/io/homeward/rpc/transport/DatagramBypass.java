@@ -79,6 +79,15 @@ final class DatagramBypass {
     }
   }
 
+  /** Like {@link #execute}, but at once if the caller runs on that loop. */
+  void dispatch(Runnable task) {
+    if (channel.eventLoop().inEventLoop()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+
   void close() {
     registration.cancel();
   }

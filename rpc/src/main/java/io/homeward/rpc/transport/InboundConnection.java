@@ -140,10 +140,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       bypass.close();
     }
     if (connectionId != 0) {
-      node.getQuic().listen();
+      node.getInboundQuic().listen();
       bypass =
           new DatagramBypass(
-              node.getQuic(),
+              node.getInboundQuic(),
               context.channel(),
               Objects.requireNonNull(peer),
               connectionId,

@@ -293,7 +293,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             Objects.requireNonNull(channel),
             Objects.requireNonNull(identity),
             connectionId,
-            (frame, _, receiver) -> receiver.execute(() -> receiveDatagramFrame(frame)));
+            (frame, _, receiver) -> receiver.dispatch(() -> receiveDatagramFrame(frame)));
     return connectionId;
   }
 

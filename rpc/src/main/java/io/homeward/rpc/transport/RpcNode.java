@@ -28,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** A node's end of all calls between nodes, over TCP and QUIC with mutual TLS. */
 public final class RpcNode implements RpcServer, AutoCloseable {
@@ -44,8 +45,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final ChannelGroup serverChannels;
   private final EventLoops pacingLoop = new EventLoops("pacer", 1);
   private final LinkPacer pacer;
+  private final Function<EventLoopScheduler, QuicTransport> createQuic;
   private final QuicTransport quic;
   private final SocketTuning socketTuning;
+  private volatile QuicTransport inboundQuic;
   private volatile int port;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
 
@@ -63,17 +66,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
       PeerAuthorizer authorizer,
       EventLoops eventLoops,
       MeterRegistry metrics) {
-    this(options, peers, authorizer, eventLoops, eventLoops.getScheduler(0), metrics);
-  }
 
-  /** A call that starts on {@code datagramLoop} and travels in a datagram wakes no other thread. */
-  public RpcNode(
-      RpcNodeOptions options,
-      PeerDirectory peers,
-      PeerAuthorizer authorizer,
-      EventLoops eventLoops,
-      EventLoopScheduler datagramLoop,
-      MeterRegistry metrics) {
     this.authorizer = authorizer;
     handlers = new HandlerRegistry(authorizer);
     this.options = options;
@@ -81,7 +74,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     this.eventLoops = eventLoops;
     socketTuning = new SocketTuning("bbr", metrics);
     options.tls().registerExpiryGauge(metrics);
-    quic = new QuicTransport(options, datagramLoop, this::getPort, authorizer, metrics);
+    createQuic = loop -> new QuicTransport(options, loop, this::getPort, authorizer, metrics);
+    // A call that starts on the first loop and travels in a datagram wakes no other thread.
+    quic = createQuic.apply(eventLoops.getScheduler(0));
+    inboundQuic = quic;
     // It ends last, because connections on the other loops may still call it.
     eventLoops
         .getGroup()
@@ -140,6 +136,11 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     servingLoops.put(trafficClass, loop);
   }
 
+  /** Like {@link #setServingLoop}, for calls in datagrams. Call it once, before {@link #start}. */
+  public void setDatagramServingLoop(EventLoopScheduler loop) {
+    inboundQuic = createQuic.apply(loop);
+  }
+
   /** Returns the client whose connections and futures belong to {@code scheduler}. */
   public RpcClient getClient(EventLoopScheduler scheduler) {
     return clients.computeIfAbsent(scheduler, _ -> new NettyRpcClient(this, scheduler));
@@ -163,6 +164,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     clients.values().forEach(NettyRpcClient::close);
     serverChannels.close().awaitUninterruptibly(Duration.ofSeconds(2).toMillis());
     quic.close();
+    inboundQuic.close();
   }
 
   RpcNodeOptions getOptions() {
@@ -187,6 +189,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
 
   QuicTransport getQuic() {
     return quic;
+  }
+
+  QuicTransport getInboundQuic() {
+    return inboundQuic;
   }
 
   HandlerRegistry getHandlers() {

@@ -5,7 +5,7 @@ import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.Envelope;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
@@ -14,23 +14,23 @@ import java.util.function.Function;
  * it.
  */
 record HostedShard(
-    Scheduler scheduler,
-    CompletableFuture<ShardReplica> replica,
-    Executor writeExecutor,
-    Semaphore writePermits) {
+    Scheduler scheduler, CompletableFuture<ShardReplica> replica, Semaphore writePermits) {
+
   /** About a second of a leader's work, so that the accepted writes meet their deadlines. */
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
 
   HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
-    this(
-        scheduler,
-        replica,
-        new BatchingExecutor(scheduler),
-        new Semaphore(MAX_PENDING_WRITE_COUNT));
+    this(scheduler, replica, new Semaphore(MAX_PENDING_WRITE_COUNT));
+  }
+
+  boolean isLeader() {
+    return replica.state() == Future.State.SUCCESS && replica.resultNow().isLeader();
   }
 
   <T> CompletableFuture<T> call(Function<ShardReplica, CompletableFuture<T>> operation) {
-    return callOn(scheduler, operation);
+    return scheduler.isCurrentThread() && replica.isDone()
+        ? replica.thenCompose(operation)
+        : replica.thenComposeAsync(operation, scheduler);
   }
 
   /** The refusal is an empty response, since only a logged result settles a write. */
@@ -38,14 +38,7 @@ record HostedShard(
     if (!writePermits.tryAcquire()) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
     }
-    return callOn(writeExecutor, opened -> opened.handleRequest(request))
+    return call(opened -> opened.handleRequest(request))
         .whenComplete((_, _) -> writePermits.release());
-  }
-
-  private <T> CompletableFuture<T> callOn(
-      Executor executor, Function<ShardReplica, CompletableFuture<T>> operation) {
-    return scheduler.isCurrentThread() && replica.isDone()
-        ? replica.thenCompose(operation)
-        : replica.thenComposeAsync(operation, executor);
   }
 }

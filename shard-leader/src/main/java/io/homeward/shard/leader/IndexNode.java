@@ -118,6 +118,12 @@ public final class IndexNode {
     rpcServer.register(IndexMethods.VERIFY_COMMIT, scheduler, (_, commit) -> verifyCommit(commit));
   }
 
+  /** Returns whether a shard that runs on {@code shardScheduler} leads. Any thread may call it. */
+  public boolean hasLeaderOn(Scheduler shardScheduler) {
+    return shardsById.values().stream()
+        .anyMatch(shard -> shard.scheduler().equals(shardScheduler) && shard.isLeader());
+  }
+
   /** Stops the replicas and keeps their data. */
   public CompletableFuture<Void> shutDown() {
     return Futures.startOn(

@@ -92,7 +92,12 @@ final class ShardReplica {
     return rows.stream().map(ExtentRow::getLocation).toList();
   }
 
-  /** Unlike the other methods, any thread may call this one. */
+  /** Any thread may call it. */
+  boolean isLeader() {
+    return group.getLeadership().isLeader();
+  }
+
+  /** Any thread may call it. */
   ShardLeader getLeaderHint() {
     return ShardLeader.newBuilder()
         .setShardId(shard.getId())

@@ -1,0 +1,93 @@
+package io.homeward.shard.leader.thread;
+
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The schedulers of a node's shards. While one thread can carry them, those of leaders run on the
+ * loop that reads the gateways' datagrams, so that a request wakes no second thread and all leaders
+ * share each wake-up. Otherwise each runs on a loop of its own, as do those of followers, whose
+ * large batches would delay requests. See journal/decisions/index-threads.md.
+ */
+public final class ShardThreads {
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  static final int CALM_SAMPLE_COUNT = 20;
+
+  /** In cores. Beyond it, requests begin to queue behind each other. */
+  private static final double SEPARATION_LOAD = 0.7;
+
+  /** In cores, of all loops together. */
+  private static final double SHARING_LOAD = 0.45;
+
+  private final Scheduler sharedLoop;
+  private final List<? extends Scheduler> ownLoops;
+  private final List<MovableScheduler> schedulers;
+  private final LongSupplier getCpuNanos;
+  private long sampleNanos;
+  private long sampleCpuNanos;
+  private long sampleBusyNanos;
+  private boolean isSeparated;
+  private int calmSampleCount;
+
+  /** Creates one scheduler for each of {@code ownLoops}. */
+  public static ShardThreads create(Scheduler sharedLoop, List<? extends Scheduler> ownLoops) {
+    Set<Long> threadIds = ConcurrentHashMap.newKeySet();
+    Stream.concat(Stream.of(sharedLoop), ownLoops.stream())
+        .forEach(loop -> loop.execute(() -> threadIds.add(Thread.currentThread().threadId())));
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return new ShardThreads(
+        sharedLoop, ownLoops, () -> threadIds.stream().mapToLong(threads::getThreadCpuTime).sum());
+  }
+
+  /** {@code getCpuNanos} returns the CPU time of all the loops. */
+  ShardThreads(Scheduler sharedLoop, List<? extends Scheduler> ownLoops, LongSupplier getCpuNanos) {
+    this.sharedLoop = sharedLoop;
+    this.ownLoops = ownLoops;
+    this.getCpuNanos = getCpuNanos;
+    schedulers = ownLoops.stream().map(MovableScheduler::new).toList();
+  }
+
+  /** {@code hasLeader} tells on any thread whether one of a scheduler's shards leads. */
+  public Cancellable start(Predicate<Scheduler> hasLeader) {
+    sampleNanos = sharedLoop.getNanoTime();
+    return sharedLoop.scheduleRepeatedly(SAMPLE_INTERVAL, () -> placeSchedulers(hasLeader));
+  }
+
+  public List<Scheduler> getSchedulers() {
+    return List.copyOf(schedulers);
+  }
+
+  private void placeSchedulers(Predicate<Scheduler> hasLeader) {
+    double load = measureLoad();
+    calmSampleCount = load < SHARING_LOAD ? calmSampleCount + 1 : 0;
+    isSeparated = isSeparated ? calmSampleCount < CALM_SAMPLE_COUNT : load > SEPARATION_LOAD;
+    for (int index = 0; index < schedulers.size(); index++) {
+      MovableScheduler scheduler = schedulers.get(index);
+      scheduler.moveTo(
+          !isSeparated && hasLeader.test(scheduler) ? sharedLoop : ownLoops.get(index));
+    }
+  }
+
+  /** The CPU time omits waits for a disk, and the tasks' time omits the handlers of datagrams. */
+  private double measureLoad() {
+    long nowNanos = sharedLoop.getNanoTime();
+    long cpuNanos = getCpuNanos.getAsLong();
+    long busyNanos = schedulers.stream().mapToLong(MovableScheduler::getBusyNanos).sum();
+    double load =
+        (double) Math.max(cpuNanos - sampleCpuNanos, busyNanos - sampleBusyNanos)
+            / (nowNanos - sampleNanos);
+    sampleNanos = nowNanos;
+    sampleCpuNanos = cpuNanos;
+    sampleBusyNanos = busyNanos;
+    return load;
+  }
+}
