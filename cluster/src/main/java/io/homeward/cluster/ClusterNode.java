@@ -310,6 +310,10 @@ public final class ClusterNode implements AutoCloseable {
             copy.getFeatureVersion() >= FeatureVersion.V4
                 ? failedReplicas.measureFailures(scheduler.getNanoTime())
                 : Map.of())
+        .setLeaderRequestRate(
+            copy.getFeatureVersion() >= FeatureVersion.V4
+                ? groups.getLeaderLoad().pollRate(scheduler.getNanoTime())
+                : 0)
         .addAllLedGroupIds(groups.getLedGroupIds());
   }
 }

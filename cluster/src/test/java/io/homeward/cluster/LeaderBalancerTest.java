@@ -4,19 +4,24 @@ import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.Cancellable;
+import io.homeward.consensus.Leadership;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderBalancerTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 64})
-  void spreadsLeadersEvenlyAndThenLeavesThem(int shardCount) {
+  void spreadsTheLeadersOfABusyHomeEvenlyAndThenLeavesThem(int shardCount) {
     SimulatedCluster cluster = createCluster(shardCount);
+    offerLoad(cluster, 30_000);
 
     cluster.scheduler.runFor(Duration.ofMinutes(5));
 
@@ -28,6 +33,45 @@ class LeaderBalancerTest {
                     .isBetween(shardCount / 5, shardCount / 5 + 1));
     cluster.scheduler.runFor(Duration.ofMinutes(1));
     assertThat(listLeaders(cluster)).isEqualTo(expectedLeaders);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "8, 2", "18, 5", "64, 5"})
+  void gathersUpToFourLeadersOnANodeOnceABurstHasLongEnded(int shardCount, int expectedNodeCount) {
+    SimulatedCluster cluster = createCluster(shardCount);
+    Cancellable burst = offerLoad(cluster, 30_000);
+    cluster.scheduler.runFor(Duration.ofMinutes(5));
+    List<Integer> spreadLeaders = listLeaders(cluster);
+
+    burst.cancel();
+    offerLoad(cluster, 10_000);
+    cluster.scheduler.runFor(Duration.ofMinutes(4));
+    assertThat(listLeaders(cluster)).isEqualTo(spreadLeaders);
+
+    cluster.scheduler.runFor(Duration.ofMinutes(3));
+    List<Integer> gatheredLeaders = listLeaders(cluster);
+    assertThat(Set.copyOf(gatheredLeaders)).hasSize(expectedNodeCount);
+    for (int second = 0; second < 60; second++) {
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+      assertThat(listLeaders(cluster)).isEqualTo(gatheredLeaders);
+    }
+  }
+
+  /** Divides {@code requestRate} among the shards' leaders. */
+  private static Cancellable offerLoad(SimulatedCluster cluster, int requestRate) {
+    return cluster.scheduler.scheduleRepeatedly(
+        Duration.ofMillis(100),
+        () -> {
+          List<Integer> leaders = listLeaders(cluster);
+          leaders.stream()
+              .filter(leader -> leader != Leadership.NO_LEADER)
+              .forEach(
+                  leader ->
+                      cluster
+                          .getNode(leader)
+                          .getGroups()
+                          .recordLeaderRequests(requestRate / 10 / leaders.size()));
+        });
   }
 
   @Test

@@ -23,4 +23,7 @@ public interface GroupRegistry {
 
   /** Manages {@code group}, which runs on {@code scheduler}. Cancel before closing the group. */
   Cancellable register(int groupId, Scheduler scheduler, ReplicatedGroup<?, ?> group);
+
+  /** Counts work of this node's shard leaders, by which they are gathered or spread. */
+  default void recordLeaderRequests(long requestCount) {}
 }

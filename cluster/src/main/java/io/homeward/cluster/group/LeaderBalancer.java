@@ -4,7 +4,9 @@ import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.topology.GroupPlacements;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.protocol.cluster.Node;
@@ -16,19 +18,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hands over this node's leaderships: all of them before it leaves or restarts, those whose voters
- * cannot call it, and otherwise one at a time to a voter that leads at least two shards fewer. Runs
- * on one scheduler.
+ * cannot call it, and otherwise one at a time. A busy home spreads its leaders evenly. A calm one
+ * gathers them, because leaders on one node share their packets, syncs and wake-ups. See
+ * journal/decisions/gathered-leaders.md. Runs on one scheduler.
  */
 public final class LeaderBalancer {
+  private enum Goal {
+    SPREAD,
+    STAY,
+    GATHER
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
 
   /** Covers the delay until heartbeats show a transfer, and keeps a flapping node from leading. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(3);
+
+  /** In small requests per second of a whole home. Between the two rates, leaders stay. */
+  private static final int MIN_BUSY_RATE = 24_000;
+
+  private static final int MAX_CALM_RATE = 16_000;
+
+  /** Keeps recurring bursts from moving the leaders back and forth. */
+  private static final Duration CALM_DURATION = Duration.ofMinutes(5);
+
+  /** Bounds the load of a node, and the transfers that it needs when a burst begins. */
+  private static final int MAX_GATHERED_SHARD_COUNT = 4;
 
   private final int nodeId;
   private final ClusterView view;
@@ -38,6 +59,8 @@ public final class LeaderBalancer {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<Integer, Long> lastChangeNanosByNodeId = new HashMap<>();
+  private long gatherAfterNanos;
+  private int busyRoundCount;
 
   public LeaderBalancer(
       int nodeId,
@@ -54,12 +77,14 @@ public final class LeaderBalancer {
     this.reachability = reachability;
     this.scheduler = scheduler;
     this.random = random;
+    gatherAfterNanos = scheduler.getNanoTime();
     health.addListener(scheduler, this::recordChange);
   }
 
   public void balanceLeaders() {
     List<Integer> ledGroupIds = groups.getLedGroupIds();
     reachability.probeVoters(ledGroupIds);
+    Goal goal = chooseGoal();
     if (!canLead(nodeId)) {
       ledGroupIds.forEach(groupId -> offerLeadership(groupId, Long.MAX_VALUE));
       return;
@@ -72,9 +97,60 @@ public final class LeaderBalancer {
       return;
     }
     List<Integer> ledShardIds = ledGroupIds.stream().filter(id -> id != MAP_GROUP_ID).toList();
-    if (ledShardIds.size() >= 2 && isSettled(nodeId)) {
-      offerLeadership(ledShardIds.get(random.nextInt(ledShardIds.size())), ledShardIds.size() - 2);
+    if (ledShardIds.isEmpty() || !isSettled(nodeId)) {
+      return;
     }
+    int shardCount = ledShardIds.size();
+    int shardId = ledShardIds.get(random.nextInt(shardCount));
+    if (goal == Goal.SPREAD || shardCount > MAX_GATHERED_SHARD_COUNT) {
+      offerLeadership(shardId, shardCount - 2);
+    } else if (goal == Goal.GATHER) {
+      gatherLeadership(shardId, shardCount);
+    }
+  }
+
+  private Goal chooseGoal() {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    long rate =
+        snapshot.findNode(nodeId).stream()
+            .flatMap(self -> snapshot.getNodes(self.getRegion()).stream())
+            .mapToLong(node -> health.getLeaderRequestRate(node.getId()))
+            .sum();
+    // One report may include the backlog of a pause.
+    busyRoundCount = rate >= MIN_BUSY_RATE ? busyRoundCount + 1 : 0;
+    if (busyRoundCount >= 2) {
+      gatherAfterNanos = scheduler.getNanoTime() + CALM_DURATION.toNanos();
+      return Goal.SPREAD;
+    }
+    // Release 0.3.0 would hand gathered leaderships back.
+    if (snapshot.featureVersion() < FeatureVersion.V4) {
+      return Goal.SPREAD;
+    }
+    return rate <= MAX_CALM_RATE && scheduler.getNanoTime() - gatherAfterNanos >= 0
+        ? Goal.GATHER
+        : Goal.STAY;
+  }
+
+  /**
+   * Hands over to the voter with the most shards, or with as many and a lower id, that has room.
+   */
+  private void gatherLeadership(int shardId, int ownShardCount) {
+    if (ownShardCount == MAX_GATHERED_SHARD_COUNT) {
+      return;
+    }
+    Comparator<Integer> attraction =
+        Comparator.<Integer>comparingLong(id -> id == nodeId ? ownShardCount : countLedShards(id))
+            .thenComparing(Comparator.reverseOrder());
+    groups
+        .getStatus(shardId)
+        .thenAcceptAsync(
+            status ->
+                listTargets(status)
+                    .filter(voter -> countLedShards(voter) < MAX_GATHERED_SHARD_COUNT)
+                    .max(attraction)
+                    .filter(voter -> attraction.compare(voter, nodeId) > 0)
+                    .ifPresent(target -> transferLeadership(shardId, target)),
+            scheduler);
   }
 
   private void offerLeadership(int groupId, long maxTargetShardCount) {
@@ -91,13 +167,17 @@ public final class LeaderBalancer {
   private Optional<Integer> chooseTarget(GroupStatus status) {
     int rotation = random.nextInt(GroupPlacements.VOTER_COUNT);
     List<Integer> voters = status.voterNodeIds();
-    return voters.stream()
-        .filter(voter -> voter != nodeId && status.targetVoterNodeIds().contains(voter))
-        .filter(voter -> !status.unavailableNodeIds().contains(voter))
-        .filter(voter -> health.getHealth(voter).isAlive() && canLead(voter) && isSettled(voter))
+    return listTargets(status)
         .min(
             Comparator.comparingLong(this::countLedShards)
                 .thenComparingInt(voter -> (voters.indexOf(voter) + rotation) % voters.size()));
+  }
+
+  private Stream<Integer> listTargets(GroupStatus status) {
+    return status.voterNodeIds().stream()
+        .filter(voter -> voter != nodeId && status.targetVoterNodeIds().contains(voter))
+        .filter(voter -> !status.unavailableNodeIds().contains(voter))
+        .filter(voter -> health.getHealth(voter).isAlive() && canLead(voter) && isSettled(voter));
   }
 
   private void transferLeadership(int groupId, int targetNodeId) {

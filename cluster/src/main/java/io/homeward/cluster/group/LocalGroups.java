@@ -38,6 +38,7 @@ public final class LocalGroups implements GroupRegistry {
   private final ClusterView view;
   private final Topology topology;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final LeaderLoad leaderLoad = new LeaderLoad();
   private final BackgroundTasks tasks = new BackgroundTasks();
 
   /**
@@ -62,6 +63,15 @@ public final class LocalGroups implements GroupRegistry {
       subscription.cancel();
       replicas.remove(groupId, replica);
     };
+  }
+
+  @Override
+  public void recordLeaderRequests(long requestCount) {
+    leaderLoad.addRequests(requestCount);
+  }
+
+  public LeaderLoad getLeaderLoad() {
+    return leaderLoad;
   }
 
   public List<Integer> getGroupIds() {

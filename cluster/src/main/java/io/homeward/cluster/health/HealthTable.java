@@ -32,6 +32,7 @@ public final class HealthTable implements ClusterHealth {
   private record Entry(
       NodeHealth health,
       List<Integer> ledGroupIds,
+      int leaderRequestRate,
       Map<Integer, Integer> failureSecondsByGroupId) {}
 
   private final String ownRegion;
@@ -56,6 +57,12 @@ public final class HealthTable implements ClusterHealth {
   public List<Integer> getLedGroupIds(int nodeId) {
     Entry entry = entries.get(nodeId);
     return entry == null || !entry.health().isAlive() ? List.of() : entry.ledGroupIds();
+  }
+
+  /** Returns the work of a live node's shard leaders, in small requests per second. */
+  public int getLeaderRequestRate(int nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry == null || !entry.health().isAlive() ? 0 : entry.leaderRequestRate();
   }
 
   /** Returns whether the node is alive, and no disk has recently failed one of its replicas. */
@@ -193,7 +200,11 @@ public final class HealthTable implements ClusterHealth {
                 List.of()));
     entries.put(
         node.getNodeId(),
-        new Entry(health, node.getLedGroupIdsList(), node.getFailureSecondsByGroupIdMap()));
+        new Entry(
+            health,
+            node.getLedGroupIdsList(),
+            node.getLeaderRequestRate(),
+            node.getFailureSecondsByGroupIdMap()));
     if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {
       if (previous.isAlive() && liveness == Liveness.DOWN) {
         LOG.warn("nodeId={} is down", node.getNodeId());

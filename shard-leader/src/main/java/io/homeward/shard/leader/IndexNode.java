@@ -149,7 +149,14 @@ public final class IndexNode {
     long arrivalNanos = scheduler.getNanoTime();
     long loopDelayNanos = delays.pollNanos(arrivalNanos);
     return serveRequest(shard, request)
-        .thenApply(response -> addDelays(response, arrivalNanos, loopDelayNanos));
+        .thenApply(
+            response -> {
+              Envelope<ShardResponse> timed = addDelays(response, arrivalNanos, loopDelayNanos);
+              if (timed.message().getLeader().getNodeId() == nodeId) {
+                registry.recordLeaderRequests(RequestWeights.estimateWeight(request, timed));
+              }
+              return timed;
+            });
   }
 
   private CompletableFuture<Envelope<ShardResponse>> serveRequest(
