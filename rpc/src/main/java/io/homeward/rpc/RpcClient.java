@@ -3,6 +3,7 @@ package io.homeward.rpc;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Calls other nodes, and this node without a socket. Any thread may call; every future completes on
@@ -33,4 +34,10 @@ public interface RpcClient {
    * <p>For the classes of writes, it lasts a minute.
    */
   void keepConnected(int nodeId, TrafficClass trafficClass);
+
+  /**
+   * Tells {@code listener}, on the scheduler, the node id of each established connection that
+   * closes.
+   */
+  default void addCloseListener(IntConsumer listener) {}
 }

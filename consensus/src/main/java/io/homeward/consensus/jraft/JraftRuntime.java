@@ -63,15 +63,21 @@ public final class JraftRuntime {
   private final RpcClient rpcClient;
   private final NetworkInbox networkInbox;
   private final LogWriter logWriter;
+  private final LeaderWatch leaderWatch;
   private final AppendDispatcher appendDispatcher;
   private final ThreadPoolExecutor blockingExecutor = new GroupThreadPool();
   private final Map<Integer, String> groupNames = new ConcurrentHashMap<>();
 
   public JraftRuntime(RpcClient rpcClient) {
     this.rpcClient = rpcClient;
+    leaderWatch = new LeaderWatch(rpcClient);
     networkInbox = new NetworkInbox(rpcClient.getScheduler());
     logWriter = new LogWriter(rpcClient.getScheduler(), networkInbox);
     appendDispatcher = new AppendDispatcher(rpcClient.getScheduler(), logWriter::getRoundAgeNanos);
+  }
+
+  LeaderWatch getLeaderWatch() {
+    return leaderWatch;
   }
 
   NetworkInbox getNetworkInbox() {

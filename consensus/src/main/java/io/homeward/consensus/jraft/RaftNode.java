@@ -13,8 +13,10 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.common.collect.Comparators;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
+import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.protocol.consensus.Member;
@@ -38,6 +40,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftNode {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration MIN_ELECTION_JITTER = Duration.ofMillis(300);
+
+  /** Lets the other voters notice the end of their leader too. */
+  private static final Duration CAMPAIGN_DELAY = Duration.ofMillis(15);
+
+  /** Covers a pre-vote and a vote within a region. */
+  private static final Duration MIN_CAMPAIGN_TURN = Duration.ofMillis(25);
 
   private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofHours(6);
 
@@ -96,7 +106,7 @@ public final class RaftNode {
     raftOptions.setSync(true);
     raftOptions.setSyncMeta(true);
     raftOptions.setEnableLogEntryChecksum(true);
-    raftOptions.setMaxElectionDelayMs(300);
+
     raftOptions.setDisruptorBufferSize(1024);
     raftOptions.setMaxByteCountPerRpc(JraftRuntime.SNAPSHOT_CHUNK_BYTES);
     raftOptions.setOpenStatistics(false);
@@ -109,7 +119,7 @@ public final class RaftNode {
   /** Blocks until the node has loaded its snapshot. It is in no configuration yet. */
   public void start(Duration electionTimeout) throws IOException {
     options.setElectionTimeoutMs((int) electionTimeout.toMillis());
-    fixHeartbeatInterval(electionTimeout);
+    deriveIntervals(electionTimeout);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     if (!node.init(options)) {
       stop();
@@ -120,11 +130,13 @@ public final class RaftNode {
     }
     queues = new NodeQueues(runtime, node, storage, stateMachine::isLeading);
     stateMachine.markStarted();
+    runtime.getLeaderWatch().addNode(this);
   }
 
   /** Blocks until the node acknowledges nothing more and has finished with the disk. */
   public void stop() {
     isStopped = true;
+    runtime.getLeaderWatch().removeNode(this);
     node.shutdown();
     try {
       node.join();
@@ -239,15 +251,56 @@ public final class RaftNode {
   public void setElectionTimeout(Duration electionTimeout) {
     int timeoutMillis = (int) electionTimeout.toMillis();
     if (timeoutMillis != options.getElectionTimeoutMs()) {
-      fixHeartbeatInterval(electionTimeout);
+      deriveIntervals(electionTimeout);
       NodeTimers.resetTimers(node, timeoutMillis);
     }
   }
 
-  /** Heartbeats must suit a follower whose timeout is shorter than the leader's. */
-  private void fixHeartbeatInterval(Duration electionTimeout) {
+  private void deriveIntervals(Duration electionTimeout) {
+    // A long timeout means long round trips, and candidates whose delays differ by less split the
+    // vote.
+    options
+        .getRaftOptions()
+        .setMaxElectionDelayMs(
+            (int) MIN_ELECTION_JITTER.plus(getExcess(electionTimeout)).toMillis());
+    // Heartbeats must suit a follower whose timeout is shorter than the leader's.
+
     long factor = Math.max(5, electionTimeout.dividedBy(HEARTBEAT_INTERVAL));
     options.getRaftOptions().setElectionHeartbeatFactor((int) factor);
+  }
+
+  private static Duration getExcess(Duration electionTimeout) {
+    return Comparators.max(
+        Duration.ZERO, electionTimeout.minus(ConsensusSettings.DEFAULTS.electionTimeout()));
+  }
+
+  boolean isFollowing(int leaderNodeId) {
+    PeerId leader = node.getLeaderId();
+    return leader != null && Members.fromEndpoint(leader.getEndpoint()).getNodeId() == leaderNodeId;
+  }
+
+  /**
+   * Grants pre-votes from now on, and campaigns after the voters with lower node ids have had their
+   * turn. The order is the same in all groups, so gathered leaders tend to stay together.
+   */
+  void replaceLeader(int leaderNodeId) {
+    NodeTimers.expireLeader(node);
+    long rank =
+        listVoters().stream()
+            .map(Member::getNodeId)
+            .filter(nodeId -> nodeId != leaderNodeId && nodeId < member.getNodeId())
+            .count();
+    Duration turn =
+        MIN_CAMPAIGN_TURN.plus(
+            getExcess(Duration.ofMillis(options.getElectionTimeoutMs())).dividedBy(3));
+    runtime
+        .getNetworkScheduler()
+        .schedule(
+            CAMPAIGN_DELAY.plus(turn.multipliedBy(rank)),
+            () ->
+                runtime
+                    .getBlockingExecutor()
+                    .execute(() -> blockingRequests.runTask(() -> NodeTimers.checkLeader(node))));
   }
 
   /** Returns the voters of the latest configuration in the log, committed or not. */

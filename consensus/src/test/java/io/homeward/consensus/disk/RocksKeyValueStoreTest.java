@@ -21,6 +21,8 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +55,33 @@ class RocksKeyValueStoreTest {
         assertThat(closing).isNotDone();
       }
       closing.join();
+    }
+  }
+
+  @Test
+  void cachedQueryGivesTheRightRowOrNoResult(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      KeyValueBatch batch = store.createBatch();
+      IntStream.range(0, 50_000)
+          .forEach(index -> batch.put(Ints.toByteArray(index), Ints.toByteArray(-index)));
+      store.write(batch);
+      // Moves the rows from memory to table files.
+      store.eraseDeletedRows(0);
+
+      int uncachedCount = 0;
+      for (int index = 0; index < 50_000; index++) {
+        byte[] key = Ints.toByteArray(index);
+        Function<KeyValueReader, Integer> query = rows -> Ints.fromByteArray(rows.get(key));
+        if (CachedRowReader.tryQuery(store, query).isEmpty()) {
+          uncachedCount++;
+          store.get(key);
+        }
+        assertThat(CachedRowReader.tryQuery(store, query)).contains(-index);
+      }
+      assertThat(uncachedCount).isPositive();
+      assertThat(CachedRowReader.tryQuery(store, rows -> rows.openPrefixCursor(new byte[0])))
+          .isEmpty();
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Connects hosts in this process through real sockets, and can partition them. */
 final class LoopbackNetwork {
@@ -137,6 +138,11 @@ final class LoopbackNetwork {
     @Override
     public void keepConnected(int targetNodeId, TrafficClass trafficClass) {
       client.keepConnected(targetNodeId, trafficClass);
+    }
+
+    @Override
+    public void addCloseListener(IntConsumer listener) {
+      client.addCloseListener(listener);
     }
   }
 }

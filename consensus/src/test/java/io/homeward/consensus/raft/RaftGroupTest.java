@@ -131,6 +131,35 @@ class RaftGroupTest {
   }
 
   @Test
+  void doesNotAwaitTheElectionTimeoutOfALeaderWhoseSocketsHaveClosed() {
+    List<Integer> followers = FIVE_NODES.stream().filter(id -> id != leader).toList();
+    setMinElectionTimeout(FIVE_NODES, Duration.ofHours(1));
+    awaitWithTimeout()
+        .until(() -> followers.stream().allMatch(id -> cluster.isConnected(id, leader)));
+
+    cluster.stopNode(leader);
+
+    awaitWithTimeout()
+        .until(() -> cluster.getStatus(followers.getFirst()).leadership().leaderNodeId() != leader);
+    setMinElectionTimeout(followers, Duration.ZERO);
+    cluster.writeValues(1);
+    cluster.assertConsistent(followers);
+  }
+
+  private void setMinElectionTimeout(List<Integer> nodeIds, Duration timeout) {
+    for (int nodeId : nodeIds) {
+      cluster
+          .callAsync(
+              nodeId,
+              group -> {
+                group.setMinElectionTimeout(timeout);
+                return CompletableFuture.completedFuture(true);
+              })
+          .join();
+    }
+  }
+
+  @Test
   void transfersItsLeadership() {
     int successor = leader % 5 + 1;
     awaitWithTimeout()

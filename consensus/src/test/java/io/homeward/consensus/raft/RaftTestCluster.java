@@ -15,8 +15,12 @@ import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.consensus.disk.DiskCopies;
+import io.homeward.consensus.jraft.JraftRuntime;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.consensus.RaftRequest;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcException;
+import io.homeward.rpc.TrafficClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,6 +133,24 @@ final class RaftTestCluster implements AutoCloseable {
 
   void setWitnessReachable(boolean isReachable) {
     isWitnessReachable = isReachable;
+  }
+
+  /** Returns whether a Raft message of {@code nodeId} has just reached {@code targetNodeId}. */
+  boolean isConnected(int nodeId, int targetNodeId) {
+    LoopbackNetwork.Node process = nodes.get(nodeId).process();
+    return process
+        .rpc()
+        .getClient(process.consensusLoop().getScheduler(0))
+        .call(
+            targetNodeId,
+            JraftRuntime.RAFT_METHOD,
+            RaftRequest.getDefaultInstance(),
+            new CallOptions(TrafficClass.CONSENSUS, TIMEOUT))
+        .handle(
+            (_, failure) ->
+                Futures.unwrap(failure) instanceof RpcException refusal
+                    && refusal.getReason() == RpcException.Reason.REMOTE_ERROR)
+        .join();
   }
 
   void stopNode(int nodeId) {

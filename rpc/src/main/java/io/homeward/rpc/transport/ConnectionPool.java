@@ -32,6 +32,7 @@ final class ConnectionPool {
   private final EventLoopScheduler scheduler;
   private final int nodeId;
   private final TrafficClass trafficClass;
+  private final Runnable onReadyConnectionClosed;
   private final List<OutboundConnection> connections = new ArrayList<>();
   private int maxConnectionCount = 1;
   private long reconnectNanos;
@@ -40,7 +41,12 @@ final class ConnectionPool {
   private boolean usesFallbackAddress;
 
   ConnectionPool(
-      RpcNode node, EventLoopScheduler scheduler, int nodeId, TrafficClass trafficClass) {
+      RpcNode node,
+      EventLoopScheduler scheduler,
+      int nodeId,
+      TrafficClass trafficClass,
+      Runnable onReadyConnectionClosed) {
+    this.onReadyConnectionClosed = onReadyConnectionClosed;
     this.node = node;
     this.scheduler = scheduler;
     this.nodeId = nodeId;
@@ -168,7 +174,9 @@ final class ConnectionPool {
 
   private void removeConnection(OutboundConnection connection, boolean usedFallbackAddress) {
     connections.remove(connection);
-    if (!connection.isReady()) {
+    if (connection.isReady()) {
+      onReadyConnectionClosed.run();
+    } else {
       reconnectNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
       usesFallbackAddress = !usedFallbackAddress;
     }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client of one event loop, which owns its connections and calls. */
@@ -30,6 +32,7 @@ final class NettyRpcClient implements RpcClient {
   private final Map<PoolKey, ConnectionPool> pools = new HashMap<>();
   private final TreeSet<PendingCall<?>> callsByDeadline =
       new TreeSet<>(NettyRpcClient::compareDeadlines);
+  private final List<IntConsumer> closeListeners = new CopyOnWriteArrayList<>();
   private final Cancellable connectionCheck;
 
   /** One timer serves all calls, since arming a timer for each would cost a system call. */
@@ -81,6 +84,17 @@ final class NettyRpcClient implements RpcClient {
             getPool(nodeId, trafficClass).keepConnected();
           }
         });
+  }
+
+  @Override
+  public void addCloseListener(IntConsumer listener) {
+    closeListeners.add(listener);
+  }
+
+  private void reportClose(int nodeId) {
+    if (!isClosed) {
+      closeListeners.forEach(listener -> scheduler.execute(() -> listener.accept(nodeId)));
+    }
   }
 
   void forgetCall(PendingCall<?> call) {
@@ -160,7 +174,7 @@ final class NettyRpcClient implements RpcClient {
   private ConnectionPool getPool(int nodeId, TrafficClass trafficClass) {
     return pools.computeIfAbsent(
         new PoolKey(nodeId, trafficClass),
-        _ -> new ConnectionPool(node, scheduler, nodeId, trafficClass));
+        _ -> new ConnectionPool(node, scheduler, nodeId, trafficClass, () -> reportClose(nodeId)));
   }
 
   private static int compareDeadlines(PendingCall<?> first, PendingCall<?> second) {

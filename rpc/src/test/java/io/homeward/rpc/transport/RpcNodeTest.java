@@ -233,7 +233,7 @@ class RpcNodeTest {
   void closesOnlyUnusedConnectionsForWrites(TrafficClass trafficClass) {
     RpcNode node = startNode(1, "usw");
     startNode(2, "usw");
-    var pool = new ConnectionPool(node, eventLoops.getScheduler(0), 2, trafficClass);
+    var pool = new ConnectionPool(node, eventLoops.getScheduler(0), 2, trafficClass, () -> {});
     Runnable runChecks =
         () ->
             IntStream.range(0, ConnectionPool.MAX_UNUSED_WRITE_CHECKS)
