@@ -312,7 +312,7 @@ public final class ClusterNode implements AutoCloseable {
                 : Map.of())
         .setLeaderRequestRate(
             copy.getFeatureVersion() >= FeatureVersion.V4
-                ? groups.getLeaderLoad().pollRate(scheduler.getNanoTime())
+                ? groups.pollLeaderRequestRate(scheduler.getNanoTime())
                 : 0)
         .addAllLedGroupIds(groups.getLedGroupIds());
   }

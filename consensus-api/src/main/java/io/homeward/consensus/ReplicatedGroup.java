@@ -77,6 +77,11 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
     return false;
   }
 
+  /** Returns how many queries of few rows have needed a file since the last call, on any thread. */
+  default long pollUncachedReadCount() {
+    return 0;
+  }
+
   /** Reads all of this replica's files and describes any damage, which starts its rebuild. */
   default CompletableFuture<Optional<String>> verifyFiles() {
     return CompletableFuture.completedFuture(findDiskFault());

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
  * The work of this node's shard leaders, in small requests per second. Unlike their CPU time, its
  * sum over a home does not depend on where the leaders are.
  */
-public final class LeaderLoad {
+final class LeaderLoad {
+  /** Spread leaders have more disks and block caches, so a large index spreads them sooner. */
+  private static final int UNCACHED_READ_WEIGHT = 4;
+
   private final LongAdder requestCount = new LongAdder();
   private @Nullable Long lastPollNanos;
 
@@ -16,8 +19,12 @@ public final class LeaderLoad {
     requestCount.add(count);
   }
 
+  void addUncachedReads(long count) {
+    addRequests(count * UNCACHED_READ_WEIGHT);
+  }
+
   /** Returns the rate since the previous call. Call it on one thread. */
-  public int pollRate(long nowNanos) {
+  int pollRate(long nowNanos) {
     long count = requestCount.sumThenReset();
     long elapsedNanos = lastPollNanos == null ? 0 : nowNanos - lastPollNanos;
     lastPollNanos = nowNanos;

@@ -70,8 +70,12 @@ public final class LocalGroups implements GroupRegistry {
     leaderLoad.addRequests(requestCount);
   }
 
-  public LeaderLoad getLeaderLoad() {
-    return leaderLoad;
+  /** Returns the work of the shards' leaders since the previous call. Call it on one thread. */
+  public int pollLeaderRequestRate(long nowNanos) {
+    replicas
+        .values()
+        .forEach(replica -> leaderLoad.addUncachedReads(replica.group().pollUncachedReadCount()));
+    return leaderLoad.pollRate(nowNanos);
   }
 
   public List<Integer> getGroupIds() {

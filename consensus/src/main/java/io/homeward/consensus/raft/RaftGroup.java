@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -66,6 +67,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private final Counter commandCounter;
   private final Counter electionCounter;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final AtomicLong uncachedReadCount = new AtomicLong();
   private GroupOptions options;
   private @Nullable Duration eraseDeadline;
   private Cancellable maintenance = () -> {};
@@ -248,6 +250,9 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         size == ReadSize.FEW_ROWS
             ? CachedRowReader.tryQuery(rows, reader -> completedFuture(query.apply(reader)))
             : Optional.empty();
+    if (size == ReadSize.FEW_ROWS && cachedResult.isEmpty()) {
+      uncachedReadCount.incrementAndGet();
+    }
     return cachedResult.orElseGet(
         () ->
             Futures.completeOn(
@@ -264,6 +269,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     if (missingKeys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    uncachedReadCount.incrementAndGet();
     CompletableFuture<Void> read =
         host.readThreads()
             .runQuery(
@@ -285,6 +291,11 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public Optional<String> findDiskFault() {
     return supervisor.findFault();
+  }
+
+  @Override
+  public long pollUncachedReadCount() {
+    return uncachedReadCount.getAndSet(0);
   }
 
   @Override

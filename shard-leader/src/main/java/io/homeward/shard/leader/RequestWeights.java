@@ -11,21 +11,11 @@ final class RequestWeights {
   private static final int LISTING_WEIGHT = 250;
   private static final int PAYLOAD_BYTES_PER_REQUEST = 16 << 10;
 
-  /** A query that takes this long has waited for a disk, which spread leaders would not share. */
-  private static final int QUERY_MICROS_PER_REQUEST = 4000;
-
-  /** Keeps a few requests that waited for an election from counting as load. */
-  private static final int MAX_WAIT_WEIGHT = 10;
-
   private RequestWeights() {}
 
   static int estimateWeight(ShardRequest request, Envelope<ShardResponse> response) {
-    if (!request.hasQuery()) {
-      return 1;
-    }
+
     return (request.getQuery().hasList() ? LISTING_WEIGHT : 1)
-        + response.payload().readableBytes() / PAYLOAD_BYTES_PER_REQUEST
-        + Math.min(
-            response.message().getServiceMicros() / QUERY_MICROS_PER_REQUEST, MAX_WAIT_WEIGHT);
+        + response.payload().readableBytes() / PAYLOAD_BYTES_PER_REQUEST;
   }
 }

@@ -19,14 +19,17 @@ import java.util.stream.Stream;
  * large batches would delay requests. See journal/decisions/index-threads.md.
  */
 public final class ShardThreads {
-  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
-  static final int CALM_SAMPLE_COUNT = 20;
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final int CALM_SAMPLE_COUNT = 20;
 
-  /** In cores. Beyond it, requests begin to queue behind each other. */
-  private static final double SEPARATION_LOAD = 0.7;
+  /** One sample may include a pause of the process. */
+  private static final int BUSY_SAMPLE_COUNT = 2;
 
-  /** In cores, of all loops together. */
-  private static final double SHARING_LOAD = 0.45;
+  /**
+   * In cores, of all the loops together. Separate loops need more for the same requests, so one
+   * limit serves both directions.
+   */
+  private static final double MAX_SHARED_LOAD = 0.85;
 
   private final Scheduler sharedLoop;
   private final List<? extends Scheduler> ownLoops;
@@ -37,6 +40,7 @@ public final class ShardThreads {
   private long sampleBusyNanos;
   private boolean isSeparated;
   private int calmSampleCount;
+  private int busySampleCount;
 
   /** Creates one scheduler for each of {@code ownLoops}. */
   public static ShardThreads create(Scheduler sharedLoop, List<? extends Scheduler> ownLoops) {
@@ -67,9 +71,11 @@ public final class ShardThreads {
   }
 
   private void placeSchedulers(Predicate<Scheduler> hasLeader) {
-    double load = measureLoad();
-    calmSampleCount = load < SHARING_LOAD ? calmSampleCount + 1 : 0;
-    isSeparated = isSeparated ? calmSampleCount < CALM_SAMPLE_COUNT : load > SEPARATION_LOAD;
+    boolean isBusy = measureLoad() > MAX_SHARED_LOAD;
+    calmSampleCount = isBusy ? 0 : calmSampleCount + 1;
+    busySampleCount = isBusy ? busySampleCount + 1 : 0;
+    isSeparated =
+        isSeparated ? calmSampleCount < CALM_SAMPLE_COUNT : busySampleCount >= BUSY_SAMPLE_COUNT;
     for (int index = 0; index < schedulers.size(); index++) {
       MovableScheduler scheduler = schedulers.get(index);
       scheduler.moveTo(
