@@ -31,6 +31,7 @@ import io.homeward.shard.leader.read.LookupService;
 import io.homeward.shard.leader.read.ReadLoops;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -174,9 +175,11 @@ public final class IndexNode {
     }
     CompletableFuture<Envelope<ShardResponse>> response =
         shard.call(replica -> replica.handleRequest(request));
-    return request.getQuery().hasLookup()
-        ? response.thenCompose(answer -> lookups.enrichResponse(request, answer))
-        : response;
+    if (!request.getQuery().hasLookup()) {
+      return response;
+    }
+    Optional<ReadLoops.LookupLoop> arrivalLoop = lookups.findCurrentLoop();
+    return response.thenCompose(answer -> lookups.enrichResponse(request, answer, arrivalLoop));
   }
 
   private CompletableFuture<List<ExtentLocation>> findLocalLocations(

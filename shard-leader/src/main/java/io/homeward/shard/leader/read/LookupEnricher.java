@@ -1,6 +1,7 @@
 package io.homeward.shard.leader.read;
 
 import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -11,14 +12,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Adds extent locations and the first bytes to a lookup's result, which saves a distant reader two
  * round trips. Both are optional, so a slow catalog shard or disk delays the reply only briefly.
  */
 final class LookupEnricher {
-  private static final int MAX_LOCATION_COUNT = 64;
+
   private static final int MAX_INLINE_BYTES = 1 << 20;
 
   /** The last of these requests makes its region cache the bytes. */
@@ -46,33 +46,51 @@ final class LookupEnricher {
     this.result = result.toBuilder();
   }
 
-  /** Call it on the loop's scheduler, on which {@code locateExtents} must complete too. */
-  CompletableFuture<Envelope<LookupResult>> start(
-      Function<List<Long>, CompletableFuture<List<ExtentLocation>>> locateExtents) {
+  /** Any thread may call it. Only a reply with bytes needs the loop. */
+  CompletableFuture<Envelope<LookupResult>> start(List<ExtentLocation> locations) {
+    List<Fragment> fragments = addLocations(locations);
+    if (fragments.isEmpty()) {
+      replyWithoutBytes();
+      return reply;
+    }
+    return Futures.startOn(
+        loop.router().getScheduler(),
+        () ->
+            limitWait(
+                CompletableFuture.completedFuture(fragments)
+                    .thenCompose(selected -> addBytes(selected, locations))));
+  }
+
+  /** Call it on the loop's scheduler, on which {@code search} must complete too. */
+  CompletableFuture<Envelope<LookupResult>> startAfter(
+      CompletableFuture<List<ExtentLocation>> search) {
+    return limitWait(search.thenCompose(locations -> addBytes(addLocations(locations), locations)));
+  }
+
+  private CompletableFuture<Envelope<LookupResult>> limitWait(CompletableFuture<Void> work) {
     Cancellable timer = loop.router().getScheduler().schedule(TIMEOUT, this::replyWithoutBytes);
-    List<Long> extentIds =
-        result.getFragmentsList().stream()
-            .map(Fragment::getExtentId)
-            .distinct()
-            .limit(MAX_LOCATION_COUNT)
-            .toList();
-    locateExtents
-        .apply(extentIds)
-        .thenCompose(this::addLocationsAndBytes)
-        .whenComplete(
-            (_, _) -> {
-              timer.cancel();
-              replyWithoutBytes();
-            });
+    work.whenComplete(
+        (_, _) -> {
+          timer.cancel();
+          replyWithoutBytes();
+        });
     return reply;
   }
 
-  private CompletableFuture<Void> addLocationsAndBytes(List<ExtentLocation> locations) {
+  /** Returns the fragments whose bytes the reply should carry. */
+  private List<Fragment> addLocations(List<ExtentLocation> locations) {
     result.addAllLocations(locations);
     List<Fragment> fragments = selectInlineFragments(locations);
-    if (fragments.isEmpty()
-        || reply.isDone()
-        || countRequest(fragments.getFirst()) > MAX_INLINED_REQUEST_COUNT) {
+    return fragments.isEmpty()
+            || reply.isDone()
+            || countRequest(fragments.getFirst()) > MAX_INLINED_REQUEST_COUNT
+        ? List.of()
+        : fragments;
+  }
+
+  private CompletableFuture<Void> addBytes(
+      List<Fragment> fragments, List<ExtentLocation> locations) {
+    if (fragments.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     return loop.firstBytesReader()

@@ -8,11 +8,14 @@ import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.Envelope;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.client.routing.IndexRouter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** Completes the lookups that this node's leaders have answered. Any thread may call it. */
 public final class LookupService {
@@ -22,6 +25,16 @@ public final class LookupService {
     /** Omits the extents that the replica lacks. The future completes on any thread. */
     CompletableFuture<List<ExtentLocation>> findLocations(int shardId, List<Long> extentIds);
   }
+
+  private record LocalQuery(
+      int shardId, List<Long> extentIds, CompletableFuture<List<ExtentLocation>> locations) {
+    boolean isComplete() {
+      return locations.state() == Future.State.SUCCESS
+          && locations.resultNow().size() == extentIds.size();
+    }
+  }
+
+  private static final int MAX_LOCATION_COUNT = 64;
 
   private final int nodeId;
   private final List<ReadLoops.LookupLoop> loops;
@@ -35,15 +48,42 @@ public final class LookupService {
     history = new InlineHistory(loops.getFirst().router().getScheduler());
   }
 
+  /** Returns the lookup loop on which the caller runs. A reply from there needs no hand-over. */
+  public Optional<ReadLoops.LookupLoop> findCurrentLoop() {
+    return loops.stream()
+        .filter(loop -> loop.router().getScheduler().isCurrentThread())
+        .findFirst();
+  }
+
   /** Adds locations and first bytes, unless another node has answered and added them. */
   public CompletableFuture<Envelope<ShardResponse>> enrichResponse(
-      ShardRequest request, Envelope<ShardResponse> response) {
+      ShardRequest request,
+      Envelope<ShardResponse> response,
+      Optional<ReadLoops.LookupLoop> arrivalLoop) {
     LookupResult result = response.message().getQueryResult().getLookup();
     if (result.getFragmentsCount() == 0 || response.message().getLeader().getNodeId() != nodeId) {
       return CompletableFuture.completedFuture(response);
     }
     LookupRequest lookup = request.getQuery().getLookup();
-    ReadLoops.LookupLoop loop = loops.get(Math.floorMod(lookup.getKey().hashCode(), loops.size()));
+    // Before any hand-over, since the extents' shards usually run on this thread too.
+    List<Long> extentIds =
+        result.getFragmentsList().stream()
+            .map(Fragment::getExtentId)
+            .distinct()
+            .limit(MAX_LOCATION_COUNT)
+            .toList();
+    List<LocalQuery> queries =
+        ExtentIds.groupByShard(extentIds).entrySet().stream()
+            .map(
+                group ->
+                    new LocalQuery(
+                        group.getKey(),
+                        group.getValue(),
+                        localCatalog.findLocations(group.getKey(), group.getValue())))
+            .toList();
+    ReadLoops.LookupLoop loop =
+        arrivalLoop.orElseGet(
+            () -> loops.get(Math.floorMod(lookup.getKey().hashCode(), loops.size())));
     String homeRegion =
         loop.router()
             .getClusterView()
@@ -52,24 +92,25 @@ public final class LookupService {
             .map(Shard::getHomeRegion)
             .orElse("");
     var enricher = new LookupEnricher(loop, history, homeRegion, lookup, result);
-    return Futures.startOn(
-            loop.router().getScheduler(),
-            () -> enricher.start(extentIds -> locateExtents(loop.router(), extentIds)))
-        .thenApply(
-            enriched ->
-                new Envelope<>(
-                    response.message().toBuilder()
-                        .setQueryResult(QueryResult.newBuilder().setLookup(enriched.message()))
-                        .build(),
-                    enriched.payload()));
+    CompletableFuture<Envelope<LookupResult>> enrichment =
+        queries.stream().allMatch(LocalQuery::isComplete)
+            ? enricher.start(
+                queries.stream().flatMap(query -> query.locations().resultNow().stream()).toList())
+            : Futures.startOn(
+                loop.router().getScheduler(),
+                () -> enricher.startAfter(locateExtents(loop.router(), queries)));
+    return enrichment.thenApply(
+        enriched ->
+            new Envelope<>(
+                response.message().toBuilder()
+                    .setQueryResult(QueryResult.newBuilder().setLookup(enriched.message()))
+                    .build(),
+                enriched.payload()));
   }
 
-  private CompletableFuture<List<ExtentLocation>> locateExtents(
-      IndexRouter router, List<Long> extentIds) {
-    return Futures.collectAll(
-            ExtentIds.groupByShard(extentIds).entrySet().stream()
-                .map(group -> locateInShard(router, group.getKey(), group.getValue()))
-                .toList())
+  private static CompletableFuture<List<ExtentLocation>> locateExtents(
+      IndexRouter router, List<LocalQuery> queries) {
+    return Futures.collectAll(queries.stream().map(query -> locateInShard(router, query)).toList())
         .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
   }
 
@@ -78,14 +119,14 @@ public final class LookupService {
    * an outdated location gives the right bytes or a failure, after which the reader asks the
    * leader.
    */
-  private CompletableFuture<List<ExtentLocation>> locateInShard(
-      IndexRouter router, int shardId, List<Long> extentIds) {
-    return Futures.completeOn(router.getScheduler(), localCatalog.findLocations(shardId, extentIds))
+  private static CompletableFuture<List<ExtentLocation>> locateInShard(
+      IndexRouter router, LocalQuery query) {
+    return Futures.completeOn(router.getScheduler(), query.locations())
         .exceptionally(_ -> List.of())
         .thenCompose(
-            locations ->
-                locations.size() == extentIds.size()
-                    ? CompletableFuture.completedFuture(locations)
-                    : router.locateForRead(shardId, extentIds));
+            _ ->
+                query.isComplete()
+                    ? query.locations()
+                    : router.locateForRead(query.shardId(), query.extentIds()));
   }
 }
