@@ -10,8 +10,8 @@
 # On separate machines, copy ca.crt and ca.key of any cluster to CA_DIRECTORY, and start all with the
 # same INDEX_HOSTS (five, with commas) and START_EPOCH_SECONDS. NODES is "FIRST_NODE_ID NODE_COUNT":
 # "1 1" to "5 1" for the index, and "6 12", "18 12" and so on for gateways. RATE is per machine.
-# Other variables: JAVA_HOME (a JDK 25), JAVA_OPTIONS (such as -DshardCount=2), and WORK_DIRECTORY and
-# BASE_PORT of lib.sh.
+# Other variables: JAVA_HOME (a JDK 25), JAVA_OPTIONS (such as -DshardCount=2, or -DleaderNodeCount=1
+# for gathered leaders), and WORK_DIRECTORY and BASE_PORT of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"

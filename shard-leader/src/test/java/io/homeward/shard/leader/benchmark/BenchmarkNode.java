@@ -23,6 +23,8 @@ import io.homeward.shard.leader.IndexSettings;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
 import io.homeward.shard.leader.read.ReadLoops;
+import io.homeward.shard.leader.thread.ForwardingRpcClient;
+import io.homeward.shard.leader.thread.ShardThreads;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
@@ -46,6 +48,7 @@ final class BenchmarkNode implements AutoCloseable {
   private final EventLoops loops = new EventLoops("shard", LOOP_COUNT + CLIENT_COUNT);
   private final EventLoops networkLoops = new EventLoops("loop", LOOP_COUNT);
   private final EventLoops consensusLoop = new EventLoops("consensus", 1);
+  private final EventLoops indexLoop = new EventLoops("index", 1);
   private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
   private final RpcNode rpc;
   private final RaftHost host;
@@ -62,6 +65,7 @@ final class BenchmarkNode implements AutoCloseable {
     var health = new InMemoryClusterHealth();
     rpc = network.startNode(nodeId, "sin", networkLoops, meters);
     rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
+    rpc.setDatagramServingLoop(indexLoop.getScheduler(0));
     host =
         new RaftHost(
             "cluster",
@@ -72,9 +76,15 @@ final class BenchmarkNode implements AutoCloseable {
             rpc,
             meters,
             _ -> System.exit(1));
+    var threads =
+        ShardThreads.create(
+            indexLoop.getScheduler(0), loops.getSchedulers().subList(0, LOOP_COUNT));
     List<ShardLoop> shardLoops = new ArrayList<>();
     for (int index = 0; index < LOOP_COUNT; index++) {
-      var router = new IndexRouter(rpc.getClient(loops.getScheduler(index)), view, health);
+      var client =
+          new ForwardingRpcClient(
+              rpc.getClient(networkLoops.getScheduler(index)), threads.getSchedulers().get(index));
+      var router = new IndexRouter(client, view, health);
       var environment =
           new LeaderEnvironment(
               router.getRpcClient(),
@@ -111,6 +121,7 @@ final class BenchmarkNode implements AutoCloseable {
             IndexSettings.DEFAULTS);
     catalog = new ExtentCatalogClient(shardLoops.getFirst().router(), view, new Random());
     indexNode.start(rpc, networkLoops.getSchedulers());
+    threads.start(indexNode::hasLeaderOn);
     for (int index = 0; index < CLIENT_COUNT; index++) {
       var router =
           new IndexRouter(rpc.getClient(loops.getScheduler(LOOP_COUNT + index)), view, health);

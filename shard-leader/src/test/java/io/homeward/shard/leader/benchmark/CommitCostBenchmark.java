@@ -25,6 +25,8 @@ import org.HdrHistogram.Histogram;
  */
 final class CommitCostBenchmark {
   private static final int INDEX_NODE_COUNT = 5;
+  private static final int LEADER_NODE_COUNT =
+      Integer.getInteger("leaderNodeCount", INDEX_NODE_COUNT);
   private static final int FAILURE_MICROS = 1_000_000_000;
   private static final Duration LONGEST_COMMIT = Duration.ofSeconds(5);
 
@@ -136,7 +138,7 @@ final class CommitCostBenchmark {
     while (Instant.now().isBefore(end)) {
       for (int shardId = 1; shardId <= BenchmarkNode.SHARD_COUNT; shardId++) {
         if (node.hasState(shardId, State.LEADER)) {
-          node.transferLeadership(shardId, 1 + (shardId - 1) % INDEX_NODE_COUNT);
+          node.transferLeadership(shardId, 1 + (shardId - 1) % LEADER_NODE_COUNT);
         }
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
