@@ -49,8 +49,8 @@ Raising the gain from 4 ms of jitter on doubled the queue of `DELAY_SPIKES`, and
 **On a local cluster** the tester's case still misses its 85%. One run on four cores that also ran a build and other
 loads drained at 73%, against 36 to 69% before under other loads. It has not been run on an idle machine.
 
-**Open.** With 20 ms of jitter on every message and processes that are stalled for 30% of the time, that rise takes
-14 to over 90 s. Delay then says little about the link.
+**A second fix** is in [recovery-of-the-drain.md](../decisions/recovery-of-the-drain.md). It also mends the case with 20 ms of
+jitter and processes that are stalled for 30% of the time, where that rise took 14 to over 90 s.
 
 **Caused by the fix, and open.** A third tester slowed a link from 100 to 20 Mbps on starved cores. In three of four
 runs, small uploads then took 120 to 160 ms beyond their round trip for 20 s or more. In the model, the larger
@@ -64,7 +64,6 @@ workloads spread the utilization by about one point. So other seeds can miss the
 
 **Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`,
 `continuesAProbeThroughJitter`, `findsANewHighestRate*` and `recoversFromALowRateUnderLastingJitter`.
-`recoversQuicklyFromALowRateOnStarvedMachines` is expected to fail.
 
 **Without the fix.** With the former rate controller, `fillsAHealedLinkWithinFiveSeconds` uses 2% of the
 healed link instead of over 85%, and seven other cases fail too.

@@ -193,6 +193,27 @@ class PacerModelTest {
   }
 
   @Test
+  void returnsFromAFiftiethOfItsRateWithinThreeSeconds() {
+    Score score =
+        computeMeanScore(
+            seed -> {
+              ModelCluster cluster = startSteadyCluster(seed);
+              cluster.link.bytesPerSecond /= 50;
+              cluster.runFor(30);
+              cluster.link.bytesPerSecond *= 50;
+              cluster.runFor(3);
+              return cluster.runFor(20);
+            });
+
+    assertThat(score.utilization()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void passesAnIdleSendersShareOnAtOnceBehindOneQueue() {
+    assertFull(PacerScenario.CHANGING_SENDERS.run(SEED).steady(), 0.97, 14);
+  }
+
+  @Test
   void findsANewHighestRateBehindATokenBucket() {
     ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(SEED);
     cluster.link.bytesPerSecond = 12.5e6;
@@ -232,7 +253,6 @@ class PacerModelTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "utilization on starved machines")
   void recoversQuicklyFromALowRateOnStarvedMachines() {
     Score score =
         computeMeanScore(
@@ -309,7 +329,11 @@ class PacerModelTest {
   }
 
   private static ModelCluster startSteadyCluster() {
-    ModelCluster cluster = PacerScenario.STEADY.start(SEED);
+    return startSteadyCluster(SEED);
+  }
+
+  private static ModelCluster startSteadyCluster(long seed) {
+    ModelCluster cluster = PacerScenario.STEADY.start(seed);
     cluster.runFor(10);
     return cluster;
   }

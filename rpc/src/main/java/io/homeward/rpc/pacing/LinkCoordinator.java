@@ -33,6 +33,11 @@ final class LinkCoordinator {
   /** A link that limits each machine expects it to send this much more than it has. */
   private static final double DEMAND_MARGIN = 1.1;
 
+  /** One queue looks unequal for less time, when it forms or ends between the senders' probes. */
+  private static final long MIN_UNEQUAL_QUEUES_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long UNEQUAL_QUEUES_RETENTION_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final Scheduler scheduler;
   private final OptionalLong fixedBitsPerSecond;
   private final TrafficHistory history;
@@ -43,11 +48,17 @@ final class LinkCoordinator {
   private double bytesPerSecond;
   private double overbooking = 1;
   private long updatedNanos;
+  private long equalQueuesNanos;
+
+  /** When the senders' queues had last been unequal for {@link #MIN_UNEQUAL_QUEUES_NANOS}. */
+  private long unequalQueuesNanos;
 
   LinkCoordinator(long knownBytesPerSecond, OptionalLong fixedBitsPerSecond, Scheduler scheduler) {
     this.scheduler = scheduler;
     this.fixedBitsPerSecond = fixedBitsPerSecond;
     updatedNanos = scheduler.getNanoTime() - UPDATE_INTERVAL_NANOS;
+    equalQueuesNanos = updatedNanos;
+    unequalQueuesNanos = updatedNanos - UNEQUAL_QUEUES_RETENTION_NANOS;
     history = new TrafficHistory(updatedNanos);
     controller = new RateController(history);
     if (knownBytesPerSecond != INITIAL_BYTES_PER_SECOND) {
@@ -84,7 +95,9 @@ final class LinkCoordinator {
     double bulkLevel =
         Math.min(
             FairShare.computeLevel(bulkBudget, senders.collect(ShareRequest::getBulkDemand)),
-            overbooking * getMachineShare());
+            hasQueuesPerMachine(nowNanos)
+                ? overbooking * getMachineShare()
+                : Double.POSITIVE_INFINITY);
     grantedRate =
         readRate
             + senders.collect(each -> Math.min(bulkLevel, (double) each.getBulkDemand())).sum();
@@ -97,6 +110,11 @@ final class LinkCoordinator {
         .setQueueSeconds(queueSeconds)
         .setIsLossy(controller.isLossy())
         .build();
+  }
+
+  /** Behind one queue, limiting the senders would only idle the link whenever one has no bytes. */
+  private boolean hasQueuesPerMachine(long nowNanos) {
+    return nowNanos - unequalQueuesNanos < UNEQUAL_QUEUES_RETENTION_NANOS;
   }
 
   /**
@@ -129,6 +147,11 @@ final class LinkCoordinator {
     if (fixedBitsPerSecond.isPresent()) {
       bytesPerSecond = fixedBitsPerSecond.getAsLong() / 8.0;
       return;
+    }
+    if (!senders.hasUnequalQueues()) {
+      equalQueuesNanos = nowNanos;
+    } else if (nowNanos - equalQueuesNanos > MIN_UNEQUAL_QUEUES_NANOS) {
+      unequalQueuesNanos = nowNanos;
     }
     senders
         .findLinkQueue()

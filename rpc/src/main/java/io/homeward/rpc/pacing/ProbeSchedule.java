@@ -8,7 +8,8 @@ package io.homeward.rpc.pacing;
  * the rate at which the last queues formed, and grows with the distance from it. So an unchanged
  * link is probed by 1%, and a faster one is found within seconds. Where even that causes a long
  * queue, as behind a token bucket or under shares per machine, the first steps become smaller.
- * Where jitter would hide their queue, they become larger.
+ * Where jitter would hide their queue, they become larger. A degraded link that carries more than
+ * its plateau returns to its former rate in a few large steps.
  */
 final class ProbeSchedule {
   /** The unused fraction of the capacity between probes. It absorbs the senders' bursts. */
@@ -49,13 +50,25 @@ final class ProbeSchedule {
   /** Below this fraction of its expected rate a link is degraded, and may recover at any time. */
   private static final double DEGRADED_FRACTION = 0.8;
 
+  /** A degraded link that carries this much more than its plateau is probably recovering. */
+  private static final double PLATEAU_ERROR = 0.02;
+
+  /** What a recovering link's gain rises by, for each further fraction above the plateau. */
+  private static final double RECOVERY_SLOPE = 4;
+
+  /** The highest gain of a recovering link that has no former rate to stop at. */
+  private static final double MAX_UNKNOWN_RECOVERY_GAIN = 2;
+
   /** In bytes per second, or 0 before the first queue. */
   private double plateauRate;
 
   /** Whether the plateau stems from an overload, which measures a link only roughly. */
   private boolean isRough;
 
-  /** The highest capacity that a queue has confirmed, or the rate assumed for an unknown link. */
+  /** The highest capacity that a queue has confirmed. */
+  private double confirmedRate;
+
+  /** That capacity, or the rate assumed for an unknown link if it is higher. */
   private double expectedRate;
 
   /** The plateau before the last delay, which is restored if that delay was jitter. */
@@ -83,6 +96,7 @@ final class ProbeSchedule {
   void resetPlateau(double capacity) {
     plateauRate = capacity;
     expectedRate = capacity;
+    confirmedRate = capacity;
     backoff = 1;
   }
 
@@ -107,7 +121,20 @@ final class ProbeSchedule {
             MIN_STEP_BYTES_PER_SECOND / capacity);
     double jitterGain =
         GAIN_PER_JITTER_SECOND * Math.max(0, jitterSeconds - MAX_TOLERATED_JITTER_SECONDS);
-    return Math.min(MAX_GAIN, minGain + jitterGain + growth);
+    double gain = minGain + jitterGain + growth;
+    if (!isDegraded(expectedRate) || capacity <= plateauRate * (1 + PLATEAU_ERROR)) {
+      return Math.min(MAX_GAIN, gain);
+    }
+    double recoveryGain = RECOVERY_SLOPE * (capacity / plateauRate - 1 - PLATEAU_ERROR);
+    double maxGain =
+        isDegraded(confirmedRate)
+            ? Math.max(minGain, confirmedRate * (1 - HEADROOM) / capacity - 1)
+            : MAX_UNKNOWN_RECOVERY_GAIN;
+    return Math.min(maxGain, gain + recoveryGain);
+  }
+
+  private boolean isDegraded(double normalRate) {
+    return plateauRate > 0 && plateauRate < DEGRADED_FRACTION * normalRate;
   }
 
   double getOnsetCapacity() {
@@ -121,6 +148,9 @@ final class ProbeSchedule {
   void recordEmptyQueue(double capacity, double seconds) {
     secondsSinceProbe += seconds;
     jitterSeconds *= Math.exp(-seconds / JITTER_DECAY_SECONDS);
+    if (isDegraded(confirmedRate) && capacity > DEGRADED_FRACTION * confirmedRate) {
+      plateauRate = confirmedRate;
+    }
     if (!isProbing) {
       plateauRate = Math.max(plateauRate, capacity);
       isProbing = secondsSinceProbe > MIN_INTERVAL_SECONDS;
@@ -164,7 +194,8 @@ final class ProbeSchedule {
       backoff = Math.clamp(backoff * factor, 1, MAX_BACKOFF);
     }
     raiseExpectedRate(capacity);
-    if (plateauRate < DEGRADED_FRACTION * expectedRate) {
+    confirmedRate = Math.max(confirmedRate, capacity);
+    if (isDegraded(expectedRate)) {
       backoff = 1;
     }
     isRough = hasChanged;

@@ -3,6 +3,7 @@ package io.homeward.rpc.pacing;
 import io.homeward.protocol.rpc.ShareRequest;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ final class SenderTable {
   private static final double QUEUE_QUANTILE = 0.7;
 
   private static final double TAIL_QUANTILE = 0.9;
+
+  private static final double UNEQUAL_QUEUE_SECONDS = 0.003;
 
   private record Report(
       ShareRequest request, long createdNanos, long listeningNanos, double meanRate) {}
@@ -89,6 +92,18 @@ final class SenderTable {
             typical.createdNanos - typical.request.getQueueAgeNanos(),
             typical.request.getQueueSeconds(),
             findQuantile(ascending, TAIL_QUANTILE).request.getQueueSeconds()));
+  }
+
+  /**
+   * Returns whether one sender meets a much longer queue than another. Idle ones probe too rarely.
+   */
+  boolean hasUnequalQueues() {
+    DoubleSummaryStatistics queues =
+        reportsByNodeId.values().stream()
+            .filter(each -> each.request.hasQueueSeconds() && each.request.getSentBytes() > 0)
+            .mapToDouble(each -> each.request.getQueueSeconds())
+            .summaryStatistics();
+    return queues.getMax() - 2 * queues.getMin() > UNEQUAL_QUEUE_SECONDS;
   }
 
   private static Report findQuantile(List<Report> ascending, double quantile) {
