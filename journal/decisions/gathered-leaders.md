@@ -12,10 +12,13 @@ own timer, and its own packets to the followers, which arrive too far apart to s
 |---|---|
 | Spread leaders | 953 µs and 9.3 switches on the index nodes per upload; see [index-threads.md](index-threads.md) for the method |
 | One shard | Cheapest, but it cannot be split, and ends near 30,000/s |
-| **Up to four leaders on one node while the home is calm** | 626 µs and 4.6 switches |
+| **One node for all leaders of a calm home of up to four shards** | 626 µs and 4.6 switches |
 
 [commit-path.md](commit-path.md) had found no gain in this. Each group then had its own threads, so
 gathered leaders shared nothing either.
+
+The first version gathered up to four leaders per node in any home. With ten shards, two of five nodes
+then never led, which `WrongClockIT` relies on. Such a home is built for a load that needs them all.
 
 ## The signal
 

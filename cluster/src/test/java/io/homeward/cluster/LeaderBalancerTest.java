@@ -36,8 +36,9 @@ class LeaderBalancerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 1", "8, 2", "18, 5", "64, 5"})
-  void gathersUpToFourLeadersOnANodeOnceABurstHasLongEnded(int shardCount, int expectedNodeCount) {
+  @CsvSource({"2, 1", "4, 1", "5, 5", "64, 5"})
+  void gathersTheLeadersOfUpToFourShardsOnceABurstHasLongEnded(
+      int shardCount, int expectedNodeCount) {
     SimulatedCluster cluster = createCluster(shardCount);
     Cancellable burst = offerLoad(cluster, 30_000);
     cluster.scheduler.runFor(Duration.ofMinutes(5));

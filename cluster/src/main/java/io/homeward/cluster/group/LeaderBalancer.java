@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Hands over this node's leaderships: all of them before it leaves or restarts, those whose voters
  * cannot call it, and otherwise one at a time. A busy home spreads its leaders evenly. A calm one
- * gathers them, because leaders on one node share their packets, syncs and wake-ups. See
+ * with few shards gathers them, because leaders on one node share packets, syncs and wake-ups. See
  * journal/decisions/gathered-leaders.md. Runs on one scheduler.
  */
 public final class LeaderBalancer {
@@ -48,7 +48,7 @@ public final class LeaderBalancer {
   /** Keeps recurring bursts from moving the leaders back and forth. */
   private static final Duration CALM_DURATION = Duration.ofMinutes(5);
 
-  /** Bounds the load of a node, and the transfers that it needs when a burst begins. */
+  /** A home with more shards is built for a load that one node should not receive even briefly. */
   private static final int MAX_GATHERED_SHARD_COUNT = 4;
 
   private final int nodeId;
@@ -102,7 +102,7 @@ public final class LeaderBalancer {
     }
     int shardCount = ledShardIds.size();
     int shardId = ledShardIds.get(random.nextInt(shardCount));
-    if (goal == Goal.SPREAD || shardCount > MAX_GATHERED_SHARD_COUNT) {
+    if (goal == Goal.SPREAD) {
       offerLeadership(shardId, shardCount - 2);
     } else if (goal == Goal.GATHER) {
       gatherLeadership(shardId, shardCount);
@@ -111,9 +111,9 @@ public final class LeaderBalancer {
 
   private Goal chooseGoal() {
     ClusterSnapshot snapshot = view.getSnapshot();
+    String region = snapshot.findNode(nodeId).map(Node::getRegion).orElse("");
     long rate =
-        snapshot.findNode(nodeId).stream()
-            .flatMap(self -> snapshot.getNodes(self.getRegion()).stream())
+        snapshot.getNodes(region).stream()
             .mapToLong(node -> health.getLeaderRequestRate(node.getId()))
             .sum();
     // One report may include the backlog of a pause.
@@ -123,7 +123,8 @@ public final class LeaderBalancer {
       return Goal.SPREAD;
     }
     // Release 0.3.0 would hand gathered leaderships back.
-    if (snapshot.featureVersion() < FeatureVersion.V4) {
+    if (snapshot.featureVersion() < FeatureVersion.V4
+        || snapshot.getShards(region).size() > MAX_GATHERED_SHARD_COUNT) {
       return Goal.SPREAD;
     }
     return rate <= MAX_CALM_RATE && scheduler.getNanoTime() - gatherAfterNanos >= 0
@@ -131,13 +132,9 @@ public final class LeaderBalancer {
         : Goal.STAY;
   }
 
-  /**
-   * Hands over to the voter with the most shards, or with as many and a lower id, that has room.
-   */
+  /** Hands over to the voter with the most shards, or with as many and a lower id. */
   private void gatherLeadership(int shardId, int ownShardCount) {
-    if (ownShardCount == MAX_GATHERED_SHARD_COUNT) {
-      return;
-    }
+
     Comparator<Integer> attraction =
         Comparator.<Integer>comparingLong(id -> id == nodeId ? ownShardCount : countLedShards(id))
             .thenComparing(Comparator.reverseOrder());
@@ -146,7 +143,6 @@ public final class LeaderBalancer {
         .thenAcceptAsync(
             status ->
                 listTargets(status)
-                    .filter(voter -> countLedShards(voter) < MAX_GATHERED_SHARD_COUNT)
                     .max(attraction)
                     .filter(voter -> attraction.compare(voter, nodeId) > 0)
                     .ifPresent(target -> transferLeadership(shardId, target)),
