@@ -14,6 +14,7 @@ import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
+import io.homeward.gateway.upload.IntrinsicsWarmUp;
 import io.homeward.operations.console.UploadActivityCollector;
 import io.homeward.relocation.ReplicationService;
 import io.homeward.relocation.interim.PendingPlacements;
@@ -130,6 +131,7 @@ final class NodeRoles {
   List<Gateway> startGateway(BucketClient buckets) throws IOException {
     var keys =
         new ContentKeys(view, config.encryption().byDefault(), MasterKeyFile.loadKeys(config));
+    IntrinsicsWarmUp.start();
     NodeLoop relayLoop = services.getControlLoop();
     Relay.register(services.rpcServer(), relayLoop.rpc(), relayLoop.reader(), relayLoop.catalog());
     PartDirectory.register(services.rpcServer(), relayLoop.rpc(), health);
