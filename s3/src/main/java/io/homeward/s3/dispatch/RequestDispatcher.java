@@ -133,12 +133,7 @@ public final class RequestDispatcher implements RequestHandler {
           if (caller.hasSignatureV2() && !operation.isCoveredBySignatureV2()) {
             throw Authenticator.createSignatureV2Refusal(operation.getApiName());
           }
-          UnsupportedHeaders.check(operation, request.headers());
-          Account.checkExpectedOwner(request.headers());
-          if (request.headers().contains(Extensions.IF_NEWEST_SEQUENCE)) {
-            VersioningOperations.checkSupported(store, Extensions.IF_NEWEST_SEQUENCE);
-          }
-          AmbiguousHosts.checkHost(request, body, domains);
+
           var context =
               new RequestContext(
                   request,
@@ -149,8 +144,24 @@ public final class RequestDispatcher implements RequestHandler {
                   deadline,
                   trace,
                   scheduler.getEpochMillis());
-          return RequestAdmitter.runAdmitted(operation, context, () -> run(operation, context));
+          return RequestAdmitter.runAdmitted(
+              operation,
+              context,
+              () -> {
+                checkHeaders(operation, request, body);
+                return run(operation, context);
+              });
         });
+  }
+
+  /** It follows the admission, so that a refusal under overload does not pay for it. */
+  private void checkHeaders(Operation operation, S3Request request, RequestBody body) {
+    UnsupportedHeaders.check(operation, request.headers());
+    Account.checkExpectedOwner(request.headers());
+    if (request.headers().contains(Extensions.IF_NEWEST_SEQUENCE)) {
+      VersioningOperations.checkSupported(store, Extensions.IF_NEWEST_SEQUENCE);
+    }
+    AmbiguousHosts.checkHost(request, body, domains);
   }
 
   private CompletableFuture<S3Response> run(Operation operation, RequestContext context) {

@@ -1,6 +1,7 @@
 package io.homeward.s3.http;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -10,9 +11,13 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
  * their bytes, and a short header takes 40 times its length on the heap.
  */
 public record BoundedHeadersFactory(int maxHeaderCount) implements HttpHeadersFactory {
+  private static final DefaultHttpHeadersFactory NETTY_FACTORY =
+      DefaultHttpHeadersFactory.headersFactory();
+
   @Override
   public HttpHeaders newHeaders() {
-    return new DefaultHttpHeaders() {
+    return new DefaultHttpHeaders(
+        NETTY_FACTORY.getNameValidator(), BoundedHeadersFactory::validateValue) {
       @Override
       public HttpHeaders add(CharSequence name, Object value) {
         if (size() >= maxHeaderCount) {
@@ -27,5 +32,22 @@ public record BoundedHeadersFactory(int maxHeaderCount) implements HttpHeadersFa
   @Override
   public HttpHeaders newEmptyHeaders() {
     return newHeaders();
+  }
+
+  /** Netty's validator makes an interface call per character, which is 5% of a refusal's cost. */
+  private static void validateValue(CharSequence value) {
+    if (!(value instanceof String text && isPrintable(text))) {
+      NETTY_FACTORY.getValueValidator().validate(value);
+    }
+  }
+
+  private static boolean isPrintable(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character < ' ' || character > '~') {
+        return false;
+      }
+    }
+    return !text.startsWith(" ");
   }
 }
