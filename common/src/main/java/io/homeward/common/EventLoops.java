@@ -57,6 +57,17 @@ public final class EventLoops implements AutoCloseable {
     return group;
   }
 
+  /**
+   * Returns the loops for handshakes and other work that may take milliseconds. They exclude the
+   * first loop, for which the uploads of other nodes wait, if at least two others remain.
+   */
+  public EventLoopGroup getSpareGroup() {
+    return schedulers.size() <= 2
+        ? group
+        : new EventLoopSubset(
+            schedulers.stream().skip(1).map(EventLoopScheduler::eventLoop).toList());
+  }
+
   /** Returns scheduler number {@code index}, modulo the thread count. */
   public EventLoopScheduler getScheduler(int index) {
     return schedulers.get(index % schedulers.size());

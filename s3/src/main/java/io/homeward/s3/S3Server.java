@@ -206,7 +206,7 @@ public final class S3Server implements AutoCloseable {
     }
     ChannelFuture binding =
         bootstrap
-            .group(eventLoops.getGroup())
+            .group(eventLoops.getScheduler(1).eventLoop(), eventLoops.getSpareGroup())
             .channel(EventLoops.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)

@@ -103,6 +103,23 @@ class ConnectionMoveTest {
   }
 
   @Test
+  void acceptsAndServesConnectionsWhileTheFirstLoopIsBlocked() throws IOException {
+    backend.store.putObject("k", new byte[1000]);
+    var release = new CompletableFuture<Void>();
+    loops.getScheduler(0).execute(release::join);
+    try {
+      for (int i = 0; i < 2 * LOOP_COUNT; i++) {
+        try (var connection = new RawConnection(port)) {
+          connection.write(new RawRequest("GET", "/clips/k", port).encode());
+          connection.readResponse().assertStatus(200);
+        }
+      }
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
   void answersPipelinedRequestsInOrderWhileMoving() throws IOException {
     for (int i = 0; i < 2 * LOOP_COUNT; i++) {
       try (var connection = new RawConnection(port)) {

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.codec.quic.Quic;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicClientCodecBuilder;
@@ -41,6 +42,10 @@ final class QuicSockets {
   private static final int MAX_PACKET_SIZE = 1200;
   private static final int SOCKET_BUFFER_SIZE = 4 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int READ_BUFFER_SIZE = 2048;
+
+  /** A loop that also serves clients makes few passes under overload, and must still keep up. */
+  private static final int MAX_READS_PER_PASS = 256;
 
   /**
    * Also the minimum window of quiche's BBR. It holds both copies of all unacknowledged batches;
@@ -122,6 +127,10 @@ final class QuicSockets {
         new Bootstrap()
             .group(eventLoop)
             .channel(EventLoops.getDatagramChannelClass())
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new FixedRecvByteBufAllocator(READ_BUFFER_SIZE)
+                    .maxMessagesPerRead(MAX_READS_PER_PASS))
             .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_SIZE)
             .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_SIZE)
             .handler(createInitializer(Channel.class, socket -> addHandlers(socket, createCodec)))

@@ -275,7 +275,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return selected;
       }
     }
-    return balancer.selectSpreadGroup(slot, acceptingGroup);
+    return acceptingGroup;
   }
 
   /** Guesses whether a request takes milliseconds of its loop: a listing, batch delete or copy. */

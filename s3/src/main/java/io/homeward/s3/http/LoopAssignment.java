@@ -1,11 +1,14 @@
 package io.homeward.s3.http;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /**
- * Maps slots to the fewest event loops that carry their load. One thread at a time rebalances, and
- * any thread may look up a slot.
+ * Maps slots to the fewest event loops that carry their load. The data loop, through which every
+ * append and commit passes, sheds slots even if the others are full. One thread at a time
+ * rebalances, and any thread may look up a slot.
  */
 final class LoopAssignment {
   static final int SLOT_COUNT = 64;
@@ -27,9 +30,14 @@ final class LoopAssignment {
 
   private final AtomicIntegerArray loopIndexesBySlot = new AtomicIntegerArray(SLOT_COUNT);
   private final int[] slotCounts;
+  private final int dataLoopIndex;
   private int stableRoundCount;
 
-  LoopAssignment(int loopCount) {
+  /** For this many rounds the data loop takes no slots, because it has just shed or taken some. */
+  private int closedRoundCount;
+
+  LoopAssignment(int loopCount, int dataLoopIndex) {
+    this.dataLoopIndex = dataLoopIndex;
     slotCounts = new int[loopCount];
     slotCounts[0] = SLOT_COUNT;
   }
@@ -47,25 +55,43 @@ final class LoopAssignment {
     double[] loads = measuredLoads.clone();
     double maxLoad = Math.max(MAX_LOAD, Arrays.stream(loads).average().orElse(0) + LOAD_MARGIN);
     stableRoundCount = Math.min(stableRoundCount + 1, MIN_STABLE_ROUND_COUNT);
+    closedRoundCount = Math.max(0, closedRoundCount - 1);
     for (int source = 0; source < loads.length; source++) {
-      double remainingLoad = measuredLoads[source];
-      double slotLoad = remainingLoad / Math.max(1, slotCounts[source]);
-      double keptLoad =
-          remainingLoad >= SATURATED_LOAD && remainingLoad > maxLoad ? remainingLoad / 2 : maxLoad;
-      while (hasSlots(source) && remainingLoad > keptLoad) {
-        int target = findFirstLoopBelow(loads, maxLoad - LOAD_MARGIN);
-        if (target < 0) {
-          break;
-        }
-        moveSlot(source, target);
-        remainingLoad -= slotLoad;
-        loads[target] += slotLoad;
-        stableRoundCount = 0;
-      }
+      shedSlots(source, measuredLoads[source], loads, maxLoad);
     }
     if (stableRoundCount == MIN_STABLE_ROUND_COUNT) {
       consolidateSlot(loads);
     }
+  }
+
+  private void shedSlots(int source, double measuredLoad, double[] loads, double maxLoad) {
+    double limit = getLimit(source, maxLoad);
+    if (measuredLoad <= limit) {
+      return;
+    }
+    double keptLoad = measuredLoad >= SATURATED_LOAD ? measuredLoad / 2 : limit;
+    double slotLoad = measuredLoad / Math.max(1, slotCounts[source]);
+    for (double load = measuredLoad; hasSlots(source) && load > keptLoad; load -= slotLoad) {
+      int target = findFirstLoopWithRoom(loads, maxLoad);
+      if (source == dataLoopIndex) {
+        closedRoundCount = MIN_STABLE_ROUND_COUNT;
+        target = target < 0 ? findLightestOtherLoop(loads) : target;
+      }
+      if (target < 0) {
+        return;
+      }
+      if (target == dataLoopIndex) {
+        // The slots of a saturated loop are heavier than they seem.
+        closedRoundCount = 1;
+      }
+      moveSlot(source, target);
+      loads[target] += slotLoad;
+      stableRoundCount = 0;
+    }
+  }
+
+  private double getLimit(int loopIndex, double maxLoad) {
+    return loopIndex == dataLoopIndex ? MAX_LOAD : maxLoad;
   }
 
   private void consolidateSlot(double[] loads) {
@@ -73,19 +99,28 @@ final class LoopAssignment {
     while (!hasSlots(source)) {
       source--;
     }
-    int target = findFirstLoopBelow(loads, MAX_LOAD - LOAD_MARGIN);
+    int target = findFirstLoopWithRoom(loads, MAX_LOAD);
     if (target >= 0 && target < source) {
       moveSlot(source, target);
     }
   }
 
-  private static int findFirstLoopBelow(double[] loads, double limit) {
+  private int findFirstLoopWithRoom(double[] loads, double maxLoad) {
     for (int index = 0; index < loads.length; index++) {
-      if (loads[index] < limit) {
+      if (loads[index] < getLimit(index, maxLoad) - LOAD_MARGIN
+          && (index != dataLoopIndex || closedRoundCount == 0)) {
         return index;
       }
     }
     return -1;
+  }
+
+  private int findLightestOtherLoop(double[] loads) {
+    return IntStream.range(0, loads.length)
+        .filter(index -> index != dataLoopIndex)
+        .boxed()
+        .min(Comparator.comparingDouble(index -> loads[index]))
+        .orElse(-1);
   }
 
   private void moveSlot(int source, int target) {

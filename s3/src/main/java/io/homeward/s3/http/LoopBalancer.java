@@ -51,8 +51,8 @@ public final class LoopBalancer {
   private volatile long sampledNanos = System.nanoTime();
 
   public LoopBalancer(List<ConnectionGroup> groups) {
-    assignment = new LoopAssignment(groups.size());
-    readAssignment = new LoopAssignment(groups.size());
+    assignment = new LoopAssignment(groups.size(), /* dataLoopIndex= */ 0);
+    readAssignment = new LoopAssignment(groups.size(), /* dataLoopIndex= */ groups.size() - 1);
     for (ConnectionGroup group : groups) {
       var loop = new Loop(group, group.getScheduler());
       group.getScheduler().execute(() -> loop.threadId = Thread.currentThread().threadId());
@@ -74,16 +74,6 @@ public final class LoopBalancer {
   ConnectionGroup selectReadGroup(int slot) {
     rebalanceIfDue();
     return loops.get((readAssignment.getLoopIndex(slot) + 1) % loops.size()).group;
-  }
-
-  /**
-   * Returns the loop of a request that may need a core for long. It avoids the first loop, for
-   * which the uploads of other nodes wait, if at least two others remain.
-   */
-  ConnectionGroup selectSpreadGroup(int slot, ConnectionGroup acceptingGroup) {
-    return loops.size() > 2 && acceptingGroup == loops.getFirst().group
-        ? loops.get(1 + slot % (loops.size() - 1)).group
-        : acceptingGroup;
   }
 
   /** Requests drive the sampling, so an idle gateway stays asleep. */

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LoopAssignmentTest {
   private static final int LOOP_COUNT = 8;
 
-  private final LoopAssignment assignment = new LoopAssignment(LOOP_COUNT);
+  private final LoopAssignment assignment = new LoopAssignment(LOOP_COUNT, /* dataLoopIndex= */ 0);
   private final double[] otherLoads = new double[LOOP_COUNT];
 
   @ParameterizedTest
@@ -35,6 +35,17 @@ class LoopAssignmentTest {
     otherLoads[0] = 0.8;
 
     assertThat(runRounds(0.25, 100)).startsWith(0, 0.25);
+  }
+
+  @Test
+  void keepsDataLoopWithinOneSlotOfItsLimitWhileAllOthersAreSaturated() {
+    otherLoads[0] = 0.3;
+    runRounds(10, 20);
+
+    for (int round = 0; round < 100; round++) {
+      assertThat(runRounds(10, 1)[0] + otherLoads[0])
+          .isLessThanOrEqualTo(LoopAssignment.MAX_LOAD + 10.0 / SLOT_COUNT);
+    }
   }
 
   /** Returns the share of {@code demand} that each loop has in the end. */
