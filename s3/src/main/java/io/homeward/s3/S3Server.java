@@ -94,6 +94,7 @@ public final class S3Server implements AutoCloseable {
         stores.size() == loopCount, "storeCount=%s must be loopCount=%s", stores.size(), loopCount);
     this.eventLoops = eventLoops;
     acceptWait = WaitStage.ACCEPT.register(meters);
+    AccessLog.registerDroppedLines(meters);
     accessLog =
         settings
             .accessLog()

@@ -51,12 +51,16 @@ public final class AccessLog implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its failures.
   public AccessLog(Output output, MeterRegistry meters) {
     this.output = output;
-    droppedLines =
-        Counter.builder("homeward.s3.access.log.dropped.lines")
-            .description("Requests that the access log lacks, because its disk was slow or failed")
-            .register(meters);
+    droppedLines = registerDroppedLines(meters);
     writer.scheduleWithFixedDelay(
         this::writeQueue, WRITE_PERIOD_MILLIS, WRITE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A gateway without a log exports the counter too, for the alert that uses it. */
+  public static Counter registerDroppedLines(MeterRegistry meters) {
+    return Counter.builder("homeward.s3.access.log.dropped.lines")
+        .description("Requests that the access log lacks, because its disk was slow or failed")
+        .register(meters);
   }
 
   /** Any thread may call it. */
