@@ -55,3 +55,51 @@ These were not timed by themselves, except for the last.
 Not built: a TLS handler of our own over the same engine, and a rewrite of the request's futures as one state machine.
 Netty's TLS handler is about 5% of the loop, and `java.util.concurrent` with its lambdas about as much. The JDK's
 AES-GCM would save BoringSSL's copies, but has no intrinsic until the optimizing compiler has run.
+
+## JVM options
+
+Five nearby nodes of one cluster ran with different options, so that all met the same noise. Extents were closed
+after 1 or 2 s, which spreads the replicas evenly. The figures are the event loops' µs per upload.
+
+| Load | Unchanged | Huge pages for code | Default inlining | Both, two nodes | Serial, 32 MB young |
+|---|---|---|---|---|---|
+| 4 KB, 8,000/s, first cluster | 337, 315 | 308, 292 | 310, 296 | | 304, 301 |
+| 1 KB, 20,000/s, first cluster | 161 | 145 | 133 | | 143 |
+| 4 KB, 8,000/s, second cluster | 297, 277 | 282, 276 | | 262, 258; 266, 257 | |
+| 4 KB, 3,000/s, second cluster | 556, 621 | 524, 591 | | 479, 475; 521, 530 | |
+
+Two whole clusters, one after the other, did not show that gain after one minute: 496 and 824 µs with the limits, and
+554 and 838 with both options. Their compilers took 123 and 178 s in that minute. With ten nodes on seven cores, the
+compilers still took a third of the CPU after 50 s with default inlining, and a ninth with the limits. So the limits stay,
+and `server.options` says when to lift them. ZGC's heap gets no huge pages unless the kernel allows them for shared memory.
+
+## A node's first minute, and HTTPS
+
+A fresh JVM took 154, 56, 44, 42 and 45 ms for MD5, CRC32, SHA-256 and AES of its first five bodies of 5 MB, and 16 to
+20 ms later. After 20,000 calls of 128 bytes it took 22, 16, 16, 22 and 17 ms. `IntrinsicsWarmUp` makes those calls. The
+rest of the path still starts cold: ten new nodes on 12 cores had waits of seconds for their first 10 to 15 s at 1,000 uploads/s.
+
+An open-loop HTTPS client opens a connection for every request that finds none free, so a delay causes handshakes, which
+cause more delay. In a profile of such a phase, handshakes took about a fifth of the loops, and a quarter of them ran on the data
+loop. That loop now accepts no connections. The gain was not measured.
+
+## Refusals
+
+With 36,000 new uploads per second and two retries against ten nodes on seven cores, 70,000 attempts per second were
+refused, and the goodput fell from about 10,000 to 2,000 or 3,000 per second. A refusal took about 55 µs:
+
+| Part | Share of the loops |
+|---|---|
+| Sending, receiving and `epoll` in the kernel | about 30% |
+| HTTP decoding, of which validating header values was two fifths | 11% |
+| SigV4 | 7% |
+| Checks for unsupported headers | 2% |
+| Admission, building and encoding the response, moving new connections, and the admitted uploads | the rest |
+
+The validation is now one loop over a string, and the checks follow the admission. **A refusal is still far from free.**
+Its system calls alone would take over two of the seven cores at 100,000 attempts per second. Refusing before the signature
+check would save a tenth, but only for requests within the pass's quota, and was not built.
+
+Under such a storm the data loop's passes took tens of milliseconds, and every append and commit of the node waited for them.
+It now sheds its clients even if the other loops are full. It also read only 16 datagrams per pass, Netty's default, which
+is too few for a loop with long passes.
