@@ -27,6 +27,7 @@
     <module>object-api</module>
     <module>gateway</module>
     <module>s3</module>
+    <module>notifications</module>
     <module>operations</module>
     <module>server</module>
     <module>bench</module>
@@ -39,6 +40,7 @@
     <!-- Not maven.compiler.release: that option hides the incubating vector module. -->
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <kafka.version>4.4.0</kafka.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
@@ -240,6 +242,11 @@
       <dependency>
         <groupId>io.homeward</groupId>
         <artifactId>homeward-s3</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.homeward</groupId>
+        <artifactId>homeward-notifications</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

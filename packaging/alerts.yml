@@ -35,6 +35,14 @@ groups:
         expr: homeward_consensus_diverged_copies > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} may hold writes that its shard lacks; run homeward status."}
+      - alert: HomewardSubscriberDetached
+        expr: max by (bucket, target) (homeward_cluster_subscriber_detached) == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.target }} misses changes of {{ $labels.bucket }}; run homeward status."}
+      - alert: HomewardSubscriberBehind
+        expr: max by (bucket, target) (homeward_cluster_subscriber_lag_seconds) > 300
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.target }} is behind on {{ $labels.bucket }}; run homeward status."}
       - alert: HomewardExtentsUnavailable
         expr: max(homeward_cluster_unavailable_extents) > 0
         for: 1m

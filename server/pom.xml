@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-notifications</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-operations</artifactId>
     </dependency>
     <dependency>

@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
 /** The {@code bench} command. */
 @Command(
     name = "bench",
-    subcommands = ReadCommand.class,
+    subcommands = {ReadCommand.class, ReceiveEventsCommand.class},
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description = "Offers open-loop S3 load, verifies every byte read, and prints latencies.")

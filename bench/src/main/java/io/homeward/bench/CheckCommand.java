@@ -2,9 +2,11 @@ package io.homeward.bench;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.homeward.bench.history.EventChecker;
 import io.homeward.bench.history.HistoryChecker;
 import io.homeward.bench.history.HistoryFile;
 import io.homeward.bench.history.Operation;
+import io.homeward.bench.history.ReceivedEvent;
 import io.homeward.bench.workload.ReadBack;
 import io.homeward.bench.workload.WorkloadOptions;
 import io.homeward.bench.workload.WorkloadResult;
@@ -13,6 +15,8 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +38,13 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--offline", description = "Checks the history alone, without the read-back.")
   private boolean isOffline;
 
+  @Option(
+      names = "--events",
+      paramLabel = "FILE",
+      description =
+          "Also checks what 'bench receive-events' has saved of the bucket's created and removed objects.")
+  private @Nullable Path eventFile;
+
   @Parameters(paramLabel = "HISTORY_FILE")
   private Path historyFile;
 
@@ -45,6 +56,14 @@ public final class CheckCommand implements Callable<Integer> {
             ? new WorkloadResult(history, HistoryChecker.findViolations(history))
             : ReadBack.readBackAndCheck(
                 targetOptions.resolveTarget(), history, WorkloadOptions.DEFAULTS);
+    if (eventFile != null) {
+      List<String> eventViolations =
+          EventChecker.findViolations(history, HistoryFile.read(eventFile, ReceivedEvent.class));
+      result =
+          new WorkloadResult(
+              history,
+              Stream.concat(result.violations().stream(), eventViolations.stream()).toList());
+    }
     PrintWriter output = spec.commandLine().getOut();
     result.printOutcomes(output);
     output.println(result.describeViolations());

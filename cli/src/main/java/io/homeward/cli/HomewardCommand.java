@@ -8,6 +8,7 @@ import io.homeward.cli.admin.KeyCommands;
 import io.homeward.cli.admin.LocateCommand;
 import io.homeward.cli.admin.LostKeysCommand;
 import io.homeward.cli.admin.NodeCommands;
+import io.homeward.cli.admin.NotificationTargetCommands;
 import io.homeward.cli.admin.RebalanceCommand;
 import io.homeward.cli.admin.RegionCommands;
 import io.homeward.cli.admin.RollingRestartCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       FsckCommand.class,
       KeyCommands.class,
       BucketCommands.class,
+      NotificationTargetCommands.class,
       NodeCommands.class,
       RegionCommands.class,
       ShardCommands.class,

@@ -43,7 +43,8 @@ class DependencyGraphTest {
           entry("gateway", List.of("cluster", "objectapi", "shard.client")),
           entry("s3", List.of("objectapi")),
           entry("operations", List.of("cluster", "relocation", "s3")),
-          entry("server", List.of("gateway", "operations", "shard.leader")),
+          entry("notifications", List.of("s3", "shard.api")),
+          entry("server", List.of("gateway", "notifications", "operations", "shard.leader")),
           entry("bench", List.of("common")),
           entry("cli", List.of("bench", "linksimulator", "server")));
 

@@ -29,6 +29,7 @@ import io.homeward.cluster.map.MapTransfers;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.map.SettingsPublisher;
+import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.topology.NodeAnnouncer;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
@@ -236,7 +237,8 @@ public final class ClusterNode implements AutoCloseable {
     return new ClusterServices(
         new BucketService(view, updater, deleter, enforcer, scheduler, random),
         accessKeys,
-        standbys);
+        standbys,
+        new NotificationTargets(updater));
   }
 
   public int getNodeId() {

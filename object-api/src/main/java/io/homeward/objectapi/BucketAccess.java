@@ -2,6 +2,7 @@ package io.homeward.objectapi;
 
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.index.Requester;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needsCurrentMap whether the request depends on more of the map than its own authorization.
  *     The index then refuses a map that lacks any revocation or CORS change.
+ * @param requester what the events of a write say about its request
  */
 public record BucketAccess(
     Bucket bucket,
@@ -22,7 +24,8 @@ public record BucketAccess(
     RequestDeadline deadline,
     Predicate<Bucket> allowsPublicRead,
     boolean needsCurrentMap,
-    RequestedEncryption encryption) {
+    RequestedEncryption encryption,
+    Requester requester) {
   public BucketAccess(
       Bucket bucket,
       @Nullable AccessKey accessKey,
@@ -35,7 +38,8 @@ public record BucketAccess(
         deadline,
         allowsPublicRead,
         needsCurrentMap,
-        RequestedEncryption.DEFAULT);
+        RequestedEncryption.DEFAULT,
+        Requester.getDefaultInstance());
   }
 
   /** Creates the access that {@code accessKey} grants. */
@@ -45,14 +49,25 @@ public record BucketAccess(
 
   public BucketAccess requireCurrentMap() {
     return new BucketAccess(
-        bucket, accessKey, deadline, allowsPublicRead, /* needsCurrentMap= */ true, encryption);
+        bucket,
+        accessKey,
+        deadline,
+        allowsPublicRead,
+        /* needsCurrentMap= */ true,
+        encryption,
+        requester);
   }
 
   public BucketAccess withEncryption(RequestedEncryption requested) {
     return requested.equals(encryption)
         ? this
         : new BucketAccess(
-            bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, requested);
+            bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, requested, requester);
+  }
+
+  public BucketAccess withRequester(Requester newRequester) {
+    return new BucketAccess(
+        bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption, newRequester);
   }
 
   /** Omits the secret. */

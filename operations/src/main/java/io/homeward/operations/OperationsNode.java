@@ -88,6 +88,7 @@ public final class OperationsNode {
         AdminMethods.GET_STATUS, AdminMethods.LOCATE_OBJECT, AdminMethods.LIST_BUCKETS);
     new AccessAdmin(context).registerRoutes(router);
     new StandbyAdmin(context).registerRoutes(router);
+    new NotificationAdmin(context).registerRoutes(router);
     new BootstrapAdmin(context, authorityCertificate).registerRoutes(router);
     new NodeOperations(context).registerRoutes(router);
     new RegionOperations(context).registerRoutes(router);

@@ -15,6 +15,7 @@ import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.gateway.upload.IntrinsicsWarmUp;
+import io.homeward.notifications.TargetClients;
 import io.homeward.operations.console.UploadActivityCollector;
 import io.homeward.relocation.ReplicationService;
 import io.homeward.relocation.interim.PendingPlacements;
@@ -23,6 +24,7 @@ import io.homeward.s3.S3Server;
 import io.homeward.s3.S3Settings;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
+import io.homeward.shard.api.EventPublisher;
 import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.leader.IndexNode;
@@ -103,6 +105,10 @@ final class NodeRoles {
 
   void startIndex() {
     ShardThreads threads = services.shardThreads().orElseThrow();
+    var events = shutdown.add("events", new TargetClients(services.meters()));
+    view.addListener(
+        services.getControlLoop().scheduler(),
+        snapshot -> events.retainTargets(snapshot.getMap().getNotificationTargetsList()));
     var index =
         new IndexNode(
             config.node().id(),
@@ -111,7 +117,7 @@ final class NodeRoles {
             Streams.zip(
                     threads.getSchedulers().stream(),
                     services.loops().stream(),
-                    this::createShardLoop)
+                    (scheduler, carrier) -> createShardLoop(scheduler, carrier, events))
                 .toList(),
             new ReadLoops(
                 services.listingLoop().router(),
@@ -159,7 +165,7 @@ final class NodeRoles {
     return gateways;
   }
 
-  private ShardLoop createShardLoop(Scheduler scheduler, NodeLoop carrier) {
+  private ShardLoop createShardLoop(Scheduler scheduler, NodeLoop carrier, EventPublisher events) {
     var client = new ForwardingRpcClient(carrier.rpc(), scheduler);
     IndexRouter router = shutdown.add("index router", new IndexRouter(client, view, health));
     return new ShardLoop(
@@ -171,7 +177,8 @@ final class NodeRoles {
             health,
             NodeRuntime.createRandom(),
             config.extents(),
-            services.meters()));
+            services.meters()),
+        events);
   }
 
   private Gateway createGateway(NodeLoop loop, BucketClient buckets, ContentKeys keys) {

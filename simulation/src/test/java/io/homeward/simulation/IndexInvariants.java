@@ -9,6 +9,7 @@ import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.Write;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
@@ -33,6 +34,7 @@ import java.util.function.IntFunction;
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
   final VersionHistories versions;
+  final EventHistories events;
   final KeystreamInvariants keystreams;
   final StandbyInvariants standbys;
   final ExpiryChecker expiries;
@@ -66,6 +68,7 @@ final class IndexInvariants {
     this.violations = violations;
     this.histories = histories;
     this.versions = versions;
+    events = new EventHistories(violations);
     keystreams = new KeystreamInvariants(violations, this::findExtent);
     standbys = new StandbyInvariants(violations, this::getShard, this::isLive);
     expiries = new ExpiryChecker(versions, violations);
@@ -89,6 +92,9 @@ final class IndexInvariants {
               : isCopy ? 0 : command.getWrite().getBucketId();
       if (command.hasExpireObjects()) {
         expiries.applyAndCheck(shardId, shard, context, command);
+      } else if (events.isSubscribed(command.getChangeLog().getBucketId())) {
+        // These are frequent, and the checks of the next command would show any damage.
+        shard.applyCommand(context, command);
       } else if (!command.hasWrite() || isCopy) {
         applyBackgroundCommand(shard, context, command);
         standbys.observeCommand(shardId, command);
@@ -102,6 +108,7 @@ final class IndexInvariants {
       } else {
         applyWrite(shard, context, command);
       }
+      events.recordCommand(shardId, shard, context, command);
       violations.check(
           bucketId == 0 || shard.hasExactUsage(bucketId),
           "V3: the usage of bucketId=%d differs from the rows of shardId=%d",
@@ -123,6 +130,7 @@ final class IndexInvariants {
     unprotectedExtentIds.addAll(issuedExtentIds);
     histories.recordLoss(this::lookUp);
     versions.adoptState(shardId, rolledBack);
+    events.recordLoss(shardId, keptCommitCount);
   }
 
   /** From now on, the extents that are still in {@code region} may be reported as lost. */
@@ -183,6 +191,13 @@ final class IndexInvariants {
     return shardsById.values().stream()
         .flatMap(shard -> shard.getCatalog().listExtents(0, Integer.MAX_VALUE).stream())
         .filter(row -> !unprotectedExtentIds.contains(ExtentRows.getId(row)))
+        .toList();
+  }
+
+  /** Returns the subscriptions of all shards. */
+  List<Subscription> listSubscriptions() {
+    return shardsById.values().stream()
+        .flatMap(shard -> shard.listSubscriptions().stream())
         .toList();
   }
 

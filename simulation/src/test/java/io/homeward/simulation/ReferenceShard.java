@@ -14,8 +14,10 @@ import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardUsage;
+import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.UsageRequest;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.state.ChangeQueues;
 import io.homeward.shard.state.ObjectFragments;
 import io.homeward.shard.state.ShardQueries;
 import io.homeward.shard.state.ShardStateMachine;
@@ -117,6 +119,10 @@ final class ReferenceShard {
 
   KeyValueReader getStore() {
     return store;
+  }
+
+  List<Subscription> listSubscriptions() {
+    return ChangeQueues.listSubscriptions(store);
   }
 
   CatalogReader getCatalog() {

@@ -39,6 +39,8 @@ enum RemovedFence {
   SNAPSHOT_ORDER,
   /** An expiry applies to whichever version is current. */
   EXPIRY_CONDITION,
+  /** An acknowledgement trims the whole queue of changes. */
+  DELIVERY_CURSOR,
   /** A resume skips no id. */
   ID_SKIP;
 
@@ -60,6 +62,8 @@ enum RemovedFence {
       RowBatch.Builder batch = rewritten.getStandbyBuilder().getBatchBuilder();
       batch.setVerifiedCommit(
           StandbyPositions.getPosition(row, batch.getSourceShardId()).getSnapshotCommit());
+    } else if (this == DELIVERY_CURSOR && command.getChangeLog().hasAcknowledgedSequence()) {
+      rewritten.getChangeLogBuilder().setAcknowledgedSequence(Long.MAX_VALUE);
     } else if (this == ID_SKIP && command.hasStartResume()) {
       return noOperation;
     } else if (this == CLOSED_BUCKET && command.hasCloseBucket()) {

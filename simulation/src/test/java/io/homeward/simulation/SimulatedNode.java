@@ -8,6 +8,7 @@ import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.map.MapCopy;
+import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.cluster.view.ClusterView;
@@ -67,6 +68,7 @@ final class SimulatedNode {
       BucketClient buckets,
       ReplicationAdmin admin,
       ClusterNode member,
+      NotificationTargets targets,
       AccessKeys accessKeys,
       StandbyService standbys,
       IndexRouter router) {}
@@ -259,6 +261,7 @@ final class SimulatedNode {
             services.buckets(),
             new ReplicationAdmin(rpc, router, view, member.getHealth()),
             member,
+            services.notificationTargets(),
             services.accessKeys(),
             services.standbys(),
             router);
@@ -277,7 +280,8 @@ final class SimulatedNode {
                 ? LONG_DEADLINE_SETTINGS
                 : EXTENT_SETTINGS,
             METERS);
-    var loop = new ShardLoop(router, environment);
+    var loop =
+        new ShardLoop(router, environment, new SimulatedTargets(cluster, rpc.getScheduler()));
     var readLoops = ReadLoops.createShared(router, FirstBytesReader.create(storage.getReader()));
     var groupHost =
         new LogObserver(

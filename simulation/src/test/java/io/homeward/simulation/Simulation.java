@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run. Each episode injects faults under load, heals, and waits until every live byte is home
@@ -52,6 +53,7 @@ final class Simulation {
   private final FaultInjector faults;
   private final List<StandbyOperator> standbys = new ArrayList<>();
   private boolean usesVersions;
+  private @Nullable EventWorkload events;
 
   /** Null unless the versioned bucket has lifecycle rules. */
   private ExpiryWorkload expiryWorkload;
@@ -96,6 +98,12 @@ final class Simulation {
     return summary + " expiryCount=" + cluster.invariants.expiries.changeCount;
   }
 
+  /** Like {@link #runWithVersions}, with two notification targets for both kinds of bucket. */
+  String runWithEvents() {
+    events = new EventWorkload(cluster);
+    return runWithVersions() + " " + cluster.invariants.events;
+  }
+
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
   String run() {
     try {
@@ -107,6 +115,9 @@ final class Simulation {
       }
       if (expiryWorkload != null) {
         expiryWorkload.shortenDay();
+      }
+      if (events != null) {
+        await(events.subscribe());
       }
       switch (mix) {
         case LOST_COMMITS -> runWithLostCommits();
@@ -362,6 +373,13 @@ final class Simulation {
     checkCiphertext();
     if (usesVersions) {
       await(versionWorkload.readEverything());
+    }
+    if (events != null) {
+      awaitCondition(
+          events::reattachAndCheckDrained,
+          () -> "I10: events are not delivered: " + cluster.invariants.listSubscriptions());
+      cluster.invariants.events.checkDeliveries(cluster.invariants::lookUp);
+      cluster.violations.throwIfAny();
     }
   }
 

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A history on disk: one JSON object per {@link Operation} and line. */
+/**
+ * A history on disk: one JSON object per line, for an {@link Operation} or a {@link ReceivedEvent}.
+ */
 public final class HistoryFile {
   private static final ObjectMapper JSON =
       new ObjectMapper()
@@ -19,16 +21,19 @@ public final class HistoryFile {
 
   private HistoryFile() {}
 
-  public static void write(Path file, List<Operation> operations) throws IOException {
+  public static void write(Path file, List<?> entries) throws IOException {
     try (SequenceWriter writer =
         JSON.writer().withRootValueSeparator("\n").writeValues(file.toFile())) {
-      writer.writeAll(operations);
+      writer.writeAll(entries);
     }
   }
 
   public static List<Operation> read(Path file) throws IOException {
-    try (MappingIterator<Operation> reader =
-        JSON.readerFor(Operation.class).readValues(file.toFile())) {
+    return read(file, Operation.class);
+  }
+
+  public static <T> List<T> read(Path file, Class<T> entryType) throws IOException {
+    try (MappingIterator<T> reader = JSON.readerFor(entryType).readValues(file.toFile())) {
       return reader.readAll();
     }
   }

@@ -6,7 +6,9 @@ import static io.homeward.cli.admin.TextTable.formatValue;
 import com.google.common.base.Joiner;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.ClusterStatus;
+import io.homeward.operations.api.SubscriberStatus;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 
@@ -28,6 +30,10 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
     output.println();
     if (!status.standbys().isEmpty()) {
       StandbyCommands.printStandbys(status.standbys(), output);
+      output.println();
+    }
+    if (!status.subscribers().isEmpty()) {
+      printSubscribers(status.subscribers(), output);
       output.println();
     }
     output.println("Feature version: " + status.featureVersion());
@@ -83,6 +89,21 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
           group.leader(),
           group.voters(),
           group.unavailableVoters());
+    }
+    table.print(output);
+  }
+
+  private static void printSubscribers(List<SubscriberStatus> subscribers, PrintWriter output) {
+    var table = new TextTable("BUCKET", "TARGET", "STATE", "PENDING", "LAG", "LAST ERROR");
+    for (SubscriberStatus each : subscribers) {
+      String attachedState = each.isBackfilling() ? "BACKFILLING" : "ATTACHED";
+      table.addRow(
+          each.bucket(),
+          each.target(),
+          each.detachmentReason() == null ? attachedState : "DETACHED",
+          each.pendingCount(),
+          each.lagSeconds() == null ? null : "%.1f s".formatted(each.lagSeconds()),
+          each.lastError() == null ? "none" : each.lastErrorAt() + " " + each.lastError());
     }
     table.print(output);
   }

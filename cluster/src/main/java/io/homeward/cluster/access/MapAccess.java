@@ -8,7 +8,10 @@ import io.homeward.protocol.cluster.Role;
 public final class MapAccess {
   private MapAccess() {}
 
-  /** Returns the map for {@code nodeId}. Only gateways and index nodes get the signing keys. */
+  /**
+   * Returns the map for {@code nodeId}. Only gateways and index nodes get the signing keys and the
+   * notification targets.
+   */
   public static ClusterMap getReadableMap(ClusterSnapshot snapshot, int nodeId) {
     ClusterMap map = snapshot.getMap();
     if (snapshot.hasRole(nodeId, Role.ROLE_INDEX) || snapshot.hasRole(nodeId, Role.ROLE_GATEWAY)) {
@@ -16,6 +19,7 @@ public final class MapAccess {
     }
     return map.toBuilder()
         .clearSignature()
+        .clearNotificationTargets()
         .clearAccessKeys()
         .addAllAccessKeys(
             map.getAccessKeysList().stream().map(KeySecrets::removeSigningKeys).toList())

@@ -8,6 +8,7 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
@@ -219,6 +220,7 @@ public final class BucketService implements BucketClient {
                   bucket -> {
                     BucketSettings original = bucket.getSettings();
                     change.accept(bucket.getSettingsBuilder());
+                    NotificationTargets.followRules(map, bucket);
                     SettingsLimits.checkGrowth(map, original, bucket.getSettings());
                     bucket.getSettingsBuilder().setGeneration(map.getVersion());
                     return bucket;

@@ -1,6 +1,7 @@
 package io.homeward.gateway.common;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
@@ -10,6 +11,7 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.Requester;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexException;
 import java.time.Duration;
@@ -149,7 +151,10 @@ public final class IndexAccess {
         bucket.getHomeRegion(),
         snapshot.getVersion(),
         sendsPrincipal ? principalId : 0,
-        OptionalLong.of(access.deadline().startWait()));
+        OptionalLong.of(access.deadline().startWait()),
+        snapshot.featureVersion() >= FeatureVersion.V4
+            ? access.requester()
+            : Requester.getDefaultInstance());
   }
 
   private static boolean grantsSame(AccessKey current, AccessKey original) {

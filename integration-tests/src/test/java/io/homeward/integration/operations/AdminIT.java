@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.cli.ClusterFile;
+import io.homeward.integration.events.EventReceiver;
 import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
@@ -188,6 +189,10 @@ class AdminIT {
 
   @Test
   void exportsEveryMetricThatTheAlertsUse() throws Exception {
+    try (var receiver = new EventReceiver()) {
+      CLUSTER.getClient("sin").createBucket(request -> request.bucket("subscribed"));
+      receiver.subscribe(CLUSTER, "subscribed", "alerts");
+    }
     List<String> names =
         Pattern.compile("(?<![:\\w])(homeward|process)_\\w+")
             .matcher(Files.readString(Path.of("../packaging/alerts.yml")))

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param featureVersion rises once every node supports a higher one
  * @param groups the map group, with id 0, and then the shards
+ * @param subscribers each notification target of each bucket
  * @param warnings what an operator should know or do, in sentences
  */
 public record ClusterStatus(
@@ -24,11 +25,13 @@ public record ClusterStatus(
     List<GroupStatus> groups,
     List<LinkStatus> links,
     List<StandbyStatus> standbys,
+    List<SubscriberStatus> subscribers,
     List<String> warnings) {
 
   public ClusterStatus {
     // Absent in the answer of an earlier release.
     standbys = Objects.requireNonNullElse(standbys, List.of());
+    subscribers = Objects.requireNonNullElse(subscribers, List.of());
   }
 
   /**

@@ -12,6 +12,7 @@ import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.homeward.operations.api.StandbyStatus;
+import io.homeward.operations.api.SubscriberStatus;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.NodeStateResponse;
@@ -46,12 +47,14 @@ public final class StatusCollector {
   /** Blocks for a few seconds at most, and leaves null whatever did not answer. */
   public static ClusterStatus collectStatus(OperationsContext context) {
     var replication = context.callReplication(ReplicationAdmin::getStatus);
+    var subscribers = Subscribers.collectStatuses(context);
     var standbys = StandbyStatuses.describeAll(context);
     return new StatusCollector(context, NodeReports.collect(context), replication.join())
-        .createStatus(standbys.join());
+        .createStatus(standbys.join(), subscribers.join());
   }
 
-  private ClusterStatus createStatus(List<StandbyStatus> standbys) {
+  private ClusterStatus createStatus(
+      List<StandbyStatus> standbys, List<SubscriberStatus> subscribers) {
     Map<String, RegionStatus> regions = new LinkedHashMap<>();
     List<LinkStatus> links = new ArrayList<>();
     for (String region : snapshot.getRegionNames()) {
@@ -80,6 +83,7 @@ public final class StatusCollector {
         groups,
         links,
         standbys,
+        subscribers,
         Stream.of(
                 Warnings.listWarnings(
                     reports,
@@ -102,6 +106,7 @@ public final class StatusCollector {
                     .map(Warnings::describeSample)
                     .stream()
                     .toList(),
+                Subscribers.listWarnings(subscribers),
                 HostWarnings.listWarnings(reports),
                 Versions.listWarnings(reports),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()

@@ -6,11 +6,13 @@ import io.homeward.operations.api.ClusterStatus.LinkStatus;
 import io.homeward.operations.api.ClusterStatus.NodeStatus;
 import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.homeward.operations.api.StandbyStatus;
+import io.homeward.operations.api.SubscriberStatus;
 import io.homeward.operations.api.UsageInfo;
 import io.homeward.shard.client.standby.StandbyState;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -58,6 +60,7 @@ public final class StatusGauges {
     status.groups().forEach(gauges::addGroup);
     status.links().forEach(gauges::addLink);
     status.standbys().forEach(gauges::addStandby);
+    status.subscribers().forEach(gauges::addSubscriber);
   }
 
   public static void registerUsages(List<UsageInfo> usages, MeterRegistry meters) {
@@ -96,6 +99,28 @@ public final class StatusGauges {
         "Time for which it has awaited the oldest of them",
         tags,
         standby.byteLagSeconds());
+  }
+
+  private void addSubscriber(SubscriberStatus subscriber) {
+    Tags tags = Tags.of("bucket", subscriber.bucket(), "target", subscriber.target());
+    add(
+        "subscriber.pending.changes",
+        "Changes of the bucket that the target has not acknowledged",
+        tags,
+        subscriber.pendingCount());
+    add("subscriber.lag.seconds", "Age of the oldest of them", tags, subscriber.lagSeconds());
+    addFlag(
+        "subscriber.detached",
+        "1 if a shard queues no changes for the target",
+        tags,
+        subscriber.detachmentReason() != null);
+    if (subscriber.lastErrorAt() != null) {
+      add(
+          "subscriber.last.error.timestamp.seconds",
+          "When a delivery last failed; the status has the error",
+          tags,
+          Instant.parse(subscriber.lastErrorAt()).getEpochSecond());
+    }
   }
 
   private void addNode(NodeStatus node) {

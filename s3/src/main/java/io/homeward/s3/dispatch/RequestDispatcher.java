@@ -20,6 +20,7 @@ import io.homeward.s3.operation.bucket.BucketConfigurationOperations;
 import io.homeward.s3.operation.bucket.BucketOperations;
 import io.homeward.s3.operation.bucket.BucketTagOperations;
 import io.homeward.s3.operation.bucket.EncryptionOperations;
+import io.homeward.s3.operation.bucket.NotificationOperations;
 import io.homeward.s3.operation.bucket.OwnershipOperations;
 import io.homeward.s3.operation.bucket.PublicAccessOperations;
 import io.homeward.s3.operation.bucket.VersioningOperations;
@@ -214,6 +215,10 @@ public final class RequestDispatcher implements RequestHandler {
       case GET_BUCKET_ENCRYPTION -> EncryptionOperations.getEncryption(context);
       case PUT_BUCKET_ENCRYPTION -> EncryptionOperations.putEncryption(context);
       case DELETE_BUCKET_ENCRYPTION -> EncryptionOperations.deleteEncryption(context);
+      case GET_BUCKET_NOTIFICATION_CONFIGURATION ->
+          NotificationOperations.getConfiguration(context);
+      case PUT_BUCKET_NOTIFICATION_CONFIGURATION ->
+          NotificationOperations.putConfiguration(context);
       case GET_BUCKET_CORS -> BucketConfigurationOperations.getCors(context);
       case PUT_BUCKET_CORS -> BucketConfigurationOperations.putCors(context);
       case DELETE_BUCKET_CORS -> BucketConfigurationOperations.deleteCors(context);

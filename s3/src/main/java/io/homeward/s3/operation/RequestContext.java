@@ -63,7 +63,14 @@ public record RequestContext(
 
   /** Authorizes {@code action} on the request's key, which is empty for a whole bucket. */
   public CompletableFuture<BucketAccess> authorize(Action action) {
-    return accessControl.authorize(caller, action, request.bucketName(), request.key(), deadline);
+    return accessControl
+        .authorize(caller, action, request.bucketName(), request.key(), deadline)
+        .thenApply(this::addRequester);
+  }
+
+  /** Returns {@code access} with what an event says about this request. */
+  public BucketAccess addRequester(BucketAccess access) {
+    return Requesters.addRequester(this, access);
   }
 
   /**

@@ -8,12 +8,20 @@ import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the log and the metrics know about a request, however far it got. */
 public final class RequestTrace {
+  private static final HexFormat REQUEST_ID_FORMAT = HexFormat.of().withUpperCase();
+
+  /** A leading F, so that no client takes a request id for a number. */
+  private static final long REQUEST_ID_PREFIX = 0xFL << 60;
+
+  private final long requestId = ThreadLocalRandom.current().nextLong() | REQUEST_ID_PREFIX;
   private final @Nullable S3Request request;
   private final @Nullable RequestBody body;
   private final long startNanos;
@@ -50,12 +58,11 @@ public final class RequestTrace {
     return request != null && request.method().equals(HttpMethod.HEAD);
   }
 
-  AccessRecord createAccessRecord(
-      long startMillis, String requestId, S3Response response, String errorCode) {
+  AccessRecord createAccessRecord(long startMillis, S3Response response, String errorCode) {
     Session session = caller.session();
     return new AccessRecord(
         startMillis,
-        requestId,
+        getRequestId(),
         caller.getAccessKeyId(),
         session == null ? null : session.name(),
         body == null ? null : body.getClientAddress(),
@@ -91,6 +98,10 @@ public final class RequestTrace {
 
   Operation getOperation() {
     return operation;
+  }
+
+  String getRequestId() {
+    return REQUEST_ID_FORMAT.toHexDigits(requestId);
   }
 
   long getStartNanos() {

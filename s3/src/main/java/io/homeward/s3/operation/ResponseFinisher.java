@@ -19,10 +19,8 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +31,7 @@ import org.slf4j.event.Level;
 /** Turns an operation's outcome into a response with a request id, and logs and counts it. */
 public final class ResponseFinisher {
   private static final Logger LOG = LoggerFactory.getLogger("io.homeward.s3.requests");
-  private static final HexFormat REQUEST_ID_FORMAT = HexFormat.of().withUpperCase();
   private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
-
-  /** A leading F, so that no client takes a request id for a number. */
-  private static final long REQUEST_ID_PREFIX = 0xFL << 60;
 
   /** Overload fails many requests, and logging each one would add to it. */
   private static final int MAX_WARNINGS_PER_SECOND = 5;
@@ -52,7 +46,6 @@ public final class ResponseFinisher {
   private final Timer readLatency;
   private final MeterRegistry meters;
   private final IntObjectHashMap<Timer> timers = new IntObjectHashMap<>();
-  private long nextRequestId = ThreadLocalRandom.current().nextLong();
   private long currentSecond;
   private AsciiString currentDate = AsciiString.EMPTY_STRING;
   private int warningCount;
@@ -74,7 +67,7 @@ public final class ResponseFinisher {
   public S3Response finish(
       RequestTrace trace, @Nullable S3Response result, @Nullable Throwable failure) {
     updateDate();
-    String requestId = REQUEST_ID_FORMAT.toHexDigits(nextRequestId++ | REQUEST_ID_PREFIX);
+    String requestId = trace.getRequestId();
     S3Exception exception = failure == null ? null : S3Exception.from(failure);
     S3Response response =
         exception == null
@@ -107,7 +100,6 @@ public final class ResponseFinisher {
     AccessRecord record =
         trace.createAccessRecord(
             scheduler.getEpochMillis() - TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-            requestId,
             response,
             exception == null ? "" : exception.getError().getCode());
     return CountingReader.countSentBytes(

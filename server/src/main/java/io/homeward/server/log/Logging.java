@@ -42,6 +42,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     root.setLevel(Level.convertAnSLF4JLevel(settings.level()));
     // JRaft warns about every message to an unreachable peer.
     context.getLogger("com.alipay").setLevel(Level.ERROR);
+    // A producer warns of each failed connection. The status has the last error.
+    context.getLogger("org.apache.kafka").setLevel(Level.ERROR);
     context.getLogger("io.netty").setLevel(Level.WARN);
     settings.debugLoggers().forEach(name -> context.getLogger(name).setLevel(Level.DEBUG));
     context.addTurboFilter(new MemoryExhaustionFilter());

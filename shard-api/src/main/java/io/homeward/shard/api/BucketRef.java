@@ -1,6 +1,7 @@
 package io.homeward.shard.api;
 
 import io.homeward.common.Deadlines;
+import io.homeward.protocol.index.Requester;
 import java.util.OptionalLong;
 
 /**
@@ -9,15 +10,32 @@ import java.util.OptionalLong;
  * @param mapVersion the version of the cluster map with which the request was authorized
  * @param principalId what authorized the request, or 0 to subject it to every withdrawal of access
  * @param deadlineNanos when the client's request must have ended, if the call serves one
+ * @param requester what the events of a write say about its request; empty before feature version 4
  */
 public record BucketRef(
     long bucketId,
     String homeRegion,
     long mapVersion,
     long principalId,
-    OptionalLong deadlineNanos) {
+    OptionalLong deadlineNanos,
+    Requester requester) {
   public BucketRef(long bucketId, String homeRegion, long mapVersion) {
     this(bucketId, homeRegion, mapVersion, 0, OptionalLong.empty());
+  }
+
+  public BucketRef(
+      long bucketId,
+      String homeRegion,
+      long mapVersion,
+      long principalId,
+      OptionalLong deadlineNanos) {
+    this(
+        bucketId,
+        homeRegion,
+        mapVersion,
+        principalId,
+        deadlineNanos,
+        Requester.getDefaultInstance());
   }
 
   /**

@@ -341,7 +341,11 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   private Write.Builder createWrite(long sessionId, BucketRef bucket) {
-    return Write.newBuilder()
+    Write.Builder write = Write.newBuilder();
+    if (bucket.requester().getSerializedSize() > 0) {
+      write.setRequester(bucket.requester());
+    }
+    return write
         .setSessionId(sessionId)
         .setTracksDates(true)
         .setMinimumDateMillis(

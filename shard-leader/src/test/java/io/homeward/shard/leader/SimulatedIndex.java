@@ -21,6 +21,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.InspectReplicasResponse;
 import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.EventPublisher;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.KeyHash;
@@ -63,6 +64,7 @@ final class SimulatedIndex {
   final InMemoryClusterHealth health = new InMemoryClusterHealth();
   final InMemoryClusterView view;
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
+  EventPublisher eventPublisher = (_, _) -> new CompletableFuture<>();
   private long registrationCount;
 
   SimulatedIndex() {
@@ -109,7 +111,11 @@ final class SimulatedIndex {
             nodeId,
             consensus.createHost(nodeId),
             (_, _, _) -> () -> {},
-            List.of(new ShardLoop(router, environment)),
+            List.of(
+                new ShardLoop(
+                    router,
+                    environment,
+                    (target, events) -> eventPublisher.publishEvents(target, events))),
             readLoops,
             new IndexSettings(MULTIPART_EXPIRY, CHANGE_LOG_LIMIT))
         .start(endpoint);

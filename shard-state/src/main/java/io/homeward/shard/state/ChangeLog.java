@@ -3,6 +3,7 @@ package io.homeward.shard.state;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.BucketSettings;
@@ -129,13 +130,13 @@ final class ChangeLog {
       }
       ChangeRow.Builder row = createRow(time.nowMillis(), time.cause()).setKey(key.getKey());
       if (subscriber.hasEvents()) {
-        ObjectEvent event =
+        ObjectEvent.Builder event =
             ObjectEvents.findEvent(
                 batch, bucket, subscriber.getId(), time, key.getKey(), before, after);
         if (event == null) {
           continue;
         }
-        row.setEvent(event);
+        row.setEvent(event.setResumeNumber(getResumeNumber()));
       } else if (before.equals(after)) {
         continue;
       } else {
@@ -253,11 +254,11 @@ final class ChangeLog {
             row.setVersions(compareVersions(KeyState.EMPTY, new KeyState(entry.row(), null))));
         continue;
       }
-      ObjectEvent event =
+      ObjectEvent.Builder event =
           ObjectEvents.findBackfillEvent(
               batch, bucket, subscriber.getId(), entry.key(), entry.row());
       if (event != null) {
-        appendRow(batch, subscription, row.setEvent(event));
+        appendRow(batch, subscription, row.setEvent(event.setResumeNumber(getResumeNumber())));
       }
     }
     subscription.setBackfillCursor(page.nextCursor());
@@ -268,6 +269,10 @@ final class ChangeLog {
           createRow(nowMillis, ChangeCause.CHANGE_CAUSE_BACKFILL_END)
               .setVersions(compareVersions(KeyState.EMPTY, KeyState.EMPTY)));
     }
+  }
+
+  private long getResumeNumber() {
+    return Terms.getResumeNumber(currentEntry.get().getTerm());
   }
 
   private VersionChanges compareVersions(KeyState before, KeyState after) {

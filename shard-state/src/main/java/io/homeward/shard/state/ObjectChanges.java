@@ -34,17 +34,28 @@ final class ObjectChanges {
     this.changeLog = changeLog;
   }
 
+  KeyState applyObjectChange(
+      KeyValueBatch batch, WriteTime time, KeyRows key, KeyState before, KeyState requested) {
+    return applyObjectChange(batch, time, key, before, requested, List.of());
+  }
+
   /**
    * Replaces {@code before} by {@code requested}, and returns that as it is stored. A version that
    * only {@code before} has is destroyed. A newest version without a number is new: it gets its
-   * number here, and the caller then writes its segment rows and owner rows.
+   * number and {@code newSegments} here, and the caller then writes its owner rows.
    */
   KeyState applyObjectChange(
-      KeyValueBatch batch, WriteTime time, KeyRows key, KeyState before, KeyState requested) {
+      KeyValueBatch batch,
+      WriteTime time,
+      KeyRows key,
+      KeyState before,
+      KeyState requested,
+      List<SegmentRow> newSegments) {
     // Releases draw their numbers before the new version, as on a replica of release 0.3.0.
     releaseIfDestroyed(batch, key.getBucketId(), before.newest(), requested);
     releaseIfDestroyed(batch, key.getBucketId(), before.noncurrent(), requested);
     KeyState after = numberNewVersion(batch, requested);
+    ObjectTable.putSegments(batch, getVersion(after.newest()), newSegments);
     writeObjectRow(batch, key, before.findCurrent(), after.findCurrent());
     // A marker keeps its row key when it becomes noncurrent or newest, so the deletions come first.
     deleteVersionRow(batch, key, before.findNewestMarker());

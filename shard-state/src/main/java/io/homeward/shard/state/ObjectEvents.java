@@ -24,7 +24,7 @@ final class ObjectEvents {
   private ObjectEvents() {}
 
   /** Returns the event of a change, or null if no rule of {@code subscriberId} selects it. */
-  static @Nullable ObjectEvent findEvent(
+  static ObjectEvent.@Nullable Builder findEvent(
       KeyValueReader store,
       BucketSettings settings,
       long subscriberId,
@@ -46,20 +46,20 @@ final class ObjectEvents {
               after.noncurrent() != null ? after.noncurrent() : after.newest();
           default -> after.newest();
         };
-    return describeVersion(store, settings, rule, type, row).setRequester(time.requester()).build();
+    return describeVersion(store, settings, rule, type, row).setRequester(time.requester());
   }
 
   /**
    * Returns the event of an object that a backfill has found. How the object was created is not
    * stored, so any rule for new objects selects it.
    */
-  static @Nullable ObjectEvent findBackfillEvent(
+  static ObjectEvent.@Nullable Builder findBackfillEvent(
       KeyValueReader store, BucketSettings settings, long subscriberId, String key, ObjectRow row) {
     for (EventType type :
         row.getInfo().getPartCount() > 0 ? CREATION_TYPES.reversed() : CREATION_TYPES) {
       NotificationRule rule = findRule(settings, subscriberId, key, type);
       if (rule != null) {
-        return describeVersion(store, settings, rule, type, row).build();
+        return describeVersion(store, settings, rule, type, row);
       }
     }
     return null;
@@ -111,7 +111,11 @@ final class ObjectEvents {
       NotificationRule rule,
       EventType type,
       @Nullable ObjectRow row) {
-    ObjectEvent.Builder event = ObjectEvent.newBuilder().setType(type).setRuleId(rule.getId());
+    ObjectEvent.Builder event =
+        ObjectEvent.newBuilder()
+            .setType(type)
+            .setRuleId(rule.getId())
+            .setSettingsGeneration(settings.getGeneration());
     if (row == null) {
       return event;
     }

@@ -137,10 +137,9 @@ final class ObjectTable {
             ? ModificationDates.markSuperseded(previous, added)
             : null;
     KeyState after =
-        changes.applyObjectChange(batch, time, key, before, new KeyState(added, noncurrent));
-    ObjectInfo stored = Objects.requireNonNull(after.newest()).getInfo();
-    putSegments(batch, stored.getVersion(), segments);
-    return stored;
+        changes.applyObjectChange(
+            batch, time, key, before, new KeyState(added, noncurrent), segments);
+    return Objects.requireNonNull(after.newest()).getInfo();
   }
 
   static void putSegments(KeyValueBatch batch, long number, List<SegmentRow> segments) {

@@ -28,6 +28,8 @@ import io.homeward.shard.api.ExtentIds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeLogTest {
   private static final SubscriptionId EVENTS = new SubscriptionId(BUCKET_ID, 11);
@@ -93,6 +95,17 @@ class ChangeLogTest {
             tuple(EVENT_TYPE_DELETE_MARKER, marker),
             tuple(EVENT_TYPE_DELETE, form),
             tuple(EVENT_TYPE_DELETE, marker));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 300})
+  void eventNamesTheFirstExtentWhetherOrNotTheObjectHasSegments(int fragmentCount) {
+    subscribeToEvents(createRule());
+
+    shard.putObject("key", fragmentCount);
+
+    assertThat(readRows(EVENTS).getFirst().getEvent().getExtentId())
+        .isEqualTo(fragmentCount == 0 ? 0 : ExtentIds.create(1, 1));
   }
 
   @Test

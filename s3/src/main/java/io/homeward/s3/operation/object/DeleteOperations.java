@@ -67,6 +67,7 @@ public final class DeleteOperations {
     return context
         .accessControl()
         .findVisibleBucket(context.caller(), context.request().bucketName(), context.deadline())
+        .thenApply(context::addRequester)
         .thenCompose(access -> context.store().deleteObjects(access, List.of(deletion)).getFirst())
         .thenApply(
             result -> {
@@ -84,6 +85,7 @@ public final class DeleteOperations {
     return context
         .accessControl()
         .findVisibleBucket(context.caller(), context.request().bucketName(), context.deadline())
+        .thenApply(context::addRequester)
         .thenCompose(
             access ->
                 context

@@ -165,6 +165,7 @@ public final class FormUpload {
         .accessControl()
         .authorize(caller, Action.ACTION_WRITE, bucketName, key, context.deadline())
         .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenApply(context::addRequester)
         .thenCompose(
             access ->
                 context

@@ -21,7 +21,9 @@ public final class ChangeSinks {
       ReplicatedGroup<Command, CommandResult> group,
       Subscription subscription) {
     return switch (subscription.getSubscriber().getKindCase()) {
-      case EVENTS -> Optional.empty();
+      case EVENTS ->
+          Optional.of(
+              new EventSink(loop, shard.getHomeRegion(), subscription.getSubscriber().getId()));
       case STANDBY_BUCKET_ID ->
           Optional.of(
               new StandbySink(shard, SubscriptionId.of(subscription), loop.router(), group));

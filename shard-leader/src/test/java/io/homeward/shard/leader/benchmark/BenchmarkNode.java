@@ -94,7 +94,7 @@ final class BenchmarkNode implements AutoCloseable {
               new Random(),
               ExtentSettings.DEFAULTS,
               meters);
-      shardLoops.add(new ShardLoop(router, environment));
+      shardLoops.add(new ShardLoop(router, environment, (_, _) -> new CompletableFuture<>()));
     }
     indexNode =
         new IndexNode(

@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""A webhook that makes a thumbnail of each new clip. See docs/events.md.
+
+Usage: thumbnails.py PORT REGION=ENDPOINT...
+It needs ffmpeg, boto3, AWS credentials, and the target's token in the variable TOKEN. It listens
+on loopback, or on the address in the variable HOST.
+"""
+
+import hmac
+import json
+import os
+import subprocess
+import sys
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+from urllib.parse import unquote_plus
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import ClientError
+
+# Less than the 30 s after which the event is sent again.
+FFMPEG_TIMEOUT_SECONDS = 25
+AUTHORIZATION = f"Bearer {os.environ['TOKEN']}".encode()
+CLIENTS_BY_REGION = {
+    region: boto3.client(
+        "s3", endpoint_url=endpoint, region_name=region, config=Config(signature_version="s3v4")
+    )
+    for region, endpoint in (argument.split("=", 1) for argument in sys.argv[2:])
+}
+
+
+def make_thumbnail(record: dict[str, Any]) -> None:
+    """Reads the key's current clip, so a repeated or late event does no harm."""
+    region = record["homeward"]["dataRegion"]
+    s3 = CLIENTS_BY_REGION.get(region) or next(iter(CLIENTS_BY_REGION.values()))
+    bucket = record["s3"]["bucket"]["name"]
+    key = unquote_plus(record["s3"]["object"]["key"])
+    try:
+        s3.head_object(Bucket=bucket, Key=key)
+    except ClientError as error:
+        if error.response["Error"]["Code"] == "404":
+            return
+        raise
+    url = s3.generate_presigned_url("get_object", Params={"Bucket": bucket, "Key": key})
+    # "-f mp4" keeps an uploaded playlist from making ffmpeg fetch other URLs.
+    command = ["ffmpeg", "-loglevel", "error", "-nostdin", "-f", "mp4", "-i", url]
+    command += ["-vf", "scale=320:-2", "-frames:v", "1", "-f", "mjpeg", "-"]
+    ffmpeg = subprocess.run(command, capture_output=True, timeout=FFMPEG_TIMEOUT_SECONDS)
+    if b"Invalid data found" in ffmpeg.stderr and not ffmpeg.stdout:
+        # Acknowledged, since a repetition would fail too.
+        print(f"key={key!r} is not a video", flush=True)
+        return
+    ffmpeg.check_returncode()
+    s3.put_object(
+        Bucket=bucket, Key=f"thumbnails/{key}.jpg", Body=ffmpeg.stdout, ContentType="image/jpeg"
+    )
+    print(f"Made a thumbnail of key={key!r} in region={region}", flush=True)
+
+
+class EventHandler(BaseHTTPRequestHandler):
+    """An exception closes the connection without an answer, so the event is sent again."""
+
+    def do_POST(self) -> None:
+        if not hmac.compare_digest(self.headers.get("Authorization", "").encode(), AUTHORIZATION):
+            self.send_error(HTTPStatus.UNAUTHORIZED)
+            return
+        for record in json.loads(self.rfile.read(int(self.headers["Content-Length"])))["Records"]:
+            if record["eventName"].startswith("ObjectCreated:"):
+                make_thumbnail(record)
+        self.send_response(HTTPStatus.NO_CONTENT)
+        self.end_headers()
+
+
+address = (os.environ.get("HOST", "127.0.0.1"), int(sys.argv[1]))
+ThreadingHTTPServer(address, EventHandler).serve_forever()

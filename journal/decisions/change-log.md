@@ -1,0 +1,55 @@
+# The change log and events
+
+## Problem
+
+Transcoders had to poll listings, which missed most uploads that were overwritten or deleted soon. Events and a standby both
+need every committed change at least once, and neither may delay an upload.
+
+## One queue per subscriber
+
+The first design had one log per bucket, with a cursor per subscriber and trimming behind the slowest. It was dropped before it was built:
+
+- A target that is down, and whose filter has selected one event, would hold every row of the busy targets. It would reach the byte
+  limit through their traffic.
+- Rules must be evaluated at the commit. Evaluated at the delivery, a changed prefix loses the backlog under the old one, and invents
+  events under the new one. So a shared row would need a list of its subscribers anyway.
+- An event's row and a standby's row have nothing in common but the key.
+
+The price is one row for each subscriber that wants a change. Releases already had a queue per receiver, so both now use `OutboxDelivery`.
+
+The leader logs detachments, instead of the state machine deciding them. One mechanism then covers bytes and age, and the limit is a
+node's setting that replicas need not agree on. The byte limit covers all queues of a shard, since a limit for each would not protect the disk.
+
+## Delivery
+
+A failed batch keeps one of the 32 places in flight, and is repeated alone. Going back to the cursor would let one event that a webhook
+always refuses, such as a damaged clip, stop its shard. Now it holds back only the trimming.
+
+Each target has its own thread and connections on each node, because Netty's name lookup and Kafka's `send` both block.
+`java.net.http` was not tried. Kafka gets one batch at a time from each shard, which keeps a key's records in order.
+
+## The sequencer
+
+The first sequencer was the row's number from the shard's counter. The simulation broke it at its first seed with lost commits: a resume
+skips a random distance, so when a second resume starts from the same state, its numbers can be below those of the lost commits, whose events
+were already sent.
+
+| Option | Why not |
+|---|---|
+| A floor from the clock in the counter | It changes what keeps version numbers unique, for the sake of an order |
+| A prefix with the time of the last resume | Its order across a failover would depend on two homes' clocks |
+| A prefix with the term's resume number | It can fall at a failover |
+| The settings' generation, then the resume number, then the row's number | Chosen. It needs no clock and no state, and also rises when a bucket is created again. It has 42 digits. |
+
+One case remains: two resumes from the same copy of the disks can get the same resume number. The second's sequencers can then be below the first's.
+
+## A wrong guess
+
+The change row of a new object read its first segment row, which the caller wrote only afterwards. The unit tests had put segmented objects
+only before a subscription. The first multipart upload in the integration test stopped every replica of its shard. `applyObjectChange` now
+writes the segments itself. No release could have a subscriber yet.
+
+## The region in an event
+
+The gateway's region would be free to record, but is wrong with ship-home-first, and for a backfill. So the row has the first extent's id, and
+the leader looks it up when it sends the event, with a cache of one second. Without an answer in one second, it names the home.

@@ -1,0 +1,29 @@
+package io.homeward.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.simulation.FaultInjector.Mix;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The runs of {@link VersionSimulationTest}, with notification targets. */
+class EventSimulationTest {
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("io.homeward.simulation.VersionSimulationTest#listSeeds")
+  void deliversEveryCommitAndNothingElse(long seed) {
+    System.out.println(new Simulation(seed, Mix.ALL, RemovedFence.NONE).runWithEvents());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("io.homeward.simulation.VersionSimulationTest#listSeeds")
+  void sequencersRiseAcrossLostCommits(long seed) {
+    System.out.println(new Simulation(seed, Mix.LOST_COMMITS, RemovedFence.NONE).runWithEvents());
+  }
+
+  @Test
+  void catchesATrimPastTheDeliveredEvents() {
+    assertThatThrownBy(new Simulation(1, Mix.ALL, RemovedFence.DELIVERY_CURSOR)::runWithEvents)
+        .hasMessageStartingWith("I10:");
+  }
+}
