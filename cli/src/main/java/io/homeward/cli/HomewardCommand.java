@@ -15,6 +15,7 @@ import io.homeward.cli.admin.RollingRestartCommand;
 import io.homeward.cli.admin.ShardCommands;
 import io.homeward.cli.admin.StatusCommand;
 import io.homeward.cli.dev.DevCommand;
+import io.homeward.cli.erase.EraseCommand;
 import io.homeward.cli.topology.GenerateCommand;
 import io.homeward.cli.topology.InitCommand;
 import io.homeward.cli.undelete.UndeleteCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       RollingRestartCommand.class,
       LostKeysCommand.class,
       UndeleteCommand.class,
+      EraseCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class HomewardCommand {

@@ -2,7 +2,9 @@ package io.homeward.consensus;
 
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Scheduler;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,6 +31,14 @@ public interface GroupHost {
   /** Removes deleted log entries from the files. */
   default CompletableFuture<Void> eraseDeletedEntries() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Returns the copies of shards' rows and logs that no erasure reaches, and that are at least
+   * {@code minAge} old: diverged histories, quarantines, and replaced, rescued or orphaned logs.
+   */
+  default CompletableFuture<List<Path>> listIndexCopies(Duration minAge) {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** Deletes the copies of a group's diverged histories, which outlast its replica. */

@@ -3,6 +3,7 @@ package io.homeward.consensus;
 import com.google.protobuf.MessageLite;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.erasure.ReplicaErasure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -109,6 +110,20 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
    * deadline}.
    */
   default void setEraseDeadline(Duration deadline) {}
+
+  /**
+   * Starts to erase the entries up to {@code logIndex}, and the rows that they deleted, from this
+   * replica's files. Repeat it on all replicas until each reports that index, because followers
+   * need the entries that the call makes a leader log. With 0 it only reports. The default suits a
+   * replica without files.
+   */
+  default ReplicaErasure requestErasure(long logIndex) {
+    long appliedIndex = getStatus().appliedIndex();
+    return ReplicaErasure.newBuilder()
+        .setAppliedIndex(appliedIndex)
+        .setErasedIndex(appliedIndex)
+        .build();
+  }
 
   /**
    * Raises this replica's election timeout above the node's setting, for a group whose voters are

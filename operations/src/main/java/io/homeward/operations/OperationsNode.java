@@ -7,6 +7,7 @@ import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.console.Console;
+import io.homeward.operations.erase.Erasures;
 import io.homeward.operations.http.AdminForwarder;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.http.AdminServer;
@@ -93,6 +94,7 @@ public final class OperationsNode {
     new NodeOperations(context).registerRoutes(router);
     new RegionOperations(context).registerRoutes(router);
     new GroupOperations(context).registerRoutes(router);
+    router.addMethod(AdminMethods.ERASE, new Erasures(context)::startOrDescribe);
     new MapRecovery(context).registerRoutes(router);
     new RollingRestart(context).registerRoutes(router);
     Console.registerRoutes(router, context);

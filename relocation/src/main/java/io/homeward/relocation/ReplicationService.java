@@ -4,6 +4,8 @@ import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.erasure.EraseReplicasRequest;
+import io.homeward.protocol.erasure.EraseReplicasResponse;
 import io.homeward.protocol.extents.TaskHintResponse;
 import io.homeward.relocation.interim.InterimRepair;
 import io.homeward.relocation.interim.InterimReplicas;
@@ -96,6 +98,8 @@ public final class ReplicationService implements AutoCloseable {
           worker.handleHint(hint);
           return CompletableFuture.completedFuture(TaskHintResponse.getDefaultInstance());
         });
+    server.register(
+        ExtentMethods.ERASE_REPLICAS, scheduler, (_, request) -> eraseReplicas(request));
     placements.registerHandler(server);
     pendingPlacements.registerHandler(server);
     interimReplicas.registerHandler(server);
@@ -113,6 +117,19 @@ public final class ReplicationService implements AutoCloseable {
               journalCleanup.tick();
               lostHomeCleanup.deleteNextReplicas();
             });
+  }
+
+  private CompletableFuture<EraseReplicasResponse> eraseReplicas(EraseReplicasRequest request) {
+    EraseReplicasResponse.Builder response =
+        inventory
+            .requestComparisons(Duration.ofMillis(request.getAgeMillis()))
+            .addAllFaults(storage.getDiskUsage().faults());
+    if (storage.hasUnreadableJournalFiles()) {
+      response.addFaults("it keeps journal files that it cannot read");
+    }
+    return request.getClearsCache()
+        ? storage.clearCache().thenApply(_ -> response.build())
+        : CompletableFuture.completedFuture(response.build());
   }
 
   @Override

@@ -26,7 +26,10 @@ final class FaultInjector {
     SLOW_LINK,
     EXPIRED_SESSIONS,
     LATE_WORKERS,
-    /** All faults, while some index nodes have a much longer grace period and erase deadline. */
+    /**
+     * All faults on plaintext, while some index nodes have a much longer grace period and erase
+     * deadline.
+     */
     CHANGING_DEADLINES,
     /** All faults, at feature version 3 and during the rise from it. */
     UPGRADE,

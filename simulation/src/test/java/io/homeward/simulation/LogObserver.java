@@ -12,10 +12,23 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Shows every command that an index replica applies to the invariants. */
-record LogObserver(GroupHost delegate, IndexInvariants invariants, RemovedFence removedFence)
+record LogObserver(
+    GroupHost delegate,
+    IndexInvariants invariants,
+    RemovedFence removedFence,
+    List<Path> indexCopies)
     implements GroupHost {
+  @Override
+  public CompletableFuture<List<Path>> listIndexCopies(Duration minAge) {
+    return CompletableFuture.completedFuture(indexCopies);
+  }
+
   @Override
   @SuppressWarnings("unchecked") // Only index shards are opened through this host.
   public <C extends MessageLite, R> ReplicatedGroup<C, R> openGroup(

@@ -46,7 +46,9 @@ import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,7 @@ final class SimulatedNode {
   private static final MeterRegistry METERS = new CompositeMeterRegistry();
 
   final Node self;
+  final List<Path> indexCopies = new ArrayList<>();
   private final SimulatedCluster cluster;
   private SimulatedScheduler scheduler;
   private InMemoryDisk disk;
@@ -246,7 +249,8 @@ final class SimulatedNode {
                 METERS,
                 new SharedLinkState(),
                 MemoryBudgets.create(GatewaySettings.DEFAULTS),
-                new ContentKeys(view, /* encryptsByDefault= */ true, MasterKeys.NONE)),
+                new ContentKeys(
+                    view, /* encryptsByDefault= */ !cluster.hasMixedDeadlines, MasterKeys.NONE)),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,
@@ -285,7 +289,10 @@ final class SimulatedNode {
     var readLoops = ReadLoops.createShared(router, FirstBytesReader.create(storage.getReader()));
     var groupHost =
         new LogObserver(
-            cluster.consensus.createHost(self.getId()), cluster.invariants, cluster.removedFence);
+            cluster.consensus.createHost(self.getId()),
+            cluster.invariants,
+            cluster.removedFence,
+            indexCopies);
     new IndexNode(
             self.getId(), groupHost, member.getGroups(), List.of(loop), readLoops, INDEX_SETTINGS)
         .start(rpc);

@@ -1,5 +1,6 @@
 package io.homeward.cli.undelete;
 
+import io.homeward.cli.gateway.GatewayClient;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.XmlElement;

@@ -5,23 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.homeward.cli.AdminTarget;
 import io.homeward.cli.ClusterOptions;
+import io.homeward.cli.gateway.GatewayClient;
+import io.homeward.cli.gateway.GatewayOptions;
 import io.homeward.cli.undelete.UndeleteReport.Outcome;
-import io.homeward.operations.api.AdminClient;
-import io.homeward.operations.api.AdminMessages.BucketInfo;
-import io.homeward.operations.api.AdminMessages.Empty;
-import io.homeward.operations.api.AdminMethods;
-import io.homeward.operations.api.ClusterStatus;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.XmlElement;
 import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -89,12 +84,7 @@ public final class UndeleteCommand implements Callable<Integer> {
       description = "The keys to restore at once (default: ${DEFAULT-VALUE}).")
   private int concurrency = 32;
 
-  @Option(
-      names = "--endpoint",
-      paramLabel = "URL",
-      split = ",",
-      description = "S3 endpoints to use instead of the gateways in the bucket's home.")
-  private List<URI> endpoints = List.of();
+  @Mixin private GatewayOptions gatewayOptions;
 
   @Override
   public Integer call() throws IOException {
@@ -114,11 +104,9 @@ public final class UndeleteCommand implements Callable<Integer> {
         "--concurrency %s must be from 1 to %s",
         concurrency,
         MAX_CONCURRENCY);
-    bucket = bucket.strip().replaceFirst("^s3://", "").replaceFirst("/$", "");
-    checkArgument(
-        !bucket.contains("/"), "bucket=%s must be a name; give the rest as --prefix", bucket);
+    bucket = GatewayOptions.parseBucketName(bucket);
     AdminTarget target = clusterOptions.resolveTarget();
-    try (var client = new GatewayClient(findEndpoints(target), target, bucket)) {
+    try (var client = gatewayOptions.createClient(target, bucket)) {
       checkState(
           client
               .getDocument(Map.of("versioning", ""), "VersioningConfiguration")
@@ -221,37 +209,6 @@ public final class UndeleteCommand implements Callable<Integer> {
                 "true"),
             "ListVersionsResult");
     return Instant.ofEpochMilli(Long.parseLong(page.getChildText(Extensions.NOW_MILLIS_ELEMENT)));
-  }
-
-  private List<URI> findEndpoints(AdminTarget target) {
-    if (!endpoints.isEmpty()) {
-      endpoints.forEach(
-          endpoint ->
-              checkArgument(
-                  endpoint.getHost() != null
-                      && List.of("http", "https").contains(Objects.toString(endpoint.getScheme())),
-                  "--endpoint '%s' is not an HTTP(S) URL",
-                  endpoint));
-      return endpoints;
-    }
-    AdminClient admin = target.createClient();
-    String homeRegion =
-        admin.call(AdminMethods.LIST_BUCKETS, new Empty()).buckets().stream()
-            .filter(each -> each.name().equals(bucket))
-            .map(BucketInfo::homeRegion)
-            .findAny()
-            .orElseThrow(
-                () -> new IllegalArgumentException("bucket=%s does not exist".formatted(bucket)));
-    List<ClusterStatus.NodeStatus> gateways =
-        admin.getStatus().nodes().stream()
-            .filter(node -> node.endpoint() != null && node.isReadyForReads())
-            .toList();
-    checkState(!gateways.isEmpty(), "No gateway is ready; see `homeward status`");
-    boolean hasHomeGateway = gateways.stream().anyMatch(node -> node.region().equals(homeRegion));
-    return gateways.stream()
-        .filter(node -> !hasHomeGateway || node.region().equals(homeRegion))
-        .map(node -> URI.create(Objects.requireNonNull(node.endpoint())))
-        .toList();
   }
 
   private static String formatTime(Instant time) {

@@ -1,6 +1,7 @@
 package io.homeward.cli.undelete;
 
 import com.google.common.base.Ascii;
+import io.homeward.cli.gateway.GatewayClient;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.XmlElement;

@@ -16,7 +16,7 @@ import org.rocksdb.Options;
  * a data directory, so that {@link ReplicaImporter} reads it. They never expire.
  */
 record DivergedCopies(Path consensusDirectory, Options logOptions) {
-  private static final String DIRECTORY_NAME = "diverged";
+  static final String DIRECTORY_NAME = "diverged";
 
   int countCopies() throws IOException {
     return Directories.listChildren(consensusDirectory.resolve(DIRECTORY_NAME)).size();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -181,6 +182,10 @@ public final class NodeDisk implements AutoCloseable {
   /** Returns how many results of {@link GroupDisk#copyDivergedHistory} this node has. */
   public int countDivergedCopies() throws IOException {
     return getDivergedCopies().countCopies();
+  }
+
+  public List<Path> listIndexCopies(Duration minAge) throws IOException {
+    return new IndexCopies(logLocation, owner).listCopies(minAge);
   }
 
   public void deleteDivergedCopies(int groupId) throws IOException {

@@ -1,25 +1,32 @@
 package io.homeward.consensus.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.consensus.disk.GroupLog;
 import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.jraft.RaftNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the time for which deleted rows stay in a replica's files. Each cycle compacts the rows,
  * replaces the snapshot and erases the entries up to the snapshot before. So a deletion takes two
- * cycles. Runs on the group's scheduler.
+ * cycles, unless it is requested: that cycle takes a second snapshot. Runs on the group's
+ * scheduler.
  */
 final class ErasureCycle {
   /** JRaft deletes entries in the background after a snapshot, so each step has its own call. */
   private enum Step {
     COMPACT_ROWS,
     TAKE_SNAPSHOT,
+    TAKE_SECOND_SNAPSHOT,
     ERASE_LOG
   }
 
@@ -33,6 +40,7 @@ final class ErasureCycle {
   private final Scheduler scheduler;
   private final RaftNode node;
   private final ProposalQueue<?, ?> proposals;
+  private final GroupLog log;
 
   /** Keeps a group's replicas from compacting at the same time. */
   private final double periodRatio = ThreadLocalRandom.current().nextDouble(0.75, 1);
@@ -40,15 +48,44 @@ final class ErasureCycle {
   private long nextEntryNanos;
   private boolean isStepRunning;
   private Step nextStep = Step.COMPACT_ROWS;
+  private long requestedIndex;
+  private long erasedIndex;
+
+  /** The index up to which the running cycle erases, or 0 if it was not requested. */
+  private long coveredIndex;
+
+  /** The applied index when the latest step ended. */
+  private long stepEndIndex;
+
+  private @Nullable RocksKeyValueStore compactedRows;
 
   ErasureCycle(
-      ReplicaInstance.Context<?, ?> context, RaftNode node, ProposalQueue<?, ?> proposals) {
+      ReplicaInstance.Context<?, ?> context,
+      RaftNode node,
+      ProposalQueue<?, ?> proposals,
+      GroupLog log) {
+    this.log = log;
     this.context = context;
     this.node = node;
     this.proposals = proposals;
     host = context.host();
     scheduler = context.scheduler();
     nextEntryNanos = scheduler.getNanoTime();
+  }
+
+  void requestErasure(long logIndex) {
+    requestedIndex = Math.max(requestedIndex, logIndex);
+    if (logIndex > 0 && context.tracker().getLeadership().isLeader()) {
+      proposals.requestEntry();
+    }
+  }
+
+  long getErasedIndex() {
+    return erasedIndex;
+  }
+
+  boolean isStepRunning() {
+    return isStepRunning;
   }
 
   /** Starts the next step if one is due. Call it only while the replica may take a snapshot. */
@@ -65,25 +102,62 @@ final class ErasureCycle {
     }
     switch (nextStep) {
       case COMPACT_ROWS -> compactRowsIfDue(period);
-      case TAKE_SNAPSHOT -> runStep(node.takeSnapshot(), Step.ERASE_LOG);
-      case ERASE_LOG ->
-          runStep(
-              host.disk().thenCompose(disk -> host.runBlocking(disk::eraseDeletedEntries)),
-              Step.COMPACT_ROWS);
+      case TAKE_SNAPSHOT -> replaceSnapshot();
+      case TAKE_SECOND_SNAPSHOT -> runStep(node.takeSnapshot(), Step.ERASE_LOG);
+      case ERASE_LOG -> eraseLog();
     }
   }
 
   private void compactRowsIfDue(Duration period) {
     long nowMillis = scheduler.getEpochMillis();
+    boolean isRequested = requestedIndex > erasedIndex && getAppliedIndex() >= requestedIndex;
     if (context.applier().getRows() instanceof RocksKeyValueStore rows
         && !host.spaceMonitor().getSpace().isFull()
-        && Math.abs(nowMillis - rows.loadErasureMillis(nowMillis))
-            >= period.toMillis() * periodRatio) {
+        && (isRequested
+            || Math.abs(nowMillis - rows.loadErasureMillis(nowMillis))
+                >= period.toMillis() * periodRatio)) {
+      coveredIndex = isRequested ? getAppliedIndex() : 0;
+      compactedRows = rows;
       runStep(
           host.disk()
               .thenCompose(disk -> host.runBlocking(() -> disk.eraseDeletedRows(rows, nowMillis))),
           Step.TAKE_SNAPSHOT);
     }
+  }
+
+  /** Without an entry since the compaction, JRaft might keep a snapshot with the old tables. */
+  private void replaceSnapshot() {
+    if (coveredIndex == 0) {
+      runStep(node.takeSnapshot(), Step.ERASE_LOG);
+    } else if (getAppliedIndex() > stepEndIndex) {
+      runStep(node.takeSnapshot(), Step.TAKE_SECOND_SNAPSHOT);
+    }
+  }
+
+  /** Rows that another replica's snapshot has replaced meanwhile need a cycle of their own. */
+  private void eraseLog() {
+    long index = context.applier().getRows().equals(compactedRows) ? coveredIndex : 0;
+    CompletableFuture<Void> erasure =
+        host.disk()
+            .thenCompose(
+                disk ->
+                    host.runBlocking(
+                        () -> {
+                          LogEntry first = log.findFirstEntry();
+                          checkState(
+                              first == null || first.getId().getIndex() > index,
+                              "The log still has entries up to index=%s",
+                              index);
+                          disk.eraseDeletedEntries();
+                        }));
+    runStep(
+        Futures.completeOn(scheduler, erasure)
+            .thenRun(() -> erasedIndex = Math.max(erasedIndex, index)),
+        Step.COMPACT_ROWS);
+  }
+
+  private long getAppliedIndex() {
+    return context.applier().getAppliedState().getAppliedIndex();
   }
 
   private void runStep(CompletableFuture<Void> step, Step successor) {
@@ -94,6 +168,7 @@ final class ErasureCycle {
               isStepRunning = false;
               if (failure == null) {
                 nextStep = successor;
+                stepEndIndex = getAppliedIndex();
               } else {
                 LOG.debug("Group {} will repeat a step of its erasure", context.groupId(), failure);
               }

@@ -38,6 +38,7 @@ import io.homeward.protocol.consensus.ReplicaReport;
 import io.homeward.protocol.consensus.ResumeMark;
 import io.homeward.protocol.consensus.ResumeRequest;
 import io.homeward.protocol.consensus.ResumeResponse;
+import io.homeward.protocol.erasure.ReplicaErasure;
 import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -415,6 +416,18 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public void setEraseDeadline(Duration deadline) {
     eraseDeadline = deadline;
+  }
+
+  @Override
+  public ReplicaErasure requestErasure(long logIndex) {
+    var erasure = ReplicaErasure.newBuilder().setAppliedIndex(getAppliedState().getAppliedIndex());
+    ReplicaInstance<C, R> instance = getLifecycle().findRunning();
+    if (instance != null) {
+      ErasureCycle cycle = instance.getErasure();
+      cycle.requestErasure(logIndex);
+      erasure.setErasedIndex(cycle.getErasedIndex()).setIsWorking(cycle.isStepRunning());
+    }
+    return erasure.build();
   }
 
   @Override

@@ -156,6 +156,13 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<Path>> listIndexCopies(Duration minAge) {
+    return context
+        .disk()
+        .thenCompose(disk -> context.callBlocking(() -> disk.listIndexCopies(minAge)));
+  }
+
+  @Override
   public CompletableFuture<Void> deleteDivergedCopies(int groupId) {
     return context
         .disk()

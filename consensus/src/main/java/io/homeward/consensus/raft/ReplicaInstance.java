@@ -91,7 +91,7 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
             context.tracker(),
             node,
             context.host().settings().batchInterval().dividedBy(2));
-    erasure = new ErasureCycle(context, node, proposals);
+    erasure = new ErasureCycle(context, node, proposals, disk.getLog());
   }
 
   RaftNode getNode() {
@@ -104,6 +104,10 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
 
   ReadBarrier getReadBarrier() {
     return readBarrier;
+  }
+
+  ErasureCycle getErasure() {
+    return erasure;
   }
 
   long getResumeNumber() {

@@ -45,4 +45,45 @@ class EraseDeadlineTest {
       cluster.writeValues(1);
     }
   }
+
+  @Test
+  void noFileHasAReplacedValueOnceEveryReplicaReportsItsErasure(@TempDir Path directory)
+      throws IOException {
+    try (var cluster = new RaftTestCluster(directory)) {
+      cluster.createGroup();
+      cluster.callLeader(group -> group.propose(StringValue.of(SECRET)));
+      eraseReplicas(cluster);
+      assertThat(listFilesContaining(directory, SECRET))
+          .anyMatch(file -> file.toString().contains("snapshots"));
+      cluster.callLeader(
+          group -> group.propose(StringValue.of(ListStateMachine.REPLACE_LAST_VALUE)));
+
+      eraseReplicas(cluster);
+
+      assertThat(listFilesContaining(directory, SECRET)).isEmpty();
+      cluster.writeValues(1);
+    }
+  }
+
+  private static void eraseReplicas(RaftTestCluster cluster) {
+    long logIndex = cluster.callLeader(group -> group.read(_ -> group.getStatus().appliedIndex()));
+    awaitWithTimeout()
+        .until(
+            () ->
+                FIVE_NODES.stream()
+                        .map(
+                            nodeId ->
+                                cluster
+                                    .callAsync(
+                                        nodeId,
+                                        group -> {
+                                          group.setEraseDeadline(Duration.ofDays(7));
+                                          return CompletableFuture.completedFuture(
+                                              group.requestErasure(logIndex));
+                                        })
+                                    .join())
+                        .filter(erasure -> erasure.getErasedIndex() >= logIndex)
+                        .count()
+                    == FIVE_NODES.size());
+  }
 }

@@ -12,10 +12,14 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 
-/**
- * Searches the files of running nodes. A sample must be random, so that no compression hides it.
- */
+/** Searches the files of running nodes, and the decompressed rows of their RocksDB tables. */
 public final class DiskSearch {
   private DiskSearch() {}
 
@@ -33,7 +37,7 @@ public final class DiskSearch {
               throws IOException {
             try {
               if (attributes.isRegularFile()
-                  && texts.stream().anyMatch(Files.readString(file, ISO_8859_1)::contains)) {
+                  && texts.stream().anyMatch(readContent(file)::contains)) {
                 found.add(file);
               }
               return FileVisitResult.CONTINUE;
@@ -52,5 +56,29 @@ public final class DiskSearch {
           }
         });
     return found;
+  }
+
+  private static String readContent(Path file) throws IOException {
+    String content = Files.readString(file, ISO_8859_1);
+    return file.toString().endsWith(".sst") ? content + readRows(file) : content;
+  }
+
+  private static StringBuilder readRows(Path table) {
+    RocksDB.loadLibrary();
+    var rows = new StringBuilder();
+    try (var options = new Options();
+        var readOptions = new ReadOptions();
+        var reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      try (SstFileReaderIterator cursor = reader.newIterator(readOptions)) {
+        for (cursor.seekToFirst(); cursor.isValid(); cursor.next()) {
+          rows.append(new String(cursor.key(), ISO_8859_1))
+              .append(new String(cursor.value(), ISO_8859_1));
+        }
+      }
+    } catch (RocksDBException _) {
+      // The table is still being written, or has just been deleted.
+    }
+    return rows;
   }
 }

@@ -8,7 +8,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.homeward.integration.harness.DiskSearch;
 import io.homeward.integration.harness.TestCluster;
+import io.homeward.integration.operations.PeerClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,7 +24,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Released plaintext, as earlier releases have stored it, leaves the disks. */
+/** Released plaintext, as earlier releases have stored it, and secrets leave the disks. */
 class SpaceReclamationIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
@@ -81,6 +83,27 @@ class SpaceReclamationIT {
     waitUntil("the erasure", () -> assertThat(listFilesContaining(sample)).isEmpty());
     objects.assertReadableFrom("usw");
     CLUSTER.waitForCleanFsck();
+  }
+
+  @Test
+  void erasesTheSecretOfOneDeletedThumbnailFromEveryFile() throws IOException {
+    String key = objects.getKey("encrypted");
+    CLUSTER
+        .getClient("usw")
+        .putObject(
+            each -> each.bucket(BUCKET).key(key).serverSideEncryption("AES256"),
+            RequestBody.fromBytes(new byte[20_000]));
+    byte[] secret;
+    try (var peer = new PeerClient(CLUSTER, "sin-2")) {
+      secret = peer.lookUpSecrets(BUCKET, key).getFirst();
+    }
+    assertThat(DiskSearch.listFilesContaining(CLUSTER.getDirectory(), secret)).isNotEmpty();
+
+    CLUSTER.getClient("usw").deleteObject(each -> each.bucket(BUCKET).key(key));
+
+    waitUntil(
+        "the erasure",
+        () -> assertThat(DiskSearch.listFilesContaining(CLUSTER.getDirectory(), secret)).isEmpty());
   }
 
   private void abortMultipartUpload(S3Client client) {

@@ -36,6 +36,8 @@ class GatewayFailureIT {
           "--set", "extents.session_timeout=10s",
           "--set", "extents.grace_period=5s",
           "--set", "extents.erase_deadline=10s",
+          // Only then is every released byte compacted, so that a leaked one shows.
+          "--set", "encryption.by_default=false",
           "--set", "sin:log.debug_loggers=io.homeward.shard.leader.session.SessionRecovery",
           "--set", "usw-2:log.debug_loggers=io.homeward.gateway.upload.Upload",
           "--set", "usw-2:gateway.extent_idle_timeout=1h",

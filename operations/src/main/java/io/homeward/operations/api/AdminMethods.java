@@ -78,6 +78,9 @@ public final class AdminMethods {
   public static final AdminMethod<NewRegion, Progress> ADD_REGION =
       new AdminMethod<>("/api/regions/add", CHANGE, NewRegion.class, Progress.class);
 
+  public static final AdminMethod<Erasure.Request, Erasure> ERASE =
+      new AdminMethod<>("/api/erase", CHANGE, Erasure.Request.class, Erasure.class);
+
   public static final AdminMethod<Step, Progress> ADD_NODE = defineStep("nodes/add");
   public static final AdminMethod<Step, Progress> DECOMMISSION_NODE =
       defineStep("nodes/decommission");

@@ -8,6 +8,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.erasure.EraseReplicasResponse;
 import io.homeward.protocol.extents.ReplicaReference;
 import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ReplicaInfo;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +64,9 @@ public final class InventoryReconciler {
     long intervalNanos = FIRST_INTERVAL.toNanos();
     long referenceCount;
     boolean isRunning;
+
+    /** When the last successful comparison began, or null. */
+    @Nullable Long checkedNanos;
 
     ShardSchedule(long dueNanos) {
       this.dueNanos = dueNanos;
@@ -140,7 +145,27 @@ public final class InventoryReconciler {
     }
   }
 
+  /** Hastens the comparisons with the shards that have had none within {@code age}. */
+  public EraseReplicasResponse.Builder requestComparisons(Duration age) {
+    long nowNanos = scheduler.getNanoTime();
+    int uncheckedCount = 0;
+    long referenceCount = 0;
+    for (Shard shard : view.getSnapshot().getShards()) {
+      ShardSchedule schedule =
+          schedulesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardSchedule(nowNanos));
+      if (schedule.checkedNanos == null || nowNanos - schedule.checkedNanos > age.toNanos()) {
+        schedule.dueNanos = nowNanos;
+        uncheckedCount++;
+        referenceCount += schedule.referenceCount;
+      }
+    }
+    return EraseReplicasResponse.newBuilder()
+        .setUncheckedShardCount(uncheckedCount)
+        .setProgress(referenceCount);
+  }
+
   private void reconcile(int shardId, ShardSchedule schedule) {
+    long startNanos = scheduler.getNanoTime();
     schedule.isRunning = true;
     schedule.referenceCount = 0;
     new ReplicaComparison(storage, router, nodeId, shardId, /* verifiesBlocks= */ false)
@@ -156,6 +181,7 @@ public final class InventoryReconciler {
               schedule.isRunning = false;
               if (failure == null) {
                 checkedShardIds.add(shardId);
+                schedule.checkedNanos = startNanos;
                 scheduleNext(schedule);
               } else {
                 LOG.debug("The inventory of shardId={} will be retried", shardId, failure);

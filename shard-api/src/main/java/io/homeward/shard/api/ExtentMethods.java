@@ -1,5 +1,7 @@
 package io.homeward.shard.api;
 
+import io.homeward.protocol.erasure.EraseReplicasRequest;
+import io.homeward.protocol.erasure.EraseReplicasResponse;
 import io.homeward.protocol.extents.CreateInterimReplicaRequest;
 import io.homeward.protocol.extents.CreateInterimReplicaResponse;
 import io.homeward.protocol.extents.PlacementRecord;
@@ -45,6 +47,15 @@ public final class ExtentMethods {
               Callers.STORAGE_NODES,
               CreateInterimReplicaRequest.parser(),
               CreateInterimReplicaResponse.parser());
+
+  /** From feature version 4. */
+  public static final RpcMethod<EraseReplicasRequest, EraseReplicasResponse> ERASE_REPLICAS =
+      new RpcMethod<>(
+          131,
+          "extents.eraseReplicas",
+          Callers.INDEX_NODES,
+          EraseReplicasRequest.parser(),
+          EraseReplicasResponse.parser());
 
   private ExtentMethods() {}
 }

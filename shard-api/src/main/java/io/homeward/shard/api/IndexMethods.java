@@ -1,5 +1,7 @@
 package io.homeward.shard.api;
 
+import io.homeward.protocol.erasure.EraseIndexFilesRequest;
+import io.homeward.protocol.erasure.EraseIndexFilesResponse;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.GetLeadersRequest;
@@ -42,6 +44,15 @@ public final class IndexMethods {
           Callers.MEMBERS,
           ExtentIdList.parser(),
           CatalogResponse.parser());
+
+  /** From feature version 4. */
+  public static final RpcMethod<EraseIndexFilesRequest, EraseIndexFilesResponse> ERASE_FILES =
+      new RpcMethod<>(
+          130,
+          "index.eraseFiles",
+          Callers.INDEX_NODES,
+          EraseIndexFilesRequest.parser(),
+          EraseIndexFilesResponse.parser());
 
   /** Every node serves this one. */
   public static final RpcMethod<GetWitnessedCommitsRequest, WitnessedCommits>

@@ -43,6 +43,7 @@ final class ShardCallers {
       case CATALOG -> getCallers(query.getCatalog());
       case LOOKUP -> query.getLookup().getIncludesSecrets() ? Callers.GATEWAYS : Callers.MEMBERS;
       case OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
+      case ERASURE -> Callers.INDEX_NODES;
       case SUBSCRIPTIONS -> Callers.MEMBERS;
       case STANDBY -> Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
@@ -52,6 +53,7 @@ final class ShardCallers {
 
   private static Callers getCallers(CatalogRequest request) {
     return switch (request.getRequestCase()) {
+      case ERASE_PLAINTEXT -> Callers.INDEX_NODES;
       case REPORT_OPEN_EXTENTS, RETAIN_RANGES -> Callers.GATEWAYS;
       case ADVANCE_STREAM, OFFER_PLACEMENT, ADOPT_REPLICA, REPORT_TAILS -> Callers.STORAGE_NODES;
       case OPEN_SESSION, RENEW_SESSION_ID, CLOSE_SESSION_ID -> Callers.GATEWAYS;

@@ -11,6 +11,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.erasure.ReplicaErasure;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.index.GetLeadersResponse;
@@ -26,6 +27,7 @@ import io.homeward.rpc.RpcServer;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.IndexMethods;
+import io.homeward.shard.leader.erasure.IndexFileEraser;
 import io.homeward.shard.leader.read.ListingService;
 import io.homeward.shard.leader.read.LookupService;
 import io.homeward.shard.leader.read.ReadLoops;
@@ -115,6 +117,9 @@ public final class IndexNode {
     rpcServer.registerOnAnyThread(
         IndexMethods.CALL_SHARD, scheduler, (_, request) -> callShard(request.message(), delays));
     rpcServer.register(IndexMethods.FIND_LOCATIONS, scheduler, (_, ids) -> findLocations(ids));
+    var eraser = new IndexFileEraser(groupHost, this::requestErasure);
+    rpcServer.register(
+        IndexMethods.ERASE_FILES, scheduler, (_, request) -> eraser.handleRequest(request));
     rpcServer.register(IndexMethods.GET_LEADERS, scheduler, (_, _) -> getLeaders());
     rpcServer.register(IndexMethods.VERIFY_COMMIT, scheduler, (_, commit) -> verifyCommit(commit));
   }
@@ -241,6 +246,14 @@ public final class IndexNode {
                 IndexStatus.INDEX_STATUS_UNAVAILABLE,
                 "This node has no replica of shardId=" + commit.getShardId()))
         : shard.call(replica -> replica.verifyCommit(commit.getPosition()));
+  }
+
+  private CompletableFuture<ReplicaErasure> requestErasure(int shardId, long logIndex) {
+    HostedShard shard = shardsById.get(shardId);
+    return shard == null
+        ? CompletableFuture.completedFuture(ReplicaErasure.getDefaultInstance())
+        : shard.call(
+            replica -> CompletableFuture.completedFuture(replica.requestErasure(logIndex)));
   }
 
   private void followMap() {

@@ -202,6 +202,9 @@ final class LeaderService implements AutoCloseable {
   }
 
   private CompletableFuture<QueryResult> serveQuery(Query query) {
+    if (query.getErasure().hasStartUploadNumber()) {
+      return uploadExpiry.eraseRecords(query.getErasure().getStartUploadNumber());
+    }
     return switch (query.getKindCase()) {
       case CATALOG ->
           catalog

@@ -8,6 +8,7 @@ import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
+import io.homeward.protocol.erasure.ReplicaErasure;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -125,6 +126,10 @@ final class ShardReplica {
             VerifyCommitResponse.newBuilder()
                 .setIsLost(stateMachine.isLostWithoutConsent(commit))
                 .build());
+  }
+
+  ReplicaErasure requestErasure(long logIndex) {
+    return group.requestErasure(logIndex);
   }
 
   CompletableFuture<Boolean> confirmDeparture() {

@@ -17,8 +17,12 @@ final class NumberAllocator {
   private long nextNumber = 1;
 
   void reloadState(KeyValueReader store) {
+    nextNumber = readNextNumber(store);
+  }
+
+  static long readNextNumber(KeyValueReader store) {
     byte[] value = store.get(COUNTER_KEY);
-    nextNumber = value == null ? 1 : Longs.fromByteArray(value);
+    return value == null ? 1 : Longs.fromByteArray(value);
   }
 
   /** Skips the numbers that commits lost in a forced resume may have used. */

@@ -54,6 +54,7 @@ public final class ShardQueries {
         case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
         case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
         case STANDBY -> result.setStandby(StandbyQueries.runQuery(store, query.getStandby()));
+        case ERASURE -> result.setErasure(ErasureBacklog.readBacklog(store, query.getErasure()));
         case RESUME_STATE -> result.setResumeState(readResumeState(store));
         case CATALOG, LIST, DANGLING_KEYS_CURSOR, SUBSCRIPTIONS, KIND_NOT_SET ->
             throw new IllegalArgumentException("Unsupported query kind=" + query.getKindCase());

@@ -141,7 +141,7 @@ public final class UsageCounters {
     }
   }
 
-  private static byte[] readCursor(KeyValueReader store) {
+  static byte[] readCursor(KeyValueReader store) {
     return Objects.requireNonNullElse(store.get(CURSOR_KEY), FIRST_ROW_KEY);
   }
 

@@ -13,6 +13,8 @@ import io.homeward.protocol.cluster.EventSubscriber;
 import io.homeward.protocol.cluster.NotificationRule;
 import io.homeward.protocol.cluster.Subscriber;
 import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.erasure.ErasureQuery;
+import io.homeward.protocol.erasure.ErasureResult;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.ChangeLogCommand;
@@ -20,6 +22,7 @@ import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.Requester;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.Write;
@@ -238,6 +241,25 @@ class ChangeLogTest {
         .map(
             ChangeRow::getKey, row -> row.getEvent().getSize(), row -> row.getEvent().getExtentId())
         .containsExactly(tuple("a.mp4", 20L, ExtentIds.create(1, 1)));
+  }
+
+  @Test
+  void erasureWaitsOnlyForTheRowsFromBeforeItsStart() {
+    subscribeToEvents(createRule());
+    deleteKey("erased");
+    ErasureResult start = readErasureBacklog(0);
+    deleteKey("later");
+    assertThat(start.getNameBlockersList()).hasSize(1);
+
+    acknowledge(EVENTS, readRows(EVENTS).getFirst().getSequence());
+
+    assertThat(readErasureBacklog(start.getNextNumber()).getNameBlockersList()).isEmpty();
+    assertThat(readErasureBacklog(0).getNameBlockersList()).hasSize(1);
+  }
+
+  private ErasureResult readErasureBacklog(long beforeNumber) {
+    var query = ErasureQuery.newBuilder().setBacklogBeforeNumber(beforeNumber);
+    return shard.runQuery(Query.newBuilder().setErasure(query)).getErasure();
   }
 
   private static NotificationRule.Builder createRule() {

@@ -170,15 +170,24 @@ public final class CacheFiles {
     }
   }
 
+  /** Completes once every file is gone. */
+  CompletableFuture<?> deleteAllFiles() {
+    List<CompletableFuture<Void>> deletions = new ArrayList<>();
+    while (!files.isEmpty()) {
+      deletions.add(deleteOldestFile());
+    }
+    return Futures.collectAll(deletions);
+  }
+
   private boolean isOlderThan(CacheFile file, Duration age) {
     return scheduler.getNanoTime() - file.createdNanos > age.toNanos();
   }
 
-  private void deleteOldestFile() {
+  private CompletableFuture<Void> deleteOldestFile() {
     CacheFile file = files.removeFirst();
     usedBytes -= file.size;
     entryCount -= file.evictionListeners.size();
     file.evictionListeners.forEach(Runnable::run);
-    file.lastOperation.thenRun(file.writer::delete);
+    return file.lastOperation.thenCompose(_ -> file.writer.delete());
   }
 }

@@ -116,6 +116,10 @@ public final class RegionalCache {
             .register(meters);
   }
 
+  public CompletableFuture<?> deleteAllFiles() {
+    return files.deleteAllFiles();
+  }
+
   public void runPeriodicTasks() {
     recentForegroundBytes /= 2;
     recentBackgroundBytes /= 2;

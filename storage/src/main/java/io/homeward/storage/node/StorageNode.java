@@ -177,6 +177,11 @@ public final class StorageNode implements AutoCloseable {
     replicaScheduler.dispatch(unreadableFiles::deleteFiles);
   }
 
+  /** Call it on the copier's scheduler. */
+  public CompletableFuture<?> clearCache() {
+    return cache.deleteAllFiles();
+  }
+
   public ExtentReader getReader() {
     return reader;
   }

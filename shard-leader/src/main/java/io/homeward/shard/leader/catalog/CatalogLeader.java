@@ -17,6 +17,8 @@ import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.shard.api.ExtentBackoff;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.leader.erasure.CiphertextScanner;
+import io.homeward.shard.leader.erasure.PlaintextEraser;
 import io.homeward.shard.leader.placement.CompactionPlanner;
 import io.homeward.shard.leader.placement.LeasePlanner;
 import io.homeward.shard.leader.placement.PlacementPolicy;
@@ -61,6 +63,8 @@ public final class CatalogLeader implements AutoCloseable {
   private final ReplicaDeleter deleter;
   private final SpreadScanner spreadScanner;
   private final ErasureScanner erasureScanner;
+  private final CiphertextScanner ciphertextScanner;
+  private final PlaintextEraser plaintextEraser;
   private final Cancellable ticker;
   private final ExtentBackoff backoff = new ExtentBackoff();
 
@@ -89,6 +93,8 @@ public final class CatalogLeader implements AutoCloseable {
     deleter = new ReplicaDeleter(environment, log);
     spreadScanner = new SpreadScanner(environment, log, tasks, homeRegion);
     erasureScanner = new ErasureScanner(environment, log);
+    ciphertextScanner = new CiphertextScanner(environment, log, homeRegion);
+    plaintextEraser = new PlaintextEraser(environment, log, homeRegion);
     var scanner = new TaskScanner(environment, log, tasks, planner.getShortRepairDelay());
     environment.getScheduler().execute(scanner::run);
     ticker = environment.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::tick);
@@ -144,6 +150,7 @@ public final class CatalogLeader implements AutoCloseable {
       case REBALANCE ->
           log.readInBackground(ReadSize.MANY_ROWS, rebalancePlanner::planRound)
               .thenCompose(this::startRound);
+      case ERASE_PLAINTEXT -> plaintextEraser.handleRequest(request.getErasePlaintext());
       case GET_STATISTICS -> readStatistics();
       case REQUEST_NOT_SET -> completedFuture(createResponse(false));
     };
@@ -168,6 +175,7 @@ public final class CatalogLeader implements AutoCloseable {
     deleter.tick();
     spreadScanner.tick();
     erasureScanner.tick();
+    ciphertextScanner.tick();
   }
 
   private CompletableFuture<CatalogResponse> locateExtents(List<Long> extentIds) {

@@ -6,6 +6,7 @@ import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.shard.leader.ExtentSettings;
 import io.homeward.shard.leader.placement.PlacementPolicy;
 import io.homeward.shard.state.catalog.CatalogReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -32,13 +33,19 @@ public final class CatalogLog {
   }
 
   public CompletableFuture<CatalogResponse> propose(CatalogCommand.Builder command) {
+    ExtentSettings settings = environment.settings();
+    return propose(command, settings.gracePeriod(), settings.getEraseDelay());
+  }
+
+  /** Proposes {@code command} with other delays than those of the settings. */
+  public CompletableFuture<CatalogResponse> propose(
+      CatalogCommand.Builder command, Duration gracePeriod, Duration eraseDelay) {
     if (isClosed) {
       return CompletableFuture.failedFuture(new CancellationException("The leader stepped down"));
     }
-    ExtentSettings settings = environment.settings();
     command
-        .setGracePeriodMillis(settings.gracePeriod().toMillis())
-        .setEraseDelayMillis(settings.getEraseDelay().toMillis())
+        .setGracePeriodMillis(gracePeriod.toMillis())
+        .setEraseDelayMillis(eraseDelay.toMillis())
         .setMinCodedBytes(policy.getMinCodedBytes())
         .setHomeDataCount(policy.getHomeDataCount())
         .setHasFeatureVersion3(true);

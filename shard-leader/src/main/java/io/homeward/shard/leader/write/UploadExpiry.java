@@ -6,8 +6,10 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.erasure.ErasureResult;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.UploadRow;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.state.ShardQueries;
@@ -51,6 +53,29 @@ public final class UploadExpiry implements Cancellable {
     isCancelled = true;
   }
 
+  /** Expires a page of uploads, with the records of destroyed objects whatever their age. */
+  public CompletableFuture<QueryResult> eraseRecords(long startNumber) {
+    return group
+        .read(store -> UploadTable.readUploads(store, startNumber, PAGE_SIZE))
+        .thenCompose(
+            page ->
+                // Only a current map shows that a bucket was deleted a moment ago.
+                (startNumber == 0 && !page.isEmpty()
+                        ? Futures.completeOn(scheduler, router.getClusterView().refresh())
+                        : findSnapshot(page))
+                    .thenCompose(snapshot -> expireUploads(page, snapshot, /* isErasing= */ true))
+                    .thenApply(
+                        _ ->
+                            page.size() < PAGE_SIZE
+                                ? 0
+                                : UploadTable.getNumber(page.getLast()) + 1))
+        .thenApply(
+            number ->
+                QueryResult.newBuilder()
+                    .setErasure(ErasureResult.newBuilder().setNextNumber(number))
+                    .build());
+  }
+
   private Duration getExpiry() {
     return router
         .getClusterView()
@@ -91,7 +116,7 @@ public final class UploadExpiry implements Cancellable {
     boolean isLastPage = page.size() < PAGE_SIZE;
     nextNumber = isLastPage ? 0 : UploadTable.getNumber(page.getLast()) + 1;
     findSnapshot(page)
-        .thenCompose(snapshot -> expireUploads(page, snapshot))
+        .thenCompose(snapshot -> expireUploads(page, snapshot, /* isErasing= */ false))
         .whenComplete(
             (_, _) -> {
               long endNanos = scheduler.getNanoTime();
@@ -109,7 +134,7 @@ public final class UploadExpiry implements Cancellable {
   }
 
   private CompletableFuture<List<CommandResult>> expireUploads(
-      List<UploadRow> page, ClusterSnapshot snapshot) {
+      List<UploadRow> page, ClusterSnapshot snapshot, boolean isErasing) {
     long oldestMillis = scheduler.getEpochMillis() - getExpiry().toMillis();
     // The record of a completion has the key's name, which must not outlast the erase deadline.
     long oldestCompletionMillis =
@@ -124,7 +149,7 @@ public final class UploadExpiry implements Cancellable {
               upload.getInfo().getInitiatedMillis(),
               upload.getCompletedObject().getLastModifiedMillis());
       if (changedMillis < oldestMillis
-          || (changedMillis < oldestCompletionMillis
+          || ((isErasing || changedMillis < oldestCompletionMillis)
               && ShardQueries.isObjectGone(group.getLocalState(), upload))
           || snapshot.findBucket(upload.getBucketId()).isEmpty()) {
         var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));

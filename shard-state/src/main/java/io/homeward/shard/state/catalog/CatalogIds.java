@@ -44,6 +44,15 @@ final class CatalogIds {
     return number;
   }
 
+  /** Call it for each new extent, before its numbers are allocated. */
+  void recordExtentKind(boolean isEncrypted) {
+    CatalogHeader header = readHeader();
+    boolean hasOnlyEncrypted = isEncrypted && !new CatalogReader(batch).hasHadPlaintext();
+    if (hasOnlyEncrypted != header.getHasOnlyEncryptedExtents()) {
+      putHeader(header.toBuilder().setHasOnlyEncryptedExtents(hasOnlyEncrypted));
+    }
+  }
+
   /** Skips the numbers that lost commits may have allocated. */
   void skipNumbers(long seed) {
     CatalogHeader header = readHeader();

@@ -55,6 +55,20 @@ public final class CatalogReader {
     return getHeader().getNextNumber();
   }
 
+  /** Returns whether any extent so far may have been without the mark of encryption. */
+  public boolean hasHadPlaintext() {
+    CatalogHeader header = getHeader();
+    return !header.getHasOnlyEncryptedExtents()
+        && header.getNextNumber() > INITIAL_HEADER.getNextNumber();
+  }
+
+  /** Returns whether the extent stores a released range whose grace ends by {@code millis}. */
+  public boolean storesRangeDroppableBy(long extentId, long millis) {
+    return listReleasedRanges(extentId).stream()
+        .map(range -> range.row().getDropAfterMillis())
+        .anyMatch(dropAfterMillis -> dropAfterMillis > 0 && dropAfterMillis <= millis);
+  }
+
   CatalogHeader getHeader() {
     Optional<CatalogHeader> header = find(CatalogKeys.create(Table.HEADER), CatalogHeader.parser());
     int formatVersion = header.map(CatalogHeader::getFormatVersion).orElse(FORMAT_VERSION);

@@ -150,7 +150,10 @@ final class ReleasedSet {
     recomputeSummary();
   }
 
-  /** Moves every time forward to where the settings in force would have put it, but none back. */
+  /**
+   * Moves every time forward to where the settings in force would have put it, but none back. It
+   * schedules the erasure of ciphertext too.
+   */
   void advanceErasure() {
     long maxDropAfterMillis = transaction.getGraceEndMillis();
     boolean hasStoredRange = false;
@@ -223,7 +226,10 @@ final class ReleasedSet {
 
   private void scheduleErasure(ReleasedRangeRow range) {
     row.setLastDropAfterMillis(Math.max(row.getLastDropAfterMillis(), range.getDropAfterMillis()));
-    scheduleCompaction(range.getEraseAtMillis());
+    // Ciphertext is erased with its secret.
+    if (!row.getIsEncrypted()) {
+      scheduleCompaction(range.getEraseAtMillis());
+    }
   }
 
   /** Schedules the rewrite that removes {@code tailBytes} stored past the sealed length. */

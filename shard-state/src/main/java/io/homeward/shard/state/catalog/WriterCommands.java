@@ -79,6 +79,7 @@ final class WriterCommands {
   }
 
   private ExtentRow createExtent(int shardId, long sessionId, ExtentSpec spec) {
+    transaction.getIds().recordExtentKind(spec.getIsEncrypted());
     Placement.Builder placement = Placement.newBuilder().setLayout(spec.getLayout());
     for (int i = 0; i < spec.getNodeIdsCount(); i++) {
       placement.addReplicas(

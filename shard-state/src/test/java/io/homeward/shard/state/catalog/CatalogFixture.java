@@ -40,10 +40,12 @@ final class CatalogFixture {
   final CatalogReader reader = new CatalogReader(store);
   long nowMillis = 1_000_000;
   long term = 1;
+  long eraseDelayMillis = ERASE_DELAY_MILLIS;
+  boolean isEncrypted;
   private long nextSequence = 1;
 
   CatalogResponse apply(CatalogCommand.Builder command) {
-    command.setGracePeriodMillis(GRACE_MILLIS).setEraseDelayMillis(ERASE_DELAY_MILLIS);
+    command.setGracePeriodMillis(GRACE_MILLIS).setEraseDelayMillis(eraseDelayMillis);
     KeyValueBatch batch = store.createBatch();
     CatalogResponse response =
         catalog.apply(batch, new EntryContext(term, 1, 0, nowMillis), command.build());
@@ -61,7 +63,11 @@ final class CatalogFixture {
   }
 
   CatalogResponse register(long sessionId, long sequence, Integer... nodeIds) {
-    var spec = ExtentSpec.newBuilder().setRegion("nearby").addAllNodeIds(List.of(nodeIds));
+    var spec =
+        ExtentSpec.newBuilder()
+            .setRegion("nearby")
+            .setIsEncrypted(isEncrypted)
+            .addAllNodeIds(List.of(nodeIds));
     var register = RegisterExtents.newBuilder().setSessionId(sessionId).setSequence(sequence);
     return apply(CatalogCommand.newBuilder().setRegisterExtents(register.addExtents(spec)));
   }

@@ -1,4 +1,4 @@
-package io.homeward.cli.undelete;
+package io.homeward.cli.gateway;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cli.AdminTarget;
@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Sends the S3 requests of one bucket to any of several gateways. Any thread may call. */
-final class GatewayClient implements AutoCloseable {
+public final class GatewayClient implements AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 7;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -29,7 +29,7 @@ final class GatewayClient implements AutoCloseable {
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(30);
 
   /** A request that was refused, or whose attempts have all failed. */
-  static final class RequestException extends RuntimeException {
+  public static final class RequestException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final int statusCode;
@@ -40,7 +40,7 @@ final class GatewayClient implements AutoCloseable {
     }
 
     /** Returns the HTTP status, or 0 if no answer came. */
-    int getStatusCode() {
+    public int getStatusCode() {
       return statusCode;
     }
   }
@@ -50,7 +50,7 @@ final class GatewayClient implements AutoCloseable {
   private final String bucket;
   private final HttpClient http;
 
-  GatewayClient(List<URI> endpoints, AdminTarget credentials, String bucket) {
+  public GatewayClient(List<URI> endpoints, AdminTarget credentials, String bucket) {
     this.endpoints = endpoints;
     this.bucket = bucket;
     accessKey =
@@ -71,15 +71,16 @@ final class GatewayClient implements AutoCloseable {
     http = builder.build();
   }
 
-  String getBucket() {
+  public String getBucket() {
     return bucket;
   }
 
-  XmlElement getDocument(Map<String, String> query, String rootName) {
+  public XmlElement getDocument(Map<String, String> query, String rootName) {
     return XmlElement.parse(sendRequest(HttpMethod.GET, "", query).body(), rootName);
   }
 
-  HttpResponse<String> sendRequest(HttpMethod method, String key, Map<String, String> query) {
+  public HttpResponse<String> sendRequest(
+      HttpMethod method, String key, Map<String, String> query) {
     return sendRequest(method, key, query, "");
   }
 
@@ -87,7 +88,7 @@ final class GatewayClient implements AutoCloseable {
    * Repeats the request after a 5xx or a lost connection. S3's own headers belong in {@code query},
    * because only that is signed.
    */
-  HttpResponse<String> sendRequest(
+  public HttpResponse<String> sendRequest(
       HttpMethod method, String key, Map<String, String> query, String body) {
     int firstIndex = ThreadLocalRandom.current().nextInt(endpoints.size());
     for (int attemptNumber = 1; ; attemptNumber++) {
