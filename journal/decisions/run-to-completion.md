@@ -36,7 +36,7 @@ now ends after 3 ms.
 | While nodes are late, extents are planned every 10 ms and not per chunk, and scans for due chunks are spaced | 45 of 430 µs at 9,000/s, just when the disk was too slow |
 | The hedge timer ends with the last chunk | A wake-up every 10 ms |
 | A frame of up to 64 KiB shares a buffer with its prefix | A third TLS record per append of 20 KB |
-| `SignedHeaders` is parsed once per value | 6 to 14 µs |
+| `SignedHeaders` is parsed once per value | Part of the 6 to 14 µs for the canonical request |
 | Small reads gather on the second loop | One node without it beside the others, at 6,000 GETs/s: 409 against 357 µs, and 367 against 328 |
 
 These were not timed by themselves, except for the last.
@@ -49,6 +49,7 @@ These were not timed by themselves, except for the last.
 | Waiting for an answer for up to 6 ms, at 6,000/s | 549 against 560 µs |
 | A loop sleeps so that its passes are 1 ms apart | 827 against 933 µs at 3,000/s, and 376 against 393 with 4 KB at 8,000/s, for about half a millisecond at each of five hops. Removed. |
 | The same at 0.5 ms, also on the index's loops | Commits collapsed: 40% of the uploads failed. The cause was not found. |
+| Reads of 256 KiB from a connection's first byte | We assumed that TLS consumes every read. It keeps the buffer of an incomplete record, so one byte from any host held 256 KiB. Reads now grow after the handshake. |
 | Caching whether the index is full | Saves 3 to 6 µs, but refuses later. Removed. |
 | Netty's pooled allocator without access checks | 3 to 9% *more* than its neighbours |
 
@@ -80,7 +81,7 @@ A fresh JVM took 154, 56, 44, 42 and 45 ms for MD5, CRC32, SHA-256 and AES of it
 rest of the path still starts cold: ten new nodes on 12 cores had waits of seconds for their first 10 to 15 s at 1,000 uploads/s.
 
 An open-loop HTTPS client opens a connection for every request that finds none free, so a delay causes handshakes, which
-cause more delay. In a profile of such a phase, handshakes took about a fifth of the loops, and a quarter of them ran on the data
+cause more delay. In a profile of such a phase, handshakes took at least an eighth of the loops, and a quarter of them ran on the data
 loop. That loop now accepts no connections. The gain was not measured.
 
 ## Refusals
@@ -100,6 +101,6 @@ The validation is now one loop over a string, and the checks follow the admissio
 Its system calls alone would take over two of the seven cores at 100,000 attempts per second. Refusing before the signature
 check would save a tenth, but only for requests within the pass's quota, and was not built.
 
-Under such a storm the data loop's passes took tens of milliseconds, and every append and commit of the node waited for them.
+Under such a storm a pass may refuse 1,024 requests, which takes over 50 ms, and every append and commit of the node waits for the data loop's passes.
 It now sheds its clients even if the other loops are full. It also read only 16 datagrams per pass, Netty's default, which
 is too few for a loop with long passes.

@@ -1,10 +1,12 @@
 package io.homeward.rpc.transport;
 
+import io.homeward.common.PayloadAllocator;
 import io.homeward.common.ReceiveLowWatermark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,27 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MAX_WATERMARK_BYTES = 512 << 10;
 
   private final ByteBuf partialHeader = Unpooled.wrappedBuffer(new byte[Frame.HEADER_SIZE]).clear();
+  private final ReadBufferSizer readSizer = new ReadBufferSizer();
   private @Nullable Frame partialFrame;
   private @Nullable ReceiveLowWatermark watermark;
   private int messageLength;
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    SocketTuning.configureReads(context.channel());
+    context
+        .channel()
+        .config()
+        .setAllocator(PayloadAllocator.INSTANCE)
+        .setRecvByteBufAllocator(readSizer);
     watermark = new ReceiveLowWatermark(context.channel(), MAX_WATERMARK_BYTES);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      readSizer.markAuthenticated();
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override

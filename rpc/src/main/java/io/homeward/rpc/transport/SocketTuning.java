@@ -2,14 +2,12 @@ package io.homeward.rpc.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.homeward.common.PayloadAllocator;
 import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -24,8 +22,6 @@ final class SocketTuning {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final int MAX_UNSENT_BYTES = 64 << 10;
-  private static final int READ_BYTES = 256 << 10;
-  private static final int MAX_READS_PER_PASS = 4;
 
   private final String bulkAlgorithm;
   private volatile boolean isBulkAlgorithmRefused;
@@ -36,18 +32,6 @@ final class SocketTuning {
     Gauge.builder(RpcNode.BBR_GAUGE_NAME, () -> isBulkAlgorithmRefused ? 1 : 0)
         .description("1 if the kernel refused BBR for the last bulk connection to another region")
         .register(meters);
-  }
-
-  /**
-   * Lets one read take whole frames, which then need no copy. TLS returns the buffer to its pool at
-   * once, so a loop keeps using the same one. It has no effect after the first read.
-   */
-  static void configureReads(Channel channel) {
-    channel
-        .config()
-        .setAllocator(PayloadAllocator.INSTANCE)
-        .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_PASS));
   }
 
   void configure(Channel channel, boolean isDistant, TrafficClass trafficClass) {
