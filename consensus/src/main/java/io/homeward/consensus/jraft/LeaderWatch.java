@@ -20,24 +20,24 @@ final class LeaderWatch {
       new CallOptions(TrafficClass.CONSENSUS, Duration.ofSeconds(1));
 
   private final RpcClient rpcClient;
-  private final Set<RaftNode> nodes = ConcurrentHashMap.newKeySet();
+  private final Set<ElectionSchedule> schedules = ConcurrentHashMap.newKeySet();
 
   LeaderWatch(RpcClient rpcClient) {
     this.rpcClient = rpcClient;
     rpcClient.addCloseListener(this::probeNode);
   }
 
-  void addNode(RaftNode node) {
-    nodes.add(node);
+  void addSchedule(ElectionSchedule schedule) {
+    schedules.add(schedule);
   }
 
-  void removeNode(RaftNode node) {
-    nodes.remove(node);
+  void removeSchedule(ElectionSchedule schedule) {
+    schedules.remove(schedule);
   }
 
   /** A running node answers the empty request with an error. */
   private void probeNode(int nodeId) {
-    if (nodes.stream().noneMatch(node -> node.isFollowing(nodeId))) {
+    if (schedules.stream().noneMatch(schedule -> schedule.isFollowing(nodeId))) {
       return;
     }
     rpcClient
@@ -47,9 +47,7 @@ final class LeaderWatch {
               if (failure != null
                   && Futures.unwrap(failure) instanceof RpcException rpcFailure
                   && rpcFailure.getReason() == RpcException.Reason.NOT_SENT) {
-                nodes.stream()
-                    .filter(node -> node.isFollowing(nodeId))
-                    .forEach(node -> node.replaceLeader(nodeId));
+                schedules.forEach(schedule -> schedule.expireLeader(nodeId));
               }
             });
   }

@@ -13,10 +13,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
-import com.google.common.collect.Comparators;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
-import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.protocol.consensus.Member;
@@ -41,14 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class RaftNode {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration MIN_ELECTION_JITTER = Duration.ofMillis(300);
-
-  /** Lets the other voters notice the end of their leader too. */
-  private static final Duration CAMPAIGN_DELAY = Duration.ofMillis(15);
-
-  /** Covers a pre-vote and a vote within a region. */
-  private static final Duration MIN_CAMPAIGN_TURN = Duration.ofMillis(25);
-
   private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofHours(6);
 
   private final JraftRuntime runtime;
@@ -58,6 +48,7 @@ public final class RaftNode {
   private final NodeImpl node;
   private final ListenerStateMachine stateMachine;
   private final NodeOptions options;
+  private final ElectionSchedule elections;
   private final SharedLogServices storage;
   private final RaftReceiver receiver;
   private final ReadIndexRequest readIndexRequest;
@@ -81,6 +72,7 @@ public final class RaftNode {
     this.disk = disk;
     this.listener = listener;
     node = new NodeImpl(runtime.getGroupName(groupId), Members.toPeerId(member));
+    elections = new ElectionSchedule(node);
     receiver = new RaftReceiver(node, disk, listener::isApplyQueueFull);
     readIndexRequest =
         ReadIndexRequest.newBuilder()
@@ -121,7 +113,8 @@ public final class RaftNode {
     options.setElectionTimeoutMs((int) electionTimeout.toMillis());
     deriveIntervals(electionTimeout);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    if (!node.init(options)) {
+    if (!ScopedValue.where(SleepingTimerFactory.NANOS_UNTIL_ELECTION, elections::getRemainingNanos)
+        .call(() -> node.init(options))) {
       stop();
       throw new DiskException(
           DiskException.Kind.UNEXPLAINED,
@@ -130,13 +123,13 @@ public final class RaftNode {
     }
     queues = new NodeQueues(runtime, node, storage, stateMachine::isLeading);
     stateMachine.markStarted();
-    runtime.getLeaderWatch().addNode(this);
+    runtime.getLeaderWatch().addSchedule(elections);
   }
 
   /** Blocks until the node acknowledges nothing more and has finished with the disk. */
   public void stop() {
     isStopped = true;
-    runtime.getLeaderWatch().removeNode(this);
+    runtime.getLeaderWatch().removeSchedule(elections);
     node.shutdown();
     try {
       node.join();
@@ -247,8 +240,12 @@ public final class RaftNode {
         });
   }
 
-  /** Call it on one thread, after {@link #start}. An unchanged value restarts no timer. */
+  /**
+   * Call it about once a second on one thread, after {@link #start}. An unchanged value restarts no
+   * timer.
+   */
   public void setElectionTimeout(Duration electionTimeout) {
+    elections.updateTurn();
     int timeoutMillis = (int) electionTimeout.toMillis();
     if (timeoutMillis != options.getElectionTimeoutMs()) {
       deriveIntervals(electionTimeout);
@@ -257,50 +254,14 @@ public final class RaftNode {
   }
 
   private void deriveIntervals(Duration electionTimeout) {
-    // A long timeout means long round trips, and candidates whose delays differ by less split the
-    // vote.
+    elections.setTimeout(electionTimeout);
     options
         .getRaftOptions()
-        .setMaxElectionDelayMs(
-            (int) MIN_ELECTION_JITTER.plus(getExcess(electionTimeout)).toMillis());
+        .setMaxElectionDelayMs((int) ElectionSchedule.getJitter(electionTimeout).toMillis());
     // Heartbeats must suit a follower whose timeout is shorter than the leader's.
 
     long factor = Math.max(5, electionTimeout.dividedBy(HEARTBEAT_INTERVAL));
     options.getRaftOptions().setElectionHeartbeatFactor((int) factor);
-  }
-
-  private static Duration getExcess(Duration electionTimeout) {
-    return Comparators.max(
-        Duration.ZERO, electionTimeout.minus(ConsensusSettings.DEFAULTS.electionTimeout()));
-  }
-
-  boolean isFollowing(int leaderNodeId) {
-    PeerId leader = node.getLeaderId();
-    return leader != null && Members.fromEndpoint(leader.getEndpoint()).getNodeId() == leaderNodeId;
-  }
-
-  /**
-   * Grants pre-votes from now on, and campaigns after the voters with lower node ids have had their
-   * turn. The order is the same in all groups, so gathered leaders tend to stay together.
-   */
-  void replaceLeader(int leaderNodeId) {
-    NodeTimers.expireLeader(node);
-    long rank =
-        listVoters().stream()
-            .map(Member::getNodeId)
-            .filter(nodeId -> nodeId != leaderNodeId && nodeId < member.getNodeId())
-            .count();
-    Duration turn =
-        MIN_CAMPAIGN_TURN.plus(
-            getExcess(Duration.ofMillis(options.getElectionTimeoutMs())).dividedBy(3));
-    runtime
-        .getNetworkScheduler()
-        .schedule(
-            CAMPAIGN_DELAY.plus(turn.multipliedBy(rank)),
-            () ->
-                runtime
-                    .getBlockingExecutor()
-                    .execute(() -> blockingRequests.runTask(() -> NodeTimers.checkLeader(node))));
   }
 
   /** Returns the voters of the latest configuration in the log, committed or not. */

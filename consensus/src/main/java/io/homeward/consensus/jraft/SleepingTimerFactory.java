@@ -14,6 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Timers for all groups on three threads that sleep until a task is due. JRaft's own timers tick
@@ -22,10 +23,13 @@ import java.util.concurrent.TimeUnit;
 @SPI(priority = 1)
 public final class SleepingTimerFactory implements RaftTimerFactory {
   /**
-   * JRaft looks at the leader's silence only once per election timeout, so a failover would take up
-   * to two. This many looks per timeout bring it close to one.
+   * Bound while a node creates its timers. JRaft alone would look at the leader's silence only once
+   * per election timeout, at a random time.
    */
-  private static final int CHECKS_PER_ELECTION_TIMEOUT = 4;
+  static final ScopedValue<LongSupplier> NANOS_UNTIL_ELECTION = ScopedValue.newInstance();
+
+  /** A follower whose pre-vote has failed repeats it this often per election timeout. */
+  private static final int PRE_VOTES_PER_ELECTION_TIMEOUT = 4;
 
   private static final Duration POSTPONEMENT = RaftNode.HEARTBEAT_INTERVAL.multipliedBy(3);
 
@@ -40,7 +44,8 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new SleepingTimer(CHECKS_PER_ELECTION_TIMEOUT, new RunningTasks());
+    return new SleepingTimer(
+        PRE_VOTES_PER_ELECTION_TIMEOUT, NANOS_UNTIL_ELECTION.orElse(() -> 0), new RunningTasks());
   }
 
   @Override
@@ -60,7 +65,7 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
 
   @Override
   public Timer createTimer(String name) {
-    return new SleepingTimer(1, new RunningTasks());
+    return new SleepingTimer(1, () -> 0, new RunningTasks());
   }
 
   @Override
@@ -81,7 +86,10 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
     return executor;
   }
 
-  private record SleepingTimer(int delayDivisor, RunningTasks runningTasks) implements Timer {
+  /** While {@code getRemainingNanos} is positive, it replaces the delay that JRaft asks for. */
+  private record SleepingTimer(
+      int delayDivisor, LongSupplier getRemainingNanos, RunningTasks runningTasks)
+      implements Timer {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
       var timeout = new CompletableFuture<Timeout>();
@@ -89,7 +97,9 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
           new FutureTask<>(
               () -> runningTasks.runTask(() -> runTimerTask(task, timeout.join())), true);
       timeout.complete(new FutureTimeout(this, task, future));
-      scheduleTask(future, unit.toNanos(delay) / delayDivisor, 0);
+      long remainingNanos = getRemainingNanos.getAsLong();
+      scheduleTask(
+          future, remainingNanos > 0 ? remainingNanos : unit.toNanos(delay) / delayDivisor, 0);
       return timeout.join();
     }
 
@@ -97,18 +107,29 @@ public final class SleepingTimerFactory implements RaftTimerFactory {
      * A late timer means that this process was paused or starved, and so could neither send nor
      * read heartbeats. Its task is postponed, because it would attribute that silence to the peers.
      */
-    private static void scheduleTask(FutureTask<?> task, long delayNanos, int postponementCount) {
-      long dueNanos = System.nanoTime() + delayNanos;
+    private void scheduleTask(FutureTask<?> task, long delayNanos, int postponementCount) {
+      // A pause shows only if it covers a wake-up, so no sleep is as long as an election timeout.
+      long sleepNanos =
+          getRemainingNanos.getAsLong() > 0
+              ? Math.min(delayNanos, POSTPONEMENT.toNanos())
+              : delayNanos;
+      long dueNanos = System.nanoTime() + sleepNanos;
       ELECTIONS.schedule(
           () -> {
             boolean isLate = System.nanoTime() - dueNanos > RaftNode.HEARTBEAT_INTERVAL.toNanos();
-            if (isLate && postponementCount < MAX_POSTPONEMENT_COUNT) {
+            long remainingNanos = getRemainingNanos.getAsLong();
+            if (task.isCancelled()) {
+              return;
+            }
+            if (remainingNanos > 0) {
+              scheduleTask(task, isLate ? POSTPONEMENT.toNanos() : remainingNanos, 0);
+            } else if (isLate && postponementCount < MAX_POSTPONEMENT_COUNT) {
               scheduleTask(task, POSTPONEMENT.toNanos(), postponementCount + 1);
             } else {
               task.run();
             }
           },
-          delayNanos,
+          sleepNanos,
           TimeUnit.NANOSECONDS);
     }
 

@@ -139,6 +139,7 @@ class RaftGroupTest {
 
     cluster.stopNode(leader);
 
+    // Only the first voter has its turn before the test's timeout.
     awaitWithTimeout()
         .until(() -> cluster.getStatus(followers.getFirst()).leadership().leaderNodeId() != leader);
     setMinElectionTimeout(followers, Duration.ZERO);
