@@ -11,22 +11,20 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import unquote_plus
 
 import boto3
-from botocore.config import Config
 from botocore.exceptions import ClientError
 
-# Less than the 30 s after which the event is sent again.
-FFMPEG_TIMEOUT_SECONDS = 25
+# An event without an answer is sent again after 30 s, so queue longer work instead.
+FFMPEG_TIMEOUT_SECONDS = 20
 AUTHORIZATION = f"Bearer {os.environ['TOKEN']}".encode()
 CLIENTS_BY_REGION = {
-    region: boto3.client(
-        "s3", endpoint_url=endpoint, region_name=region, config=Config(signature_version="s3v4")
-    )
+    region: boto3.client("s3", endpoint_url=endpoint, region_name=region)
     for region, endpoint in (argument.split("=", 1) for argument in sys.argv[2:])
 }
 
@@ -37,22 +35,22 @@ def make_thumbnail(record: dict[str, Any]) -> None:
     s3 = CLIENTS_BY_REGION.get(region) or next(iter(CLIENTS_BY_REGION.values()))
     bucket = record["s3"]["bucket"]["name"]
     key = unquote_plus(record["s3"]["object"]["key"])
-    try:
-        s3.head_object(Bucket=bucket, Key=key)
-    except ClientError as error:
-        if error.response["Error"]["Code"] == "404":
-            return
-        raise
-    url = s3.generate_presigned_url("get_object", Params={"Bucket": bucket, "Key": key})
-    # "-f mp4" keeps an uploaded playlist from making ffmpeg fetch other URLs.
-    command = ["ffmpeg", "-loglevel", "error", "-nostdin", "-f", "mp4", "-i", url]
-    command += ["-vf", "scale=320:-2", "-frames:v", "1", "-f", "mjpeg", "-"]
-    ffmpeg = subprocess.run(command, capture_output=True, timeout=FFMPEG_TIMEOUT_SECONDS)
-    if b"Invalid data found" in ffmpeg.stderr and not ffmpeg.stdout:
+    with tempfile.TemporaryDirectory() as directory:
+        clip_path = os.path.join(directory, "clip")
+        try:
+            s3.download_file(bucket, key, clip_path)
+        except ClientError as error:
+            if error.response["Error"]["Code"] == "404":
+                return
+            raise
+        # "-f mp4" keeps an uploaded playlist from making ffmpeg read other files.
+        command = ["ffmpeg", "-loglevel", "error", "-nostdin", "-f", "mp4", "-i", clip_path]
+        command += ["-vf", "scale=320:-2", "-frames:v", "1", "-f", "mjpeg", "-"]
+        ffmpeg = subprocess.run(command, capture_output=True, timeout=FFMPEG_TIMEOUT_SECONDS)
+    if not ffmpeg.stdout:
         # Acknowledged, since a repetition would fail too.
-        print(f"key={key!r} is not a video", flush=True)
+        print(f"key={key!r} is not a video: {ffmpeg.stderr!r}", flush=True)
         return
-    ffmpeg.check_returncode()
     s3.put_object(
         Bucket=bucket, Key=f"thumbnails/{key}.jpg", Body=ffmpeg.stdout, ContentType="image/jpeg"
     )
