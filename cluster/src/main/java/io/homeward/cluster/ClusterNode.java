@@ -11,6 +11,7 @@ import io.homeward.cluster.bootstrap.MapSearch;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.bucket.BucketService;
 import io.homeward.cluster.bucket.DeletionRecorder;
+import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.group.FailedReplicas;
 import io.homeward.cluster.group.InboundReachability;
@@ -204,9 +205,11 @@ public final class ClusterNode implements AutoCloseable {
     var enforcer = new AccessEnforcer(view, updater, shardControl, versionCollector, scheduler);
     var deleter = new BucketDeleter(view, updater, shardControl);
     var accessKeys = new AccessKeys(view, updater, enforcer, health, scheduler);
-    var standbys = new StandbyService(updater, shardControl, random);
+    var standbys = new StandbyService(view, updater, shardControl, random);
+    var failover = new StandbyFailover(view, updater, shardControl, scheduler);
     var maintenance =
-        new MapMaintenance(settings, health, topology, deleter, accessKeys, enforcer, standbys);
+        new MapMaintenance(
+            settings, health, topology, deleter, accessKeys, enforcer, standbys, failover);
     var balancer =
         new LeaderBalancer(self.getId(), view, health, groups, reachability, scheduler, random);
     subscriptions.add(
@@ -238,6 +241,7 @@ public final class ClusterNode implements AutoCloseable {
         new BucketService(view, updater, deleter, enforcer, scheduler, random),
         accessKeys,
         standbys,
+        failover,
         new NotificationTargets(updater));
   }
 

@@ -2,6 +2,7 @@ package io.homeward.cluster;
 
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketClient;
+import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.notification.NotificationTargets;
 
@@ -10,4 +11,5 @@ public record ClusterServices(
     BucketClient buckets,
     AccessKeys accessKeys,
     StandbyService standbys,
+    StandbyFailover failover,
     NotificationTargets notificationTargets) {}

@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketDeleter;
+import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.topology.MapVoterPlanner;
@@ -39,6 +40,7 @@ final class MapMaintenance {
   private final AccessKeys accessKeys;
   private final AccessEnforcer enforcer;
   private final StandbyService standbys;
+  private final StandbyFailover failover;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private Map<DeletionAttempt, Integer> deletionRoundCounts = Map.of();
 
@@ -49,7 +51,8 @@ final class MapMaintenance {
       BucketDeleter deleter,
       AccessKeys accessKeys,
       AccessEnforcer enforcer,
-      StandbyService standbys) {
+      StandbyService standbys,
+      StandbyFailover failover) {
     this.settings = settings;
     this.health = health;
     this.topology = topology;
@@ -57,16 +60,22 @@ final class MapMaintenance {
     this.accessKeys = accessKeys;
     this.enforcer = enforcer;
     this.standbys = standbys;
+    this.failover = failover;
   }
 
   void runRound(ClusterSnapshot snapshot, long epochMillis) {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
     abortStalledDeletions(snapshot);
     for (Bucket bucket : snapshot.getBuckets()) {
-      if (Standbys.hasStandby(bucket)) {
+      if (bucket.getSettings().getStandby().getFailoverAttempt() != 0) {
+        // Clients wait, so the leader does not first find out whether the coordinator has failed.
+        tasks.startUnlessRunning(
+            "finish the failover of bucket=" + bucket.getName(),
+            () -> failover.finishAttempt(bucket));
+      } else if (Standbys.hasStandby(bucket)) {
         tasks.startUnlessRunning(
             "check the standby of bucket=" + bucket.getName(),
-            () -> standbys.resyncIfDetached(bucket));
+            () -> standbys.maintainStandby(bucket));
       }
     }
     for (AccessKey key : snapshot.getMap().getAccessKeysList()) {

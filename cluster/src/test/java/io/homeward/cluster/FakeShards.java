@@ -1,6 +1,7 @@
 package io.homeward.cluster;
 
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
@@ -99,8 +100,8 @@ final class FakeShards implements ShardControl {
   }
 
   @Override
-  public CompletableFuture<Boolean> isStandbyDetached(Bucket primary) {
-    return CompletableFuture.completedFuture(false);
+  public CompletableFuture<StandbyProgress> inspectStandby(Bucket primary) {
+    throw new UnsupportedOperationException("No bucket has a standby");
   }
 
   @Override

@@ -109,8 +109,8 @@ public final class Gateway implements ObjectStore {
     indexAccess = new IndexAccess(context);
     versions = new VersionAccess(context);
     regions = new RegionSelector(context);
-    uploads = new UploadService(settings, context, index, indexAccess, catalog, regions);
     var sources = new SourceReader(reader, catalog);
+    uploads = new UploadService(settings, context, index, indexAccess, catalog, regions, sources);
     reads = new ReadService(settings, context, index, indexAccess, sources);
     multipart = new MultipartService(context, index, uploads);
     deletes = new DeleteService(context, index, uploads);

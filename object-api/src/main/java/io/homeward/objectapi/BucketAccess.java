@@ -58,6 +58,11 @@ public record BucketAccess(
         requester);
   }
 
+  public BucketAccess withBucket(Bucket movedBucket) {
+    return new BucketAccess(
+        movedBucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption);
+  }
+
   public BucketAccess withEncryption(RequestedEncryption requested) {
     return requested.equals(encryption)
         ? this

@@ -79,7 +79,8 @@ public final class VersionNames {
   /** Clients store the names, so this function must never change. */
   private static long computeMask(long bucketId, String key) {
     long fingerprint = Hashing.farmHashFingerprint64().hashBytes(key.getBytes(UTF_8)).asLong();
-    return bucketId ^ (fingerprint & Long.MAX_VALUE);
+    // A bucket and its standbys share these bits, so a name outlasts a failover.
+    return Integer.toUnsignedLong((int) bucketId) ^ (fingerprint & Long.MAX_VALUE);
   }
 
   private static ObjectStoreException createInvalid(String name) {

@@ -1,18 +1,20 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.bucket.StandbyService;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.Progress;
 import io.homeward.operations.api.StandbyStatus;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.status.StandbyStatuses;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.relocation.FsckReport;
 import io.homeward.shard.client.standby.StandbyComparison;
-import io.homeward.shard.client.standby.StandbyState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -32,9 +34,15 @@ record StandbyAdmin(OperationsContext context) {
                 standbys.resyncStandby(request.bucket(), request.acceptDataLoss()).join()));
     router.addMethod(
         AdminMethods.REMOVE_STANDBY,
-        name -> standbys.removeStandby(name.bucket()).thenApply(_ -> new Empty()).join());
+        request ->
+            standbys
+                .removeStandby(request.bucket(), request.acceptDataLoss())
+                .thenApply(_ -> new Empty())
+                .join());
     router.addMethod(
         AdminMethods.GET_STANDBY_STATUS, name -> describeStandby(findPrimary(name.bucket())));
+    router.addMethod(AdminMethods.FAIL_OVER, this::failOver);
+    router.addMethod(AdminMethods.MOVE_BUCKET, this::moveBucket);
     router.permitMonitoring(AdminMethods.GET_STANDBY_STATUS);
   }
 
@@ -70,6 +78,64 @@ record StandbyAdmin(OperationsContext context) {
       }
     }
     return report.withStandbyFindings(differenceCount, unchecked, problems);
+  }
+
+  /** The checkpoint is the standby's id, so that a repeated step does not fail back. */
+  private Progress failOver(StandbyStatus.FailoverStep step) {
+    if (step.checkpoint() == 0) {
+      Bucket primary = findPrimary(step.bucket());
+      StandbyBucket standby = primary.getSettings().getStandby();
+      return Progress.createRunning(
+          "Failing over bucket %s from %s to %s."
+              .formatted(primary.getName(), primary.getHomeRegion(), standby.getHomeRegion()),
+          standby.getId());
+    }
+    Bucket bucket =
+        context
+            .services()
+            .failover()
+            .failOver(step.bucket(), step.checkpoint(), /* isMove= */ false)
+            .join();
+    return Progress.createDone(
+        "Region %s serves bucket %s, and %s is its standby."
+            .formatted(
+                bucket.getHomeRegion(),
+                bucket.getName(),
+                bucket.getSettings().getStandby().getHomeRegion()));
+  }
+
+  private Progress moveBucket(StandbyStatus.FailoverStep step) {
+    Bucket bucket =
+        BucketQueries.getBucket(context.cluster().getView().refresh().join(), step.bucket());
+    long targetId = bucket.getId();
+    if (!bucket.getHomeRegion().equals(step.region())) {
+      if (!bucket.getSettings().getStandby().getHomeRegion().equals(step.region())) {
+        bucket = context.services().standbys().addStandby(step.bucket(), step.region()).join();
+      }
+      if (StandbyStatuses.inspectStandby(context, bucket).join().getState()
+          == StandbyState.SEEDING) {
+        return Progress.createRunning(
+            "Copying the rows of bucket %s to %s.".formatted(step.bucket(), step.region()));
+      }
+      targetId = bucket.getSettings().getStandby().getId();
+    }
+    StandbyBucket former =
+        context
+            .services()
+            .failover()
+            .failOver(step.bucket(), targetId, /* isMove= */ true)
+            .join()
+            .getSettings()
+            .getStandby();
+    return Progress.createDone(
+        "Region %s serves bucket %s.%s"
+            .formatted(
+                step.region(),
+                step.bucket(),
+                former.getIsLeaving()
+                    ? " Its copy in %s is removed once all bytes have arrived; `homeward bucket standby status` shows them."
+                        .formatted(former.getHomeRegion())
+                    : ""));
   }
 
   /** This node's copy of the map must do while the map has no leader. */

@@ -128,7 +128,8 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
               Map<String, Long> versions = new HashMap<>();
               page.getObjectsList()
                   .forEach(object -> versions.put(object.getKey(), object.getInfo().getVersion()));
-              for (ObjectKey key : cluster.histories.listKeys(bucket.getId())) {
+              for (ObjectKey key :
+                  cluster.histories.listKeys(KeyHistories.getOriginId(bucket.getId()))) {
                 cluster.histories.checkRead(
                     key, versions.getOrDefault(key.name(), KeyHistories.ABSENT), startedNanos);
               }
@@ -158,7 +159,7 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
   private CompletableFuture<ObjectReader> openObject(
       String name, ByteSelection selection, ReadIntent intent) {
     long startedNanos = cluster.timeline.getNanoTime();
-    var key = new ObjectKey(bucket.getId(), name);
+    var key = new ObjectKey(KeyHistories.getOriginId(bucket.getId()), name);
     return getStore()
         .openObject(createAccess(), name, selection, intent)
         .whenComplete(

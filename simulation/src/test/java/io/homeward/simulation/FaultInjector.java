@@ -39,6 +39,8 @@ final class FaultInjector {
     LOST_REGION,
     /** All faults in three homes, while one has the standbys of another's buckets. */
     STANDBY,
+    /** The faults of {@link #STANDBY}, while a bucket and its standby swap again and again. */
+    FAILOVER,
     /** Only late batches for those standbys, whose sources change their leaders. */
     LATE_BATCHES
   }
@@ -80,7 +82,7 @@ final class FaultInjector {
           case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
           case ALL, CHANGING_DEADLINES, UPGRADE -> listAllFaults();
           case LATE_BATCHES -> List.of(this::delayStandbyRequests, this::electLeader);
-          case STANDBY ->
+          case STANDBY, FAILOVER ->
               Stream.concat(
                       listAllFaults().stream(),
                       Stream.<Runnable>of(

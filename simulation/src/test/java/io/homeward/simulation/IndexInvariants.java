@@ -38,6 +38,10 @@ final class IndexInvariants {
   final KeystreamInvariants keystreams;
   final StandbyInvariants standbys;
   final ExpiryChecker expiries;
+
+  /** A move frees the fragments with which versions were written. */
+  boolean isBucketMoving;
+
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
@@ -187,6 +191,14 @@ final class IndexInvariants {
         .toList();
   }
 
+  LookupResult lookUp(StoredVersion version) {
+    return shardsById.values().stream()
+        .map(shard -> shard.lookUp(version))
+        .filter(LookupResult::hasInfo)
+        .findFirst()
+        .orElseThrow();
+  }
+
   List<ExtentRow> listExtents() {
     return shardsById.values().stream()
         .flatMap(shard -> shard.getCatalog().listExtents(0, Integer.MAX_VALUE).stream())
@@ -231,7 +243,10 @@ final class IndexInvariants {
                 ? write.getDeleteObjects().getObjects(i).getCondition().getIfMatchEtags(0)
                 : after.getInfo().getMetadata().getContentType();
         histories.recordEffect(
-            keys.get(i), tag, after.getInfo().getVersion(), after.getFragmentsList());
+            new ObjectKey(KeyHistories.getOriginId(write.getBucketId()), names.get(i)),
+            tag,
+            after.getInfo().getVersion(),
+            after.getFragmentsList());
         after.getFragmentsList().forEach(fragment -> checkFragmentIsLive(tag, fragment));
       }
     }
@@ -260,6 +275,9 @@ final class IndexInvariants {
     }
     if (before.isPresent() && !unprotectedExtentIds.contains(relocatedExtentId)) {
       findExtent(relocatedExtentId).ifPresent(after -> checkSwap(before.get(), after));
+    }
+    if (isBucketMoving) {
+      return;
     }
     for (var live : histories.listLiveVersions()) {
       checkFragmentsInShard(shard, live.getValue().write().tag, live.getValue().fragments());

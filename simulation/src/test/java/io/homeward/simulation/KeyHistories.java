@@ -1,5 +1,7 @@
 package io.homeward.simulation;
 
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.Fragment;
@@ -29,6 +31,11 @@ final class KeyHistories {
   KeyHistories(Scheduler clock, Violations violations) {
     this.clock = clock;
     this.violations = violations;
+  }
+
+  /** The history of the first bucket continues under its first id after a failover. */
+  static long getOriginId(long bucketId) {
+    return Standbys.isSameBucket(bucketId, TestMaps.BUCKET_ID) ? TestMaps.BUCKET_ID : bucketId;
   }
 
   ClientWrite startWrite(int size) {

@@ -34,6 +34,9 @@ import javax.crypto.spec.SecretKeySpec;
  * marked as encrypted holds no plaintext.
  */
 final class KeystreamInvariants {
+  /** A failover copies an upload's ciphertext into the extents of another home. */
+  boolean mayMoveUploads;
+
   private final Violations violations;
   private final LongFunction<Optional<ExtentRow>> findExtent;
   private final Map<ByteString, List<Fragment>> fragmentsBySecret = new HashMap<>();
@@ -50,9 +53,10 @@ final class KeystreamInvariants {
       return;
     }
     if (write.hasPutObject()) {
-      observeAttempt(write.getPutObject().getSecret(), write.getPutObject().getFragmentsList());
+      observeAttempt(
+          write, write.getPutObject().getSecret(), write.getPutObject().getFragmentsList());
     } else if (write.hasPutPart()) {
-      observeAttempt(write.getPutPart().getSecret(), write.getPutPart().getFragmentsList());
+      observeAttempt(write, write.getPutPart().getSecret(), write.getPutPart().getFragmentsList());
     }
   }
 
@@ -95,10 +99,17 @@ final class KeystreamInvariants {
                     lookup.getInfo().getVersion()));
   }
 
-  private void observeAttempt(ContentSecret secret, List<Fragment> fragments) {
+  private void observeAttempt(Write write, ContentSecret secret, List<Fragment> fragments) {
     if (!secret.getValue().isEmpty()) {
+      ByteString key =
+          mayMoveUploads
+              ? secret
+                  .getValue()
+                  .concat(
+                      ByteString.copyFromUtf8(write.getBucketId() + " " + write.getMapVersion()))
+              : secret.getValue();
       violations.check(
-          fragmentsBySecret.computeIfAbsent(secret.getValue(), _ -> fragments).equals(fragments),
+          fragmentsBySecret.computeIfAbsent(key, _ -> fragments).equals(fragments),
           "E1: two attempts share a secret");
       return;
     }

@@ -14,6 +14,7 @@ import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardUsage;
+import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.UsageRequest;
 import io.homeward.protocol.storage.Fragment;
@@ -111,6 +112,15 @@ final class ReferenceShard {
     long objectCount = rows.stream().filter(row -> !row.key().getIsNoncurrent()).count();
     long byteCount =
         rows.stream().flatMap(row -> row.fragments().stream()).mapToLong(Fragment::getLength).sum();
+    var standby =
+        Query.newBuilder()
+            .setStandby(StandbyQuery.newBuilder().setBucketId(bucketId).setStandbyState(true));
+    byteCount +=
+        ShardQueries.runQuery(store, standby.build())
+            .getStandby()
+            .getStandbyState()
+            .getAwaited()
+            .getByteCount();
     return shard.hasFirstUncountedBucketId()
         || (usage.getObjectCount() == objectCount
             && usage.getVersionCount() + usage.getDeleteMarkerCount() == rows.size()

@@ -5,6 +5,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.consensus.testing.InMemoryConsensus;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Shard;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
@@ -146,6 +148,13 @@ final class SimulatedCluster {
     return newestSnapshot;
   }
 
+  /** Finds a bucket by the id under which {@link KeyHistories} knows it. */
+  Optional<Bucket> findBucket(long originId) {
+    return newestSnapshot.getBuckets().stream()
+        .filter(bucket -> KeyHistories.getOriginId(bucket.getId()) == originId)
+        .findAny();
+  }
+
   /** Returns whether the map's voters have settled where they survive the loss of any region. */
   boolean isMapSpread() {
     GroupPlacement placement = getNewestSnapshot().getMap().getMapPlacement();
@@ -221,10 +230,10 @@ final class SimulatedCluster {
   }
 
   private void checkDeletedBuckets() {
-    ClusterSnapshot snapshot = getNewestSnapshot();
+    getNewestSnapshot();
     for (var live : histories.listLiveVersions()) {
       violations.check(
-          snapshot.findBucket(live.getKey().bucketId()).isPresent(),
+          findBucket(live.getKey().bucketId()).isPresent(),
           "P1: %s exists, but its bucket was deleted",
           live.getKey());
     }

@@ -6,6 +6,7 @@ import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.bucket.BucketClient;
+import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.notification.NotificationTargets;
@@ -73,6 +74,7 @@ final class SimulatedNode {
       NotificationTargets targets,
       AccessKeys accessKeys,
       StandbyService standbys,
+      StandbyFailover failover,
       IndexRouter router) {}
 
   // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
@@ -268,6 +270,7 @@ final class SimulatedNode {
             services.notificationTargets(),
             services.accessKeys(),
             services.standbys(),
+            services.failover(),
             router);
   }
 

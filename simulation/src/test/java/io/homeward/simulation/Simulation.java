@@ -70,6 +70,7 @@ final class Simulation {
             Set.of(
                         FaultInjector.Mix.LOST_REGION,
                         FaultInjector.Mix.STANDBY,
+                        FaultInjector.Mix.FAILOVER,
                         FaultInjector.Mix.LATE_BATCHES)
                     .contains(mix)
                 ? SimulatedCluster.Layout.THREE_HOMES
@@ -122,7 +123,7 @@ final class Simulation {
       switch (mix) {
         case LOST_COMMITS -> runWithLostCommits();
         case LOST_REGION -> runWithLostRegion();
-        case STANDBY, LATE_BATCHES -> runWithStandbys();
+        case STANDBY, FAILOVER, LATE_BATCHES -> runWithStandbys();
         case UPGRADE -> runUpgrade(upgrade);
         default -> runWithinToleratedLosses();
       }
@@ -192,7 +193,15 @@ final class Simulation {
               .thenCompose(_ -> operator.addStandby(region)));
     }
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
-      runEpisode(faults::injectFault);
+      runEpisode(
+          () -> {
+            faults.injectFault();
+            if (mix == FaultInjector.Mix.FAILOVER) {
+              cluster.timeline.schedule(
+                  Duration.ofMillis(cluster.random.nextInt(1000)),
+                  standbys.getFirst()::startFailover);
+            }
+          });
       await(Futures.collectAll(additions));
       for (StandbyOperator operator : standbys) {
         awaitCondition(
@@ -389,7 +398,10 @@ final class Simulation {
       await(
           cluster.invariants.keystreams.checkStoredBytes(
               process,
-              cluster.invariants.lookUp(live.getKey()),
+              cluster.invariants.lookUp(
+                  new KeyHistories.ObjectKey(
+                      cluster.findBucket(live.getKey().bucketId()).orElseThrow().getId(),
+                      live.getKey().name())),
               live.getValue().write().createContent()));
     }
   }
@@ -404,7 +416,7 @@ final class Simulation {
 
   private CompletableFuture<Void> send(
       KeyHistories.ObjectKey key, Function<CheckedClient, CompletableFuture<Void>> request) {
-    Bucket bucket = cluster.getNewestSnapshot().findBucket(key.bucketId()).orElseThrow();
+    Bucket bucket = cluster.findBucket(key.bucketId()).orElseThrow();
     return workloads.getFirst().send(bucket.getName(), request);
   }
 

@@ -58,10 +58,17 @@ final class StandbyInvariants {
     this.isLive = isLive;
   }
 
-  /** Starts checking the standby of {@code primary}. */
+  /** Starts checking the standby of {@code primary}, and the two after a failover. */
   void watchStandby(ClusterSnapshot snapshot, Bucket primary) {
     map = snapshot;
-    primariesByStandbyId.put(primary.getSettings().getStandby().getId(), primary);
+    Bucket.Builder promoted = Standbys.getStandby(primary).toBuilder();
+    promoted
+        .getSettingsBuilder()
+        .getStandbyBuilder()
+        .setId(primary.getId())
+        .setHomeRegion(primary.getHomeRegion());
+    primariesByStandbyId.put(promoted.getId(), primary);
+    primariesByStandbyId.put(primary.getId(), promoted.build());
   }
 
   /** Ends all checks, as before a removal or a loss of commits. */

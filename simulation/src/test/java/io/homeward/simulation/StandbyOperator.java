@@ -1,17 +1,17 @@
 package io.homeward.simulation;
 
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
-import io.homeward.objectapi.ByteSelection;
-import io.homeward.objectapi.ReadIntent;
-import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.index.LookupResult;
 import io.homeward.shard.client.standby.StandbyComparison;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
-import io.homeward.shard.client.standby.StandbyState;
 import io.homeward.shard.state.StoredVersion;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Does what an operator does with the standby of one bucket, and reads that standby's bytes. */
@@ -48,7 +48,20 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
 
   CompletableFuture<?> removeStandby() {
     cluster.invariants.standbys.forgetStandbys();
-    return getProcess().standbys().removeStandby(bucketName);
+    cluster.invariants.isBucketMoving = Standbys.isPromoted(getPrimary());
+    return getProcess().standbys().removeStandby(bucketName, /* acceptsLoss= */ false);
+  }
+
+  /** Its node may crash, and another failover may still run. */
+  void startFailover() {
+    cluster.invariants.keystreams.mayMoveUploads = true;
+    if (!cluster.listProcesses().isEmpty()) {
+      cluster
+          .choose(cluster.listProcesses())
+          .failover()
+          .failOver(
+              bucketName, getPrimary().getSettings().getStandby().getId(), /* isMove= */ false);
+    }
   }
 
   CompletableFuture<StandbyReport> inspectStandby() {
@@ -63,7 +76,8 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
                 report.getState() == StandbyState.FOLLOWING
                     && report.hasReached(report.createCheckpoint())
                     && report.findCompleteMillis().isPresent()
-                    && report.findAwaitedByteCount().orElseThrow() == 0);
+                    && report.findAwaitedByteCount().orElseThrow() == 0
+                    && report.findPrimaryAwaitedByteCount().orElseThrow() == 0);
   }
 
   CompletableFuture<StandbyComparison.Result> compareVersions(boolean isFollowing) {
@@ -73,40 +87,33 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
 
   /** Reads every version from the standby's own extents, and compares it with what was written. */
   CompletableFuture<?> readStandby() {
-    Bucket standby = Standbys.getStandby(getPrimary());
-    var client = new CheckedClient(cluster, getProcess(), standby);
-    return Futures.collectAll(
-        cluster.invariants.listVersions(standby.getId()).stream()
-            .filter(version -> !version.fragments().isEmpty())
-            .map(
-                version ->
-                    client
-                        .getStore()
-                        .openObject(
-                            client.createAccess(),
-                            version.key().getKey(),
-                            getVersionName(version),
-                            new ByteSelection.All(),
-                            ReadIntent.PREFETCH)
-                        .thenCompose(
-                            reader -> {
-                              byte[] expected =
-                                  cluster
-                                      .histories
-                                      .getWrite(reader.getInfo().getMetadata().getContentType())
-                                      .createContent();
-                              return client
-                                  .readBytes(reader, expected, 0, expected.length)
-                                  .whenComplete((_, _) -> reader.close());
-                            }))
-            .toList());
-  }
-
-  private static String getVersionName(StoredVersion version) {
-    long number = version.key().getVersionId().getNumber();
-    return number == 0
-        ? VersionNames.NULL
-        : VersionNames.formatNumber(version.key().getBucketId(), version.key().getKey(), number);
+    List<StoredVersion> copies =
+        cluster.invariants.listVersions(Standbys.getStandby(getPrimary()).getId());
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    for (StoredVersion version : cluster.invariants.listVersions(getPrimary().getId())) {
+      LookupResult.Builder lookup = cluster.invariants.lookUp(version).toBuilder();
+      StoredVersion copy =
+          copies.stream()
+              .filter(
+                  each ->
+                      each.number() == version.number()
+                          && each.key().getKey().equals(version.key().getKey()))
+              .findAny()
+              .orElseThrow();
+      if (!lookup.getInfo().getIsDeleteMarker()) {
+        byte[] content =
+            cluster
+                .histories
+                .getWrite(lookup.getInfo().getMetadata().getContentType())
+                .createContent();
+        reads.add(
+            cluster.invariants.keystreams.checkStoredBytes(
+                getProcess(),
+                lookup.clearFragments().addAllFragments(copy.fragments()).build(),
+                content));
+      }
+    }
+    return Futures.collectAll(reads);
   }
 
   private SimulatedNode.NodeProcess getProcess() {

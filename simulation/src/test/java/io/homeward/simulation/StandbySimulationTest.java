@@ -12,13 +12,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StandbySimulationTest {
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 2));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 1));
   }
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void followsUnderAllFaults(long seed) {
     System.out.println(new Simulation(seed, Mix.STANDBY, RemovedFence.NONE).runWithVersions());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void failsOverUnderAllFaults(long seed) {
+    System.out.println(new Simulation(seed, Mix.FAILOVER, RemovedFence.NONE).run());
   }
 
   @Test

@@ -16,12 +16,14 @@ import picocli.CommandLine.Parameters;
 /** The commands for bucket settings that the S3 API does not cover. */
 @Command(
     name = "bucket",
-    description = "List buckets, show their usage and change their settings.",
+    description = "List buckets, show their usage, change their settings and move them.",
     subcommands = {
       BucketCommands.ListBuckets.class,
       BucketCommands.ShowUsage.class,
       BucketCommands.ConfigureBucket.class,
-      StandbyCommands.class
+      StandbyCommands.class,
+      StandbyCommands.FailOver.class,
+      StandbyCommands.MoveBucket.class
     })
 public final class BucketCommands {
   private BucketCommands() {}

@@ -3,6 +3,7 @@ package io.homeward.cli.admin;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.BucketName;
 import io.homeward.operations.api.AdminMethods;
+import io.homeward.operations.api.Progress;
 import io.homeward.operations.api.StandbyStatus;
 import java.io.PrintWriter;
 import java.util.List;
@@ -48,6 +49,14 @@ final class StandbyCommands {
           status.rowsCompleteUntil());
     }
     table.print(output);
+    for (StandbyStatus status : standbys) {
+      Long byteCount = status.primaryAwaitedBytes();
+      if (byteCount != null && byteCount > 0) {
+        output.println(
+            "Bucket %s still reads %s from %s."
+                .formatted(status.bucket(), TextTable.formatSize(byteCount), status.standby()));
+      }
+    }
   }
 
   private static @Nullable String formatSeconds(@Nullable Double seconds) {
@@ -101,7 +110,43 @@ final class StandbyCommands {
     @Override
     StandbyStatus fetchAnswer(AdminClient client) {
       return client.call(
-          AdminMethods.RESYNC_STANDBY, new StandbyStatus.Resync(bucket, acceptsDataLoss));
+          AdminMethods.RESYNC_STANDBY, new StandbyStatus.StandbyChange(bucket, acceptsDataLoss));
+    }
+  }
+
+  @Command(
+      name = "failover",
+      description = "Swap a bucket and its standby, without losing a write.")
+  static final class FailOver extends OperationCommand {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket.")
+    private String bucket;
+
+    @Override
+    Progress runStep(AdminClient client, long checkpoint) {
+      return client.call(
+          AdminMethods.FAIL_OVER,
+          new StandbyStatus.FailoverStep(
+              bucket, /* region= */ "", /* acceptDataLoss= */ false, checkpoint));
+    }
+  }
+
+  @Command(name = "move", description = "Move a bucket to another home region while it is in use.")
+  static final class MoveBucket extends OperationCommand {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket.")
+    private String bucket;
+
+    @Option(
+        names = "--region",
+        required = true,
+        paramLabel = "REGION",
+        description = "Its new home region.")
+    private String region;
+
+    @Override
+    Progress runStep(AdminClient client, long checkpoint) {
+      return client.call(
+          AdminMethods.MOVE_BUCKET,
+          new StandbyStatus.FailoverStep(bucket, region, /* acceptDataLoss= */ false, checkpoint));
     }
   }
 
@@ -110,9 +155,15 @@ final class StandbyCommands {
     @Parameters(paramLabel = "BUCKET", description = "The bucket.")
     private String bucket;
 
+    @Option(
+        names = "--accept-data-loss",
+        description = "Remove it although it may hold the only copy of some objects.")
+    private boolean acceptsDataLoss;
+
     @Override
     void run(AdminClient client, PrintWriter output) {
-      client.call(AdminMethods.REMOVE_STANDBY, new BucketName(bucket));
+      client.call(
+          AdminMethods.REMOVE_STANDBY, new StandbyStatus.StandbyChange(bucket, acceptsDataLoss));
       output.println(
           "Bucket %s has no standby. Its space is freed in the background.".formatted(bucket));
     }

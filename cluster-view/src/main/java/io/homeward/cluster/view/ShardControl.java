@@ -37,9 +37,6 @@ public interface ShardControl {
   /** Logs {@code settings}, unless the shard has a later generation. Needs feature version 4. */
   CompletableFuture<Void> setBucketSettings(int shardId, long bucketId, BucketSettings settings);
 
-  /**
-   * Returns whether all shards of both homes answer, and the standby of {@code primary} lacks
-   * changes that only another backfill can bring. It is false while the standby is frozen.
-   */
-  CompletableFuture<Boolean> isStandbyDetached(Bucket primary);
+  /** Asks all shards of both homes about the standby of {@code primary}. It never fails. */
+  CompletableFuture<StandbyProgress> inspectStandby(Bucket primary);
 }

@@ -2,11 +2,14 @@ package io.homeward.cluster.view;
 
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketOrBuilder;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.BucketSettingsOrBuilder;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Reads the standby of a bucket from its settings. */
 public final class Standbys {
@@ -37,14 +40,42 @@ public final class Standbys {
         .setId(standby.getId())
         .setName(primary.getName())
         .setHomeRegion(standby.getHomeRegion())
+        .setSettings(createStandbySettings(primary.getSettings()))
         .build();
   }
 
-  /**
-   * Returns the standby of {@code primary} if it has {@code bucketId}, and otherwise the primary.
-   */
-  public static Bucket selectBucket(Bucket primary, long bucketId) {
-    return primary.getSettings().getStandby().getId() == bucketId ? getStandby(primary) : primary;
+  public static BucketSettings createStandbySettings(BucketSettings primary) {
+    return BucketSettings.newBuilder()
+        .setGeneration(primary.getGeneration())
+        .setVersioning(primary.getVersioning())
+        .setIsStandby(true)
+        .build();
+  }
+
+  /** Returns the map's buckets and their standbys. */
+  public static Stream<Bucket> streamAllCopies(ClusterSnapshot snapshot) {
+    return snapshot.getBuckets().stream().flatMap(Standbys::streamCopies);
+  }
+
+  /** Returns {@code primary} and its standby, if it has one. */
+  public static Stream<Bucket> streamCopies(Bucket primary) {
+    return hasStandby(primary) ? Stream.of(primary, getStandby(primary)) : Stream.of(primary);
+  }
+
+  /** Returns whether the bucket has been a standby, and so may await bytes. */
+  public static boolean isPromoted(Bucket primary) {
+    return primary.getSettings().getMinimumNumber() != 0;
+  }
+
+  /** Returns whether both ids belong to one bucket, in its present or former homes. */
+  public static boolean isSameBucket(long firstId, long secondId) {
+    return (int) firstId == (int) secondId;
+  }
+
+  /** Returns a new id for which {@link #isSameBucket} holds, as version ids require. */
+  public static long createStandbyId(long primaryId, RandomGenerator random) {
+    return (long) random.nextInt(1, Integer.MAX_VALUE) << Integer.SIZE
+        | Integer.toUnsignedLong((int) primaryId);
   }
 
   /** Returns the attachment of the standby's subscriber, or 0. */

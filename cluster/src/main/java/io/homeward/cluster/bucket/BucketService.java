@@ -18,6 +18,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;
@@ -40,7 +41,7 @@ public final class BucketService implements BucketClient {
   private static final Duration RECREATION_DELAY = Duration.ofSeconds(1);
 
   /** A date further ahead comes from a wrong clock, and would misdate every new object. */
-  private static final Duration MAX_INHERITED_DATE_LEAD = Duration.ofSeconds(5);
+  static final Duration MAX_INHERITED_DATE_LEAD = Duration.ofSeconds(5);
 
   private record Creation(@Nullable Bucket bucket, long deletedBucketId) {}
 
@@ -139,9 +140,10 @@ public final class BucketService implements BucketClient {
     if (deletedBucketId != awaitedBucketId) {
       return new Creation(null, deletedBucketId);
     }
+    // A counter could repeat an id after a forced resume of the map group.
     Bucket bucket =
         Bucket.newBuilder()
-            .setId(createBucketId(random))
+            .setId(random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE))
             .setName(name)
             .setHomeRegion(home)
             .setCreatedAtMillis(scheduler.getEpochMillis())
@@ -317,12 +319,7 @@ public final class BucketService implements BucketClient {
     return map.setBuckets(index, change.apply(map.getBuckets(index).toBuilder()));
   }
 
-  /** A counter could repeat an id after a forced resume of the map group. */
-  static long createBucketId(RandomGenerator random) {
-    return random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE);
-  }
-
-  static int getBucketIndex(ClusterMap.Builder map, String name) {
+  static int getBucketIndex(ClusterMapOrBuilder map, String name) {
     return MapEntries.getIndex(
         map.getBucketsList(), bucket -> bucket.getName().equals(name), "bucket=" + name);
   }

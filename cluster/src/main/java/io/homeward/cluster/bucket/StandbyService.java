@@ -6,15 +6,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.StandbyProgress;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.common.Units;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketOrBuilder;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Subscriber;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -29,11 +35,14 @@ import org.slf4j.LoggerFactory;
 public final class StandbyService {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyService.class);
 
+  private final ClusterView view;
   private final MapUpdater updater;
   private final ShardControl shardControl;
   private final RandomGenerator random;
 
-  public StandbyService(MapUpdater updater, ShardControl shardControl, RandomGenerator random) {
+  public StandbyService(
+      ClusterView view, MapUpdater updater, ShardControl shardControl, RandomGenerator random) {
+    this.view = view;
     this.updater = updater;
     this.shardControl = shardControl;
     this.random = random;
@@ -50,33 +59,39 @@ public final class StandbyService {
                 currentRegion.equals(region),
                 Reason.ALREADY_EXISTS,
                 "bucket=%s already has a standby in region=%s".formatted(name, currentRegion));
+            // The former home of a bucket that has moved stays as its standby.
+            bucket.getSettingsBuilder().getStandbyBuilder().clearIsLeaving();
             return;
           }
           checkNewStandby(new ClusterSnapshot(map.build()), bucket.build(), region);
           bucket
               .getSettingsBuilder()
               .getStandbyBuilder()
-              .setId(BucketService.createBucketId(random))
+              .setId(Standbys.createStandbyId(bucket.getId(), random))
               .setHomeRegion(region);
           attachStandby(bucket.getSettingsBuilder(), map.getVersion());
         });
   }
 
-  /** Deletes the standby with all its rows and bytes. It needs neither home to be reachable. */
-  public CompletableFuture<Bucket> removeStandby(String name) {
-    return changeBucket(
-        name,
-        (map, bucket) -> {
-          requireStandby(bucket);
-          BucketSettings.Builder settings = bucket.getSettingsBuilder();
-          BucketDeleter.evictOldestRecordIfFull(map);
-          map.addDeletedBucketsBuilder()
-              .setId(settings.getStandby().getId())
-              .setHomeRegion(settings.getStandby().getHomeRegion())
-              .setAttempt(map.getVersion())
-              .setWasStandby(true);
-          removeSubscriber(settings.clearStandby()).setGeneration(map.getVersion());
-        });
+  /**
+   * Deletes the standby with all its rows and bytes.
+   *
+   * @param acceptsLoss is needed unless the primary is known to have all that the standby has
+   */
+  public CompletableFuture<Bucket> removeStandby(String name, boolean acceptsLoss) {
+    return view.refresh()
+        .thenCompose(
+            snapshot -> {
+              Bucket primary =
+                  snapshot.getBuckets().get(BucketService.getBucketIndex(snapshot.getMap(), name));
+              requireStandby(primary);
+              return acceptsLoss
+                  ? deleteStandby(primary)
+                  : shardControl
+                      .inspectStandby(primary)
+                      .thenAccept(progress -> checkRemoval(name, progress))
+                      .thenCompose(_ -> deleteStandby(primary));
+            });
   }
 
   /**
@@ -100,27 +115,89 @@ public final class StandbyService {
         });
   }
 
-  /** The map's leader calls it repeatedly, for each bucket with a standby. */
-  public CompletableFuture<?> resyncIfDetached(Bucket primary) {
+  /**
+   * Seeds a detached standby again, and removes the former home of a bucket that has moved. The
+   * map's leader calls it repeatedly, for each bucket with a standby.
+   */
+  public CompletableFuture<?> maintainStandby(Bucket primary) {
+    long attachment = Standbys.getAttachment(primary.getSettings());
     return shardControl
-        .isStandbyDetached(primary)
+        .inspectStandby(primary)
         .thenCompose(
-            isDetached -> {
-              if (!isDetached) {
+            progress -> {
+              if (primary.getSettings().getStandby().getIsLeaving()
+                  && progress.state() == StandbyState.FOLLOWING
+                  && progress.primaryAwaitedBytes().equals(Optional.of(0L))) {
+                LOG.info(
+                    "All bytes of bucket={} have moved to region={}",
+                    primary.getName(),
+                    primary.getHomeRegion());
+                return deleteStandby(primary);
+              }
+              if (progress.state() != StandbyState.DETACHED
+                  || progress.attachment() != attachment) {
                 return completedFuture(primary);
               }
               LOG.warn(
                   "The standby of bucket={} lacks changes, and gets another backfill",
                   primary.getName());
-              long attachment = Standbys.getAttachment(primary.getSettings());
-              return changeBucket(
-                  primary.getName(),
-                  (map, bucket) -> {
-                    if (Standbys.getAttachment(bucket.getSettings()) == attachment) {
-                      attachStandby(bucket.getSettingsBuilder(), map.getVersion());
-                    }
-                  });
+              return changeIfUnchanged(
+                  primary,
+                  (map, bucket) -> attachStandby(bucket.getSettingsBuilder(), map.getVersion()));
             });
+  }
+
+  private static void checkRemoval(String name, StandbyProgress progress) {
+    String risk =
+        progress.state() == StandbyState.FROZEN
+            ? "it has writes that the primary has lost"
+            : progress
+                .primaryAwaitedBytes()
+                .map(
+                    byteCount ->
+                        byteCount == 0
+                            ? ""
+                            : "the primary still awaits %s from it"
+                                .formatted(Units.formatSize(byteCount)))
+                .orElse("the primary does not answer");
+    require(
+        risk.isEmpty(),
+        Reason.INVALID_ARGUMENT,
+        "The standby of bucket=%s may hold the only copy of some objects, because %s. Wait, or confirm with --accept-data-loss"
+            .formatted(name, risk));
+  }
+
+  private CompletableFuture<Bucket> deleteStandby(Bucket inspected) {
+    return changeIfUnchanged(
+        inspected,
+        (map, bucket) -> {
+          BucketSettings.Builder settings = bucket.getSettingsBuilder();
+          BucketDeleter.evictOldestRecordIfFull(map);
+          map.addDeletedBucketsBuilder()
+              .setId(settings.getStandby().getId())
+              .setHomeRegion(settings.getStandby().getHomeRegion())
+              .setAttempt(map.getVersion())
+              .setWasStandby(true);
+          removeSubscriber(settings.clearStandby()).setGeneration(map.getVersion());
+        });
+  }
+
+  /** Any failover since {@code inspected} has changed the attachment, or is still running. */
+  private CompletableFuture<Bucket> changeIfUnchanged(
+      Bucket inspected, BiConsumer<ClusterMap.Builder, Bucket.Builder> change) {
+    return changeBucket(
+        inspected.getName(),
+        (map, bucket) -> {
+          requireStandby(bucket);
+          require(
+              Standbys.getAttachment(bucket.getSettings())
+                      == Standbys.getAttachment(inspected.getSettings())
+                  && bucket.getSettings().getStandby().equals(inspected.getSettings().getStandby()),
+              Reason.UNAVAILABLE,
+              "The standby of bucket=%s has changed meanwhile; repeat the request"
+                  .formatted(bucket.getName()));
+          change.accept(map, bucket);
+        });
   }
 
   private static void checkNewStandby(ClusterSnapshot snapshot, Bucket bucket, String region) {
@@ -152,7 +229,11 @@ public final class StandbyService {
         "bucket=%s is being deleted".formatted(bucket.getName()));
   }
 
-  private static void requireStandby(Bucket.Builder bucket) {
+  private static void requireStandby(BucketOrBuilder bucket) {
+    require(
+        StandbyFailover.getAttempt(bucket) == 0,
+        Reason.UNAVAILABLE,
+        "bucket=%s is failing over".formatted(bucket.getName()));
     require(
         Standbys.hasStandby(bucket),
         Reason.NOT_FOUND,
@@ -160,7 +241,7 @@ public final class StandbyService {
   }
 
   /** A map version as the attachment rises, also across a resume of the map. */
-  private static void attachStandby(BucketSettings.Builder settings, long mapVersion) {
+  static void attachStandby(BucketSettings.Builder settings, long mapVersion) {
     long standbyId = settings.getStandby().getId();
     removeSubscriber(settings)
         .setGeneration(mapVersion)

@@ -36,6 +36,8 @@ public final class IndexAccess {
   /** The wait for a deletion attempt, which reopens a bucket that is not empty, to end. */
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  private static final Duration FAILOVER_RETRY_DELAY = Duration.ofMillis(50);
+
   private final GatewayContext context;
 
   public IndexAccess(GatewayContext context) {
@@ -92,11 +94,24 @@ public final class IndexAccess {
               boolean needsNewMap =
                   Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_STALE_MAP)
                       || Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
-              if (!needsNewMap || attemptNumber == MAX_ATTEMPT_COUNT) {
+              // A failover lasts longer than these attempts, so only the deadline limits its wait.
+              boolean mayBeFailingOver =
+                  Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_BUCKET_CLOSED)
+                      && context
+                          .clusterView()
+                          .getSnapshot()
+                          .findBucket(access.bucket().getName())
+                          .filter(Standbys::hasStandby)
+                          .isPresent();
+              if (!needsNewMap || (attemptNumber == MAX_ATTEMPT_COUNT && !mayBeFailingOver)) {
                 return CompletableFuture.failedFuture(Failures.translate(failure));
               }
               CompletableFuture<ClusterSnapshot> refresh =
-                  Futures.sleep(context.getScheduler(), RETRY_DELAY.multipliedBy(attemptNumber - 1))
+                  Futures.sleep(
+                          context.getScheduler(),
+                          mayBeFailingOver
+                              ? FAILOVER_RETRY_DELAY
+                              : RETRY_DELAY.multipliedBy(attemptNumber - 1))
                       .thenCompose(_ -> refreshMap());
               return access
                   .deadline()
@@ -107,7 +122,7 @@ public final class IndexAccess {
                               access,
                               request,
                               repairDeadlineNanos,
-                              attemptNumber + 1,
+                              mayBeFailingOver ? attemptNumber : attemptNumber + 1,
                               /* isMapRefreshed= */ true));
             });
   }
@@ -119,11 +134,17 @@ public final class IndexAccess {
   private BucketRef authorizeAccess(
       BucketAccess access, ClusterSnapshot snapshot, boolean isMapRefreshed) {
     String name = access.bucket().getName();
-    Bucket bucket =
-        Standbys.selectBucket(
-            snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name)),
-            access.bucket().getId());
-    if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())) {
+    Bucket bucket = snapshot.findBucket(name).orElseThrow(() -> createNoSuchBucket(name));
+    if (access.bucket().getSettings().getIsStandby()) {
+      // A copier's write belongs to one home, whichever role that has by now.
+      bucket =
+          Standbys.streamCopies(bucket)
+              .filter(copy -> copy.getId() == access.bucket().getId())
+              .findAny()
+              .orElseThrow(() -> createNoSuchBucket(name));
+    }
+    if (!bucket.getHomeRegion().equals(access.bucket().getHomeRegion())
+        && !Standbys.isSameBucket(bucket.getId(), access.bucket().getId())) {
       throw Failures.createUnavailable(
           "The bucket %s was created again in another region.".formatted(name));
     }

@@ -2,6 +2,7 @@ package io.homeward.gateway.read;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.Failures;
@@ -55,6 +56,11 @@ public final class ReadService {
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 2048;
 
   private static final int MAX_OPEN_ATTEMPT_COUNT = 3;
+
+  /** Together they outlast a failover. */
+  private static final int MAX_MOVED_PAGE_ATTEMPT_COUNT = 10;
+
+  private static final Duration MOVED_PAGE_DELAY = Duration.ofMillis(500);
 
   /** A page is large, so its lookup can time out on a busy link although home answers. */
   private static final int MAX_PAGE_ATTEMPT_COUNT = 5;
@@ -296,7 +302,9 @@ public final class ReadService {
                 list,
                 listedSpan,
                 lookup,
-                span -> lookUpSpan(bucket, cacheKey.key(), version, span, 1)),
+                span ->
+                    lookUpSpan(
+                        access.bucket().getName(), bucket, cacheKey.key(), version, span, 1)),
             retention,
             keys);
     if (lookup.getFragmentsCount() > 0) {
@@ -313,7 +321,7 @@ public final class ReadService {
 
   /** The read was authorized when it began, so a later revocation does not cut it off. */
   private CompletableFuture<LookupResult> lookUpSpan(
-      BucketRef bucket, String key, long version, Span span, int attemptNumber) {
+      String bucketName, BucketRef bucket, String key, long version, Span span, int attemptNumber) {
     long mapVersion = Long.MAX_VALUE;
     LookupRequest request =
         LookupRequest.newBuilder()
@@ -328,14 +336,38 @@ public final class ReadService {
         .thenApply(Envelope::message)
         .exceptionallyCompose(
             failure ->
-                Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_UNAVAILABLE)
-                        && attemptNumber < MAX_PAGE_ATTEMPT_COUNT
-                        && index.isReachable(bucket.homeRegion())
-                        && index.hasAnsweredWithin(
-                            KeyHash.getShardId(context.clusterView().getSnapshot(), bucket, key),
-                            Deadlines.MAX_START_WAIT)
-                    ? lookUpSpan(bucket, key, version, span, attemptNumber + 1)
-                    : CompletableFuture.failedFuture(failure));
+                Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_BUCKET_CLOSED)
+                        && attemptNumber < MAX_MOVED_PAGE_ATTEMPT_COUNT
+                    ? Futures.sleep(context.getScheduler(), MOVED_PAGE_DELAY)
+                        .thenCompose(
+                            _ ->
+                                lookUpSpan(
+                                    bucketName,
+                                    followFailover(bucketName, bucket),
+                                    key,
+                                    version,
+                                    span,
+                                    attemptNumber + 1))
+                    : Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_UNAVAILABLE)
+                            && attemptNumber < MAX_PAGE_ATTEMPT_COUNT
+                            && index.isReachable(bucket.homeRegion())
+                            && index.hasAnsweredWithin(
+                                KeyHash.getShardId(
+                                    context.clusterView().getSnapshot(), bucket, key),
+                                Deadlines.MAX_START_WAIT)
+                        ? lookUpSpan(bucketName, bucket, key, version, span, attemptNumber + 1)
+                        : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A version has the same number in a bucket's new home. */
+  private BucketRef followFailover(String bucketName, BucketRef bucket) {
+    return context
+        .clusterView()
+        .getSnapshot()
+        .findBucket(bucketName)
+        .filter(each -> Standbys.isSameBucket(each.getId(), bucket.bucketId()))
+        .map(each -> new BucketRef(each.getId(), each.getHomeRegion(), bucket.mapVersion()))
+        .orElse(bucket);
   }
 
   private static LookupRequest.Builder createRequest(String key, ByteSelection selection) {

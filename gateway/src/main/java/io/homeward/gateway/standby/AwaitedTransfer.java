@@ -3,7 +3,6 @@ package io.homeward.gateway.standby;
 import com.google.protobuf.ByteString;
 import io.homeward.common.Futures;
 import io.homeward.common.load.FlowId;
-import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.FragmentCursor;
@@ -19,7 +18,6 @@ import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.shard.client.IndexClient;
-import io.homeward.storage.ExtentStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -74,16 +72,7 @@ record AwaitedTransfer(
     // Without its home prefix, a pending extent is read nearby, which spares the home's links.
     List<ExtentLocation> nearbyLocations =
         locations.stream().map(location -> location.toBuilder().clearHomePrefix().build()).toList();
-    ExtentStream stream =
-        sources.openStream(row.getFragmentsList(), nearbyLocations, FlowId.INTERNAL);
-    return AsyncLoops.repeatWhile(
-            stream::hasNext, () -> stream.readNext().thenCompose(upload::write))
-        .whenComplete(
-            (_, failure) -> {
-              stream.close();
-              if (failure != null) {
-                upload.abort();
-              }
-            });
+    return upload.writeStream(
+        sources.openStream(row.getFragmentsList(), nearbyLocations, FlowId.INTERNAL));
   }
 }

@@ -7,6 +7,7 @@ import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
@@ -19,9 +20,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Runs this event loop's share of the copiers of the standbys in its region. Each standby shard has
- * one among the gateways that are not down. Two gateways may briefly disagree about that, which
- * only copies some bytes twice.
+ * Runs this event loop's share of the copiers of the standbys in its region, and of the former
+ * standbys that may still await bytes. Each standby shard has one among the gateways that are not
+ * down. Two gateways may briefly disagree about that, which only copies some bytes twice.
  */
 public final class StandbyCopiers {
   private record Assignment(Bucket standby, int shardId) {}
@@ -71,9 +72,26 @@ public final class StandbyCopiers {
     copiers.clear();
   }
 
+  /** The result is equal before and after a promotion, and no write to it follows a failover. */
+  private static Bucket createTarget(Bucket bucket) {
+    return Bucket.newBuilder()
+        .setId(bucket.getId())
+        .setName(bucket.getName())
+        .setHomeRegion(bucket.getHomeRegion())
+        .setSettings(BucketSettings.newBuilder().setIsStandby(true))
+        .build();
+  }
+
   private List<Assignment> listAssignments(ClusterSnapshot snapshot) {
-    List<Bucket> primaries = Standbys.listPrimaries(snapshot, context.region());
-    if (primaries.isEmpty()) {
+    List<Bucket> buckets =
+        Standbys.streamAllCopies(snapshot)
+            .filter(copy -> copy.getHomeRegion().equals(context.region()))
+            .filter(
+                copy ->
+                    copy.getSettings().getIsStandby()
+                        || (Standbys.isPromoted(copy) && Standbys.hasStandby(copy)))
+            .toList();
+    if (buckets.isEmpty()) {
       return List.of();
     }
     List<Integer> nodeIds =
@@ -84,14 +102,14 @@ public final class StandbyCopiers {
     int nodeIndex = nodeIds.indexOf(context.nodeId());
     List<Assignment> assignments = new ArrayList<>();
     int turn = 0;
-    for (Bucket primary : primaries) {
+    for (Bucket bucket : buckets) {
       for (Shard shard : snapshot.getShards(context.region())) {
         // The first loop serves the small uploads, so its turn comes last.
         if (nodeIndex >= 0
             && turn % nodeIds.size() == nodeIndex
             && turn / nodeIds.size() % context.loopCount()
                 == context.loopCount() - 1 - context.loopIndex()) {
-          assignments.add(new Assignment(Standbys.getStandby(primary), shard.getId()));
+          assignments.add(new Assignment(createTarget(bucket), shard.getId()));
         }
         turn++;
       }

@@ -62,17 +62,32 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
           outcomesByIndex.put(
               indexes.get(i),
               Failures.translate(
-                  write.thenApply(
+                  write.thenCompose(
                       outcome ->
-                          describeOutcome(
+                          finishDeletion(
+                              access,
                               shardId,
-                              outcome.bucketId(),
                               deletion,
+                              outcome.bucketId(),
                               outcome.keyOutcomes().get(position)))));
         }
       }
     }
     return List.copyOf(outcomesByIndex.values());
+  }
+
+  /**
+   * After a failover the keys of one write belong to several shards, and some may be closed still.
+   */
+  private CompletableFuture<DeletionResult> finishDeletion(
+      BucketAccess access, int shardId, Deletion deletion, long bucketId, DeleteOutcome outcome) {
+    return outcome.status() == IndexStatus.INDEX_STATUS_BUCKET_CLOSED
+        ? submitWrite(access, shardId, List.of(deletion))
+            .thenApply(
+                repeated ->
+                    describeOutcome(
+                        shardId, repeated.bucketId(), deletion, repeated.keyOutcomes().getFirst()))
+        : CompletableFuture.completedFuture(describeOutcome(shardId, bucketId, deletion, outcome));
   }
 
   private CompletableFuture<WriteOutcome> submitWrite(

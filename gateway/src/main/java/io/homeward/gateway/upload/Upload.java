@@ -4,6 +4,7 @@ import static io.homeward.gateway.common.NearbyInspection.MAX_UNVERIFIED_AGE_NAN
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -20,6 +21,7 @@ import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.client.PendingWrite;
 import io.homeward.shard.client.PendingWrite.Resolution;
+import io.homeward.storage.ExtentStream;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
@@ -67,8 +69,10 @@ public final class Upload<T> implements UploadSink<T> {
   private final BucketAccess access;
   private final UploadBody body;
   private final Committer<T> committer;
+  private final UploadMover mover;
 
   private long lastByteNanos;
+  private @Nullable ContentSecret inheritedSecret;
 
   /** Of the latest write. A write is repeated only after the one before it was rejected. */
   private CompletableFuture<Resolution> resolution =
@@ -81,7 +85,9 @@ public final class Upload<T> implements UploadSink<T> {
       Session session,
       BucketAccess access,
       UploadBody body,
-      Committer<T> committer) {
+      Committer<T> committer,
+      UploadMover mover) {
+    this.mover = mover;
     this.context = context;
     this.metrics = metrics;
     this.indexAccess = indexAccess;
@@ -89,6 +95,11 @@ public final class Upload<T> implements UploadSink<T> {
     this.access = access;
     this.body = body;
     this.committer = committer;
+  }
+
+  /** Records that the body is ciphertext already. */
+  void inheritSecret(@Nullable ContentSecret secret) {
+    inheritedSecret = secret;
   }
 
   UploadBody getBody() {
@@ -99,6 +110,18 @@ public final class Upload<T> implements UploadSink<T> {
   public CompletableFuture<Void> write(ByteBuf bytes) {
     access.deadline().recordBodyProgress();
     return body.writeBytes(bytes);
+  }
+
+  /** Writes all of {@code stream} and closes it. A failure aborts the upload. */
+  public CompletableFuture<Void> writeStream(ExtentStream stream) {
+    return AsyncLoops.repeatWhile(stream::hasNext, () -> stream.readNext().thenCompose(this::write))
+        .whenComplete(
+            (_, failure) -> {
+              stream.close();
+              if (failure != null) {
+                abort();
+              }
+            });
   }
 
   @Override
@@ -159,6 +182,7 @@ public final class Upload<T> implements UploadSink<T> {
       List<ReplicaInfo> inspectedReplicas,
       long inspectedNanos) {
     access.deadline().checkClientConnected();
+
     if (!session.acceptsUploads()) {
       return CompletableFuture.failedFuture(Failures.createSessionEnded());
     }
@@ -173,7 +197,10 @@ public final class Upload<T> implements UploadSink<T> {
             body.hasBytesSentBefore(limitNanos),
             inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
             estimateTimeSinceLastByte(),
-            body.getSecret());
+            inheritedSecret != null ? inheritedSecret : body.getSecret());
+    if (!bucket.homeRegion().equals(access.bucket().getHomeRegion())) {
+      return mover.moveUpload(access, bucket, content, body.listExtents(), committer);
+    }
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {
       LOG.debug("Sent the commit of an upload with size={}", content.size());

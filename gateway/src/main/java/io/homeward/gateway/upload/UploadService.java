@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.IndexSpace;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.BufferBudget;
 import io.homeward.gateway.common.Failures;
@@ -15,6 +16,7 @@ import io.homeward.gateway.common.LinkRequests;
 import io.homeward.gateway.encryption.ContentKey;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.placement.RegionStatus;
+import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.session.ChunkWriter;
 import io.homeward.gateway.session.HomeSessions;
 import io.homeward.gateway.upload.Upload.Committer;
@@ -41,6 +43,7 @@ public final class UploadService {
   private final BufferBudget buffers;
   private final Admission admission;
   private final HomeSessions sessions;
+  private final UploadMover mover;
   private boolean isInService = true;
 
   public UploadService(
@@ -49,7 +52,9 @@ public final class UploadService {
       IndexClient index,
       IndexAccess indexAccess,
       ExtentCatalogClient catalog,
-      RegionSelector regions) {
+      RegionSelector regions,
+      SourceReader sources) {
+    mover = new UploadMover(this, sources, regions);
     this.context = context;
     this.indexAccess = indexAccess;
     this.regions = regions;
@@ -81,7 +86,7 @@ public final class UploadService {
         access, key, destination, maxSize, isLaterPart, /* isCiphertext= */ false, committer);
   }
 
-  /** Like {@link #beginUpload}, for a standby's bytes. It stores ciphertext unchanged. */
+  /** Like {@link #beginUpload}, for bytes of another home. It stores ciphertext unchanged. */
   public <T> CompletableFuture<Upload<T>> beginTransfer(
       BucketAccess access,
       String key,
@@ -138,7 +143,14 @@ public final class UploadService {
                 context.keys().trackPlaintextUpload(body.getStored());
               }
               return new Upload<>(
-                  context, metrics, indexAccess, writer.getSession(), access, body, committer);
+                  context,
+                  metrics,
+                  indexAccess,
+                  writer.getSession(),
+                  access,
+                  body,
+                  committer,
+                  mover);
             });
   }
 
@@ -194,6 +206,11 @@ public final class UploadService {
         }
       }
       snapshot.getBuckets().stream().filter(Bucket::getShipHomeFirst).forEach(this::prepareExtents);
+      // The uploads that wait for a failover need no further round trips for a session.
+      snapshot.getBuckets().stream()
+          .filter(Standbys::hasStandby)
+          .map(Standbys::getStandby)
+          .forEach(this::prepareExtents);
     }
     return nearest.getFillRatio() < GatewaySettings.NEW_UPLOAD_WATERMARK
         ? preparedHomes

@@ -6,19 +6,23 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.TestCluster;
 import java.time.Instant;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.core.sync.RequestBody;
 
-/** A bucket's standby is seeded, follows through an outage of its region, and is removed. */
+/** A bucket's standby is seeded, follows through an outage of its region, and takes over. */
 class StandbyIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster("--regions", "sin,fra", "--index-regions", "fra", "--shards", "2");
 
   @Test
-  void followsItsPrimaryWithoutDelayingIt() {
-    CLUSTER.putObject("sin", "seeded", new byte[3 << 20]);
+  void followsItsPrimaryAndTakesOver() {
+    byte[] content = new byte[3 << 20];
+    new Random(1).nextBytes(content);
+    CLUSTER.putObject("sin", "seeded", content);
     assertThat(runStandby("add", "--region", "sin").errors())
         .contains("the other regions with an index are [fra]");
     assertThat(runStandby("status").errors()).contains("has no standby");
@@ -31,7 +35,13 @@ class StandbyIT {
                 request
                     .bucket(TestCluster.BUCKET)
                     .versioningConfiguration(versioning -> versioning.status("Enabled")));
-    CLUSTER.putObject("fra", "seeded", new byte[1000]);
+    String versionId =
+        CLUSTER
+            .getClient("fra")
+            .putObject(
+                request -> request.bucket(TestCluster.BUCKET).key("seeded"),
+                RequestBody.fromString("second"))
+            .versionId();
     waitForStandby();
 
     CLUSTER.partition("sin", "fra");
@@ -51,9 +61,24 @@ class StandbyIT {
     CLUSTER.waitForDrain();
     assertThat(getStoredBytes("fra")).isGreaterThan(3 * (3 << 20));
 
-    runStandby("remove").assertSuccess();
-    assertThat(CLUSTER.getStatus().required("standbys")).isEmpty();
-    assertThat(CLUSTER.getObject("fra", "during the outage")).hasSize(1000);
+    assertThat(CLUSTER.run("bucket", "failover", TestCluster.BUCKET).assertSuccess().output())
+        .contains("Region fra serves bucket clips, and sin is its standby");
+    assertThat(
+            CLUSTER
+                .getClient("sin")
+                .getObjectAsBytes(
+                    request ->
+                        request.bucket(TestCluster.BUCKET).key("seeded").versionId(versionId))
+                .asUtf8String())
+        .isEqualTo("second");
+    CLUSTER.putObject("sin", "after the failover", content);
+
+    CLUSTER.run("bucket", "move", TestCluster.BUCKET, "--region", "sin").assertSuccess();
+    TestCluster.waitUntil(
+        "the removal of the former home",
+        () -> assertThat(CLUSTER.getStatus().required("standbys")).isEmpty());
+    assertThat(CLUSTER.getObject("fra", "after the failover")).isEqualTo(content);
+    CLUSTER.waitForCleanFsck();
   }
 
   private static void waitForStandby() {

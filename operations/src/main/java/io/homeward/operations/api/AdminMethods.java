@@ -59,11 +59,21 @@ public final class AdminMethods {
   public static final AdminMethod<StandbyStatus.NewStandby, StandbyStatus> ADD_STANDBY =
       new AdminMethod<>(
           "/api/buckets/standby/add", CHANGE, StandbyStatus.NewStandby.class, StandbyStatus.class);
-  public static final AdminMethod<StandbyStatus.Resync, StandbyStatus> RESYNC_STANDBY =
+  public static final AdminMethod<StandbyStatus.StandbyChange, StandbyStatus> RESYNC_STANDBY =
       new AdminMethod<>(
-          "/api/buckets/standby/resync", CHANGE, StandbyStatus.Resync.class, StandbyStatus.class);
-  public static final AdminMethod<BucketName, Empty> REMOVE_STANDBY =
-      new AdminMethod<>("/api/buckets/standby/remove", CHANGE, BucketName.class, Empty.class);
+          "/api/buckets/standby/resync",
+          CHANGE,
+          StandbyStatus.StandbyChange.class,
+          StandbyStatus.class);
+  public static final AdminMethod<StandbyStatus.StandbyChange, Empty> REMOVE_STANDBY =
+      new AdminMethod<>(
+          "/api/buckets/standby/remove", CHANGE, StandbyStatus.StandbyChange.class, Empty.class);
+  public static final AdminMethod<StandbyStatus.FailoverStep, Progress> FAIL_OVER =
+      new AdminMethod<>(
+          "/api/buckets/failover", CHANGE, StandbyStatus.FailoverStep.class, Progress.class);
+  public static final AdminMethod<StandbyStatus.FailoverStep, Progress> MOVE_BUCKET =
+      new AdminMethod<>(
+          "/api/buckets/move", CHANGE, StandbyStatus.FailoverStep.class, Progress.class);
   public static final AdminMethod<BucketName, StandbyStatus> GET_STANDBY_STATUS =
       new AdminMethod<>("/api/buckets/standby", QUERY, BucketName.class, StandbyStatus.class);
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param state FOLLOWING, SEEDING, DETACHED, FROZEN, UNREACHABLE or PRIMARY_UNREACHABLE
  * @param rowLagSeconds the age of the oldest change that the standby may lack
  * @param awaitedBytes the bytes of the standby's rows that it has yet to copy
- * @param byteLagSeconds for how long it has awaited the oldest of them
+ * @param primaryAwaitedBytes after a failover, the bytes that the primary has yet to copy
+ * @param byteLagSeconds for how long the standby has awaited its oldest bytes
  * @param rowsCompleteUntil it has the row of every write acknowledged before this time, in ISO 8601
  */
 public record StandbyStatus(
@@ -21,12 +22,17 @@ public record StandbyStatus(
     String state,
     @JsonProperty("row_lag_s") @Nullable Double rowLagSeconds,
     @Nullable Long awaitedBytes,
+    @Nullable Long primaryAwaitedBytes,
     @JsonProperty("byte_lag_s") @Nullable Double byteLagSeconds,
     @Nullable String rowsCompleteUntil) {
 
   /** Asks for a standby of {@code bucket} in the home {@code region}. */
   public record NewStandby(String bucket, String region) {}
 
-  /** With {@code acceptDataLoss}, a frozen standby discards what the primary has lost. */
-  public record Resync(String bucket, boolean acceptDataLoss) {}
+  /** Resyncs or removes a standby. {@code acceptDataLoss} may discard what only it has. */
+  public record StandbyChange(String bucket, boolean acceptDataLoss) {}
+
+  /** One step of a move to {@code region}, or without one of a failover. See {@link Progress}. */
+  public record FailoverStep(
+      String bucket, String region, boolean acceptDataLoss, long checkpoint) {}
 }

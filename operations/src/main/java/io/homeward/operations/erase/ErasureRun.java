@@ -12,7 +12,7 @@ import io.homeward.protocol.index.StandbyRow;
 import io.homeward.protocol.index.StandbyShardState;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
-import io.homeward.shard.client.standby.StandbyState;
+import io.homeward.cluster.view.StandbyState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;

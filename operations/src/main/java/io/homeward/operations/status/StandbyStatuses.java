@@ -1,6 +1,7 @@
 package io.homeward.operations.status;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.operations.OperationsContext;
@@ -8,7 +9,6 @@ import io.homeward.operations.api.StandbyStatus;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
-import io.homeward.shard.client.standby.StandbyState;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +43,7 @@ public final class StandbyStatuses {
                     report.getState().name(),
                     convertToSeconds(report.findRowLagMillis(report.startMillis())),
                     report.findAwaitedByteCount().orElse(null),
+                    report.findPrimaryAwaitedByteCount().orElse(null),
                     convertToSeconds(
                         report.findByteLagMillis(context.rpc().getScheduler().getEpochMillis())),
                     report

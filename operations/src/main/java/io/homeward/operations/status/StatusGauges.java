@@ -1,5 +1,6 @@
 package io.homeward.operations.status;
 
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.operations.api.ClusterStatus;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
@@ -8,7 +9,6 @@ import io.homeward.operations.api.ClusterStatus.RegionStatus;
 import io.homeward.operations.api.StandbyStatus;
 import io.homeward.operations.api.SubscriberStatus;
 import io.homeward.operations.api.UsageInfo;
-import io.homeward.shard.client.standby.StandbyState;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -89,6 +89,11 @@ public final class StatusGauges {
         "Age of the oldest change that the standby may lack",
         tags,
         standby.rowLagSeconds());
+    add(
+        "standby.primary.awaited.bytes",
+        "Bytes that the primary has yet to copy after a failover",
+        tags,
+        standby.primaryAwaitedBytes());
     add(
         "standby.awaited.bytes",
         "Bytes of its rows that it has yet to copy",

@@ -8,6 +8,7 @@ import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.AwaitedTotals;
 import io.homeward.protocol.storage.Fragment;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,12 @@ final class AwaitedBytes {
     return number == 0
         ? null
         : Rows.findRow(store, AwaitedRow.parser(), createRowKey(bucketId, number));
+  }
+
+  /** Returns none if {@code number} is 0. */
+  static List<Fragment> readFragments(KeyValueReader store, long bucketId, long number) {
+    AwaitedRow row = findRow(store, bucketId, number);
+    return row == null ? List.of() : row.getFragmentsList();
   }
 
   static AwaitedTotals readTotals(KeyValueReader store, long bucketId) {

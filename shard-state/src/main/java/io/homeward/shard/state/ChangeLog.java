@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.store.Keys;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.Subscriber;
 import io.homeward.protocol.consensus.LogPosition;
@@ -181,6 +182,10 @@ final class ChangeLog {
     if (subscriber.getRequestsBackfill()) {
       subscription.setBackfillCursor(
           ByteString.copyFrom(RowKeys.createKey(RowKeys.OBJECT, subscription.getBucketId())));
+    } else if (subscriber.hasStandbyBucketId()) {
+      // The end of an empty backfill opens the stream, even if no key ever changes.
+      subscription.setBackfillCursor(
+          ByteString.copyFrom(Keys.getPrefixEnd(RowKeys.createKey(RowKeys.VERSION))));
     }
   }
 

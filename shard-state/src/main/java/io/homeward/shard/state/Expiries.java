@@ -42,6 +42,7 @@ final class Expiries {
     // A resuming shard may have lost the command that removed the rules.
     if (fences.isResuming()
         || fences.isBucketClosed(bucketId)
+        || fences.isBucketFenced(bucketId)
         || settings.getSettings(batch, bucketId).getGeneration()
             != command.getSettingsGeneration()) {
       return CommandResult.newBuilder()

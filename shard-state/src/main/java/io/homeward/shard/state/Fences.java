@@ -32,6 +32,7 @@ final class Fences {
 
   private final Map<Integer, Integer> fencedSessionEpochsBySlot = new HashMap<>();
   private final Set<Long> closedBucketIds = new HashSet<>();
+  private final Set<Long> fencedBucketIds = new HashSet<>();
   private ShardHeader header = ShardHeader.getDefaultInstance();
 
   void reloadState(KeyValueReader store) {
@@ -50,6 +51,14 @@ final class Fences {
     }
     closedBucketIds.clear();
     listClosingAttempts(store).forEach(attempt -> closedBucketIds.add(attempt.getBucketId()));
+    fencedBucketIds.clear();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.BUCKET))) {
+      for (; cursor.isValid(); cursor.next()) {
+        if (Rows.parseRow(BucketRow.parser(), cursor.getValue()).getIsFenced()) {
+          fencedBucketIds.add(RowKeys.getFirstNumber(cursor.getKey()));
+        }
+      }
+    }
   }
 
   static List<BucketAttempt> listClosingAttempts(KeyValueReader store) {
@@ -147,12 +156,25 @@ final class Fences {
             || (attempt.getAttempt() == row.getAttempt() && isClosed))) {
       return;
     }
-    var changed = BucketRow.newBuilder().setAttempt(attempt.getAttempt()).setIsClosed(isClosed);
+    var changed =
+        BucketRow.newBuilder()
+            .setAttempt(attempt.getAttempt())
+            .setIsClosed(isClosed)
+            .setIsFenced(row != null && row.getIsFenced());
     batch.put(rowKey, changed.build().toByteArray());
     if (isClosed) {
       closedBucketIds.add(attempt.getBucketId());
     } else {
       closedBucketIds.remove(attempt.getBucketId());
+    }
+  }
+
+  /** Mirrors the bucket's settings in a small row, which every query reads. */
+  void setBucketFenced(KeyValueBatch batch, long bucketId, boolean isFenced) {
+    if (isFenced ? fencedBucketIds.add(bucketId) : fencedBucketIds.remove(bucketId)) {
+      batch.put(
+          RowKeys.createKey(RowKeys.BUCKET, bucketId),
+          readBucketRow(batch, bucketId).toBuilder().setIsFenced(isFenced).build().toByteArray());
     }
   }
 
@@ -175,7 +197,21 @@ final class Fences {
   static void checkStoredAccess(
       KeyValueReader store, long bucketId, long mapVersion, long principalId) {
     checkMapVersion(store, readHeader(store), mapVersion, principalId);
-    checkBucketOpen(isStoredBucketClosed(store, bucketId));
+    BucketRow bucket = readBucketRow(store, bucketId);
+    checkBucketOpen(bucket.getIsClosed());
+    checkNotFenced(bucket.getIsFenced());
+  }
+
+  /** Returns whether the bucket is a standby or is failing over, so that no key may change. */
+  boolean isBucketFenced(long bucketId) {
+    return fencedBucketIds.contains(bucketId);
+  }
+
+  static void checkNotFenced(boolean isBucketFenced) {
+    if (isBucketFenced) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The bucket is moving to another home");
+    }
   }
 
   boolean isBucketClosed(long bucketId) {
@@ -183,9 +219,13 @@ final class Fences {
   }
 
   static boolean isStoredBucketClosed(KeyValueReader store, long bucketId) {
-    BucketRow bucket =
+    return readBucketRow(store, bucketId).getIsClosed();
+  }
+
+  private static BucketRow readBucketRow(KeyValueReader store, long bucketId) {
+    BucketRow stored =
         Rows.findRow(store, BucketRow.parser(), RowKeys.createKey(RowKeys.BUCKET, bucketId));
-    return bucket != null && bucket.getIsClosed();
+    return stored == null ? BucketRow.getDefaultInstance() : stored;
   }
 
   static ShardHeader readHeader(KeyValueReader store) {

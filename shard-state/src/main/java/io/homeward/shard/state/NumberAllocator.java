@@ -25,6 +25,14 @@ final class NumberAllocator {
     return value == null ? 1 : Longs.fromByteArray(value);
   }
 
+  /** Skips the numbers that a bucket's former home has used. */
+  void skipTo(KeyValueBatch batch, long minimumNumber) {
+    if (nextNumber < minimumNumber) {
+      nextNumber = minimumNumber;
+      allocateNumber(batch);
+    }
+  }
+
   /** Skips the numbers that commits lost in a forced resume may have used. */
   void observeEntry(EntryContext context) {
     nextNumber =

@@ -27,10 +27,12 @@ final class ObjectLookup {
   private static final int ROWS_PER_KEY_SCAN = 10_000;
 
   private final KeyValueReader store;
+  private final long bucketId;
   private final ObjectRow row;
   private final LookupResult.Builder result = LookupResult.newBuilder();
 
-  private ObjectLookup(KeyValueReader store, ObjectRow row) {
+  private ObjectLookup(KeyValueReader store, long bucketId, ObjectRow row) {
+    this.bucketId = bucketId;
     this.store = store;
     this.row = row;
   }
@@ -42,7 +44,7 @@ final class ObjectLookup {
       row = row.toBuilder().setInfo(row.getInfo().toBuilder().setIsNoncurrent(true)).build();
     }
     if (!row.getInfo().getIsDeleteMarker()) {
-      return new ObjectLookup(store, row).createResult(request);
+      return new ObjectLookup(store, bucketId, row).createResult(request);
     }
     if (!request.getReturnsDeleteMarker()) {
       throw createNotFound(/* hasVersionId= */ false);
@@ -153,7 +155,7 @@ final class ObjectLookup {
       addSecret(0, row.getInfo().getSize(), row.getSecret());
     }
     if (row.getSegmentCount() == 0) {
-      addOverlaps(0, row.getFragmentsList());
+      addOverlaps(0, getFragments(row.getFragmentsList(), row.getAwaitedNumber()));
       return;
     }
     long start = result.getRange().getOffset();
@@ -161,11 +163,21 @@ final class ObjectLookup {
     boolean needsMore = true;
     for (; needsMore && index < row.getSegmentCount(); index++) {
       SegmentRow segment = ObjectTable.getSegment(store, row, index);
-      needsMore = addOverlaps(segment.getOffset(), segment.getFragmentsList());
+      needsMore =
+          addOverlaps(
+              segment.getOffset(),
+              getFragments(segment.getFragmentsList(), segment.getAwaitedNumber()));
       if (includesSecrets && segment.hasSecret() && segment.getPart().getSize() > 0) {
         addSecret(segment.getOffset(), segment.getPart().getSize(), segment.getSecret());
       }
     }
+  }
+
+  /** After a failover, awaited bytes are read from the former primary's extents. */
+  private List<Fragment> getFragments(List<Fragment> localFragments, long awaitedNumber) {
+    return awaitedNumber == 0
+        ? localFragments
+        : AwaitedBytes.readFragments(store, bucketId, awaitedNumber);
   }
 
   private void addSecret(long offset, long length, ContentSecret secret) {

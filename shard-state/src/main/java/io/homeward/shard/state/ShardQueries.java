@@ -138,7 +138,7 @@ public final class ShardQueries {
         : new KeyScanner(bucketId, scan).scan(store);
   }
 
-  private static boolean isEmpty(KeyValueReader store, long bucketId) {
+  static boolean isEmpty(KeyValueReader store, long bucketId) {
     return !hasRows(store, RowKeys.OBJECT, bucketId) && !hasRows(store, RowKeys.VERSION, bucketId);
   }
 

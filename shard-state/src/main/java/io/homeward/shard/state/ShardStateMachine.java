@@ -13,6 +13,8 @@ import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ResultRow;
+import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.state.catalog.ExtentCatalog;
@@ -64,7 +66,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
             onSubscriptionChanged);
     objects = new ObjectTable(numbers, ownership, dates, settings, usage, changeLog);
     standbyVersions = new StandbyVersions(numbers, ownership, objects.getChanges());
-    standbyStreams = new StandbyStreams(settings, standbyVersions);
+    standbyStreams = new StandbyStreams(standbyVersions);
     uploads = new UploadTable(numbers, ownership, objects);
     expiries = new Expiries(fences, settings, objects, uploads);
   }
@@ -163,21 +165,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
           objects.purgeObjects(batch, context.epochMillis(), command.getPurgeObjects());
         }
       }
-      case SET_BUCKET_SETTINGS -> {
-        long bucketId = command.getSetBucketSettings().getBucketId();
-        BucketSettings previous = settings.getSettings(batch, bucketId);
-        if (settings.putSettings(batch, command.getSetBucketSettings())) {
-          changeLog.followSettings(batch, bucketId, previous);
-        }
-      }
+      case SET_BUCKET_SETTINGS -> applySettings(batch, command.getSetBucketSettings());
       case CHANGE_LOG ->
           changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
       case STANDBY -> {
-        return fences.isBucketClosed(command.getStandby().getBucketId())
-            ? createRefusal(
-                new IndexException(
-                    IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The standby is removed"))
-            : standbyStreams.applyCommand(batch, context.epochMillis(), command.getStandby());
+        return applyToStandby(batch, context.epochMillis(), command.getStandby());
       }
       case COUNT_USAGE_ROWS -> usage.countRows(batch, command.getCountUsageRows());
       case EXPIRE_OBJECTS -> {
@@ -188,6 +180,39 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
               "The command at index=" + context.index() + " needs a newer release");
     }
     return CommandResult.getDefaultInstance();
+  }
+
+  private void applySettings(KeyValueBatch batch, SetBucketSettings command) {
+    long bucketId = command.getBucketId();
+    BucketSettings previous = settings.getSettings(batch, bucketId);
+    if (!settings.putSettings(batch, command)) {
+      return;
+    }
+    BucketSettings next = command.getSettings();
+    numbers.skipTo(batch, next.getMinimumNumber());
+    fences.setBucketFenced(
+        batch, bucketId, next.getIsStandby() || next.getStandby().getFailoverAttempt() != 0);
+    if (previous.getIsStandby() && !next.getIsStandby()) {
+      StandbyStreams.deleteRow(batch, bucketId);
+    }
+    changeLog.followSettings(batch, bucketId, previous);
+  }
+
+  /** A batch may precede the map's news of a failover, or follow the standby's promotion. */
+  private CommandResult applyToStandby(
+      KeyValueBatch batch, long nowMillis, StandbyCommand command) {
+    long bucketId = command.getBucketId();
+    applySettings(
+        batch,
+        SetBucketSettings.newBuilder()
+            .setBucketId(bucketId)
+            .setSettings(command.getBatch().getSettings())
+            .build());
+    return fences.isBucketClosed(bucketId) || !settings.getSettings(batch, bucketId).getIsStandby()
+        ? createRefusal(
+            new IndexException(
+                IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The standby is removed or promoted"))
+        : standbyStreams.applyCommand(batch, nowMillis, command);
   }
 
   /** The first copy of a write or of its abort decides the result, and later copies repeat it. */
@@ -229,6 +254,10 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     long nowMillis = context.epochMillis();
     var time = new WriteTime(nowMillis, write);
     fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
+    boolean isStandbyCopy =
+        write.getPutObject().getAwaitedNumber() != 0
+            && settings.getSettings(batch, bucketId).getIsStandby();
+    Fences.checkNotFenced(fences.isBucketFenced(bucketId) && !isStandbyCopy);
     return switch (write.getMutationCase()) {
       case PUT_OBJECT ->
           write.getPutObject().getAwaitedNumber() != 0

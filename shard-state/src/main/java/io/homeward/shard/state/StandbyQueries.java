@@ -46,14 +46,17 @@ final class StandbyQueries {
     if (subscription == null) {
       return SourceShardState.getDefaultInstance();
     }
+    var snapshot = new StandbySnapshot(store, subscription);
     return SourceShardState.newBuilder()
         .setSubscription(subscription)
+        .setAwaitedByteCount(AwaitedBytes.readTotals(store, bucketId).getByteCount())
+        .setFailoverAttempt(snapshot.getStandby().getFailoverAttempt())
+        .setNextNumber(NumberAllocator.readNextNumber(store))
+        .setDeletedDateMillis(ModificationDates.readBucketMillis(store, bucketId))
         .setOldestChangeMillis(
             ChangeQueues.findRowMillis(store, subscription, subscription.getAcknowledgedSequence())
                 .orElse(0L))
-        .setIsDiverged(
-            request.getPositionsList().stream()
-                .anyMatch(new StandbySnapshot(store, subscription)::isDiverged))
+        .setIsDiverged(request.getPositionsList().stream().anyMatch(snapshot::isDiverged))
         .build();
   }
 

@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.StandbyBucket;
@@ -73,9 +74,8 @@ public final class StandbySnapshot {
             .setPreviousSequence(previousSequence)
             .setIsFirst(previousSequence <= subscription.getAttachedSequence());
     batch
-        .getSettingsBuilder()
-        .setGeneration(settings.getGeneration())
-        .setVersioning(settings.getVersioning());
+        .setSettings(Standbys.createStandbySettings(settings))
+        .setFollowsFailover(!subscription.getSubscriber().getRequestsBackfill());
     batch
         .getPositionBuilder()
         .setAttachment(subscription.getSubscriber().getAttachment())

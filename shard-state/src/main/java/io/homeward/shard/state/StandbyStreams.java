@@ -6,7 +6,6 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.KeyUpdate;
 import io.homeward.protocol.index.RowBatch;
-import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.StandbyRow;
 import io.homeward.protocol.index.StreamPosition;
@@ -19,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * leaves no gap and comes from no older snapshot, so a late copy cannot resurrect a version.
  */
 public final class StandbyStreams {
-  private final BucketSettingsTable settings;
+
   private final StandbyVersions versions;
 
-  StandbyStreams(BucketSettingsTable settings, StandbyVersions versions) {
-    this.settings = settings;
+  StandbyStreams(StandbyVersions versions) {
+
     this.versions = versions;
   }
 
@@ -37,6 +36,10 @@ public final class StandbyStreams {
   /** Returns whether the sweep has work that it may do now. */
   public static boolean canSweep(StandbyRow row) {
     return row.getNeedsSweep() && StandbyPositions.isSeeded(row);
+  }
+
+  static void deleteRow(KeyValueBatch batch, long bucketId) {
+    batch.delete(createRowKey(bucketId));
   }
 
   CommandResult applyCommand(KeyValueBatch batch, long nowMillis, StandbyCommand command) {
@@ -100,18 +103,13 @@ public final class StandbyStreams {
           .setIsSeeded(next.getIsSeeded() || position.getIsSeeded());
     }
     if (next.getAttachment() > row.getAttachment()) {
-      row.setNeedsSweep(row.getAttachment() != 0)
+      row.setNeedsSweep(!rows.getFollowsFailover() && !ShardQueries.isEmpty(batch, bucketId))
           .clearSweepCursor()
           .setAttachment(next.getAttachment());
     }
     row.setSourceShardCount(rows.getSourceShardCount())
         .putPositionsBySourceShardId(rows.getSourceShardId(), next.build());
-    settings.putSettings(
-        batch,
-        SetBucketSettings.newBuilder()
-            .setBucketId(bucketId)
-            .setSettings(rows.getSettings())
-            .build());
+
     for (KeyUpdate update : rows.getUpdatesList()) {
       versions.applyUpdate(batch, time, bucketId, next.getAttachment(), update);
     }

@@ -84,6 +84,7 @@ final class StandbyVersions {
       KeyValueBatch batch, WriteTime time, long bucketId, PutObject put) {
     AwaitedRow awaited = AwaitedBytes.findRow(batch, bucketId, put.getAwaitedNumber());
     if (awaited == null
+        || !awaited.getKey().equals(put.getKey())
         || AwaitedBytes.getLength(awaited) != put.getInfo().getSize()
         || (awaited.getIsEncrypted() && put.hasSecret())) {
       throw new IndexException(

@@ -3,11 +3,8 @@ package io.homeward.shard.state;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.homeward.consensus.store.KeyValueReader;
-import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SegmentRow;
-import io.homeward.protocol.storage.Fragment;
-import java.util.List;
 
 /**
  * Converts a version's rows to the form that is equal in both homes, apart from its fragments. It
@@ -21,7 +18,7 @@ final class VersionCopies {
     ObjectRow.Builder copy = clearLocalFields(row);
     if (countParts(row) == 0) {
       copy.addAllFragments(ObjectTable.readAllFragments(store, row))
-          .addAllFragments(readAwaitedFragments(store, bucketId, row.getAwaitedNumber()));
+          .addAllFragments(AwaitedBytes.readFragments(store, bucketId, row.getAwaitedNumber()));
     }
     return copy.build();
   }
@@ -30,7 +27,7 @@ final class VersionCopies {
     SegmentRow part = ObjectTable.getSegment(store, row, index);
     return part.toBuilder()
         .clearAwaitedNumber()
-        .addAllFragments(readAwaitedFragments(store, bucketId, part.getAwaitedNumber()))
+        .addAllFragments(AwaitedBytes.readFragments(store, bucketId, part.getAwaitedNumber()))
         .build();
   }
 
@@ -78,11 +75,5 @@ final class VersionCopies {
         .clearSegmentNumber()
         .clearAwaitedNumber()
         .clearAttachment();
-  }
-
-  private static List<Fragment> readAwaitedFragments(
-      KeyValueReader store, long bucketId, long number) {
-    AwaitedRow awaited = AwaitedBytes.findRow(store, bucketId, number);
-    return awaited == null ? List.of() : awaited.getFragmentsList();
   }
 }

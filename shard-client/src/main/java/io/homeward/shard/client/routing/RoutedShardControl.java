@@ -1,7 +1,7 @@
 package io.homeward.shard.client.routing;
 
 import io.homeward.cluster.view.ShardControl;
-import io.homeward.cluster.view.Standbys;
+import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
@@ -13,7 +13,6 @@ import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.shard.client.standby.StandbyInspector;
-import io.homeward.shard.client.standby.StandbyState;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of the map's leader through a router. */
@@ -57,14 +56,11 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
   }
 
   @Override
-  public CompletableFuture<Boolean> isStandbyDetached(Bucket primary) {
+  public CompletableFuture<StandbyProgress> inspectStandby(Bucket primary) {
     return Futures.startOn(
             router.getScheduler(), () -> new StandbyInspector(router).inspectStandby(primary))
         .thenApply(
-            report ->
-                report.getState() == StandbyState.DETACHED
-                    && report.findAttachment().getAsLong()
-                        == Standbys.getAttachment(primary.getSettings()));
+            report -> report.summarize(primary.getSettings().getStandby().getFailoverAttempt()));
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.net.UrlEscapers;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;

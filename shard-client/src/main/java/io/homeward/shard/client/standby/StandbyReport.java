@@ -1,5 +1,7 @@
 package io.homeward.shard.client.standby;
 
+import io.homeward.cluster.view.StandbyProgress;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.StandbyCheckpoint;
 import io.homeward.protocol.index.StandbyShardState;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -124,6 +127,38 @@ public record StandbyReport(
                     ? 0
                     : Math.max(0, nowMillis - awaited.getFirstQueuedMillis()))
         .reduce(Math::max);
+  }
+
+  /** Returns the bytes that the primary awaits from the standby, after a failover. */
+  public Optional<Long> findPrimaryAwaitedByteCount() {
+    return sourcesByShardId.values().stream()
+        .map(SourceShardState::getAwaitedByteCount)
+        .reduce(Long::sum);
+  }
+
+  /** {@code failoverAttempt} is that of the caller's map, or 0. */
+  public StandbyProgress summarize(long failoverAttempt) {
+    boolean isHandedOver =
+        failoverAttempt != 0
+            && getState() == StandbyState.FOLLOWING
+            && sourcesByShardId.values().stream()
+                .allMatch(source -> source.getFailoverAttempt() == failoverAttempt)
+            && hasReached(createCheckpoint());
+    return new StandbyProgress(
+        getState(),
+        findAttachment().orElse(0),
+        findMaximum(source -> source.getSubscription().getRowCount()),
+        findPrimaryAwaitedByteCount(),
+        isHandedOver
+            ? Optional.of(
+                new StandbyProgress.Handover(
+                    findMaximum(SourceShardState::getNextNumber),
+                    findMaximum(SourceShardState::getDeletedDateMillis)))
+            : Optional.empty());
+  }
+
+  private long findMaximum(ToLongFunction<SourceShardState> getValue) {
+    return sourcesByShardId.values().stream().mapToLong(getValue).max().orElse(0);
   }
 
   private Stream<Subscription> streamSubscriptions() {

@@ -1,6 +1,7 @@
 package io.homeward.shard.leader.bucket;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReplicatedGroup;
@@ -33,7 +34,7 @@ public final class SettingsFollower {
   public static CompletableFuture<ClusterSnapshot> logMissingSettings(
       String homeRegion, ReplicatedGroup<Command, CommandResult> group, ClusterSnapshot snapshot) {
     return Futures.collectAll(
-            snapshot.getBuckets().stream()
+            Standbys.streamAllCopies(snapshot)
                 .filter(bucket -> bucket.hasSettings() && bucket.getHomeRegion().equals(homeRegion))
                 .filter(bucket -> lacksSettings(group.getLocalState(), bucket))
                 .map(bucket -> group.propose(createCommand(bucket)))

@@ -3,6 +3,7 @@ package io.homeward.shard.leader.standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.ReplicatedGroup;
@@ -15,7 +16,6 @@ import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
-import io.homeward.shard.client.standby.StandbyState;
 import io.homeward.shard.leader.bucket.MapDrivenTask;
 import java.time.Duration;
 import java.util.ArrayDeque;

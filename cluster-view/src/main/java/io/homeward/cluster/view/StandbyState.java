@@ -1,4 +1,4 @@
-package io.homeward.shard.client.standby;
+package io.homeward.cluster.view;
 
 /** How a standby relates to its primary. Where several apply, the first one is reported. */
 public enum StandbyState {

@@ -1,0 +1,23 @@
+# Planned failover
+
+## Problem
+
+A bucket must change its home without losing a write, while gateways have outdated maps and any step can crash.
+
+## Choices
+
+- **The fence is a bucket setting.** Settings already have generations, reach every shard without their coordinator, and are logged
+  again after a resume. A separate fence command would have needed all three once more. A small row mirrors the setting, because every lookup reads it
+  and settings can take 128 KiB.
+- **One fence for reads and writes.** Closing writes first would keep reads open for about two more round trips, but needs a second
+  generation and so a second change of the map, which takes longer than it saves.
+- **The two ids share their low 32 bits,** and version ids mix in only those. An `origin_id` in the map would have had to reach
+  a dozen call sites, and the event queues of a former home, which outlast its entry in the map.
+- **A refused upload is copied.** An extent belongs to one home's catalog and session, so its fragments cannot be committed in the other.
+  Failing those uploads would have been simpler, but at 3,000 uploads a second that is thousands of 503s.
+- **The reverse stream has no backfill.** Both sides are equal at the swap, so it starts with the end of an empty one.
+
+## Wrong guesses
+
+- The copy of a refused upload first got its secret from a wrapper around the commit. When the copy was itself moved again, its ciphertext counted as
+  plaintext and was encrypted twice. `FailoverSimulationTest` read wrong bytes. The upload now carries the secret.
