@@ -1,4 +1,4 @@
-# Planned failover
+# Failover
 
 ## Problem
 
@@ -16,6 +16,15 @@ A bucket must change its home without losing a write, while gateways have outdat
 - **A refused upload is copied.** An extent belongs to one home's catalog and session, so its fragments cannot be committed in the other.
   Failing those uploads would have been simpler, but at 3,000 uploads a second that is thousands of 503s.
 - **The reverse stream has no backfill.** Both sides are equal at the swap, so it starts with the end of an empty one.
+
+## A forced failover
+
+- **The lease is a linearizable read of the map.** A lease from any majority of the voters would need no leader, but each voter would have to store
+  fences outside the log, and ask its region after a restart. The read needs no new call or stored state. Its price: a map without a leader for 25 s stops
+  the buckets that have a standby. So only clusters whose map survives a region use leases.
+- **It is checked once, before the request.** The promise concerns requests that begin after the promotion, and a request begins before its check.
+- **The former primary keeps its queue.** Removing the subscriber would have released the held ranges, which the new primary awaits.
+- **Pending extents are found by asking every storage node.** They keep each pending extent's placement for interim repair anyway, so awaited rows need no hints.
 
 ## Wrong guesses
 

@@ -224,6 +224,7 @@ public final class ClusterNode implements AutoCloseable {
               if (self.getRolesList().contains(Role.ROLE_INDEX) && copy.isFounded()) {
                 tasks.startUnlessRunning(
                     "record the deletion of buckets", deletionRecorder::recordDeletions);
+                tasks.startUnlessRunning("renew the lease of buckets", view::renewLease);
                 tasks.startUnlessRunning("erase orphaned logs", orphanedLogEraser::eraseDueLogs);
               }
               groups.confirmNewShards();

@@ -79,8 +79,9 @@ public final class VersionNames {
   /** Clients store the names, so this function must never change. */
   private static long computeMask(long bucketId, String key) {
     long fingerprint = Hashing.farmHashFingerprint64().hashBytes(key.getBytes(UTF_8)).asLong();
-    // A bucket and its standbys share these bits, so a name outlasts a failover.
-    return Integer.toUnsignedLong((int) bucketId) ^ (fingerprint & Long.MAX_VALUE);
+    // A bucket and its standbys share the low 32 bits, so a name outlasts a failover.
+    long bucketMask = Integer.toUnsignedLong((int) bucketId) * 0x9E3779B97F4A7C15L;
+    return (bucketMask ^ fingerprint) & Long.MAX_VALUE;
   }
 
   private static ObjectStoreException createInvalid(String name) {

@@ -48,8 +48,8 @@ public final class LostKeyFinder {
   }
 
   /**
-   * Lists the objects in lost extents, then those that lost commits have left dangling, and then
-   * the unfinished uploads in lost extents.
+   * Lists the objects in lost extents, then those that lost commits have left dangling or a forced
+   * failover without bytes, and then the unfinished uploads in lost extents.
    */
   LostKeyPage listLostKeys(PageRequest page) {
     ExtentTails tails = context.callReplication(ReplicationAdmin::findLostBytes).join();
@@ -68,6 +68,11 @@ public final class LostKeyFinder {
                       .join(),
                   _ -> false,
                   findings));
+    }
+    for (AwaitedKeyScan scan : AwaitedKeyScan.listScans(context)) {
+      scans.add(
+          (cursor, findings) ->
+              addObjects(scan.readNext(cursor), _ -> scan.mayRecover(), findings));
     }
     scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
     return readPage(scans, page.cursor());

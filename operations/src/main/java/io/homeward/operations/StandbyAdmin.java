@@ -1,6 +1,8 @@
 package io.homeward.operations;
 
+import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
+import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
@@ -15,6 +17,7 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.relocation.FsckReport;
 import io.homeward.shard.client.standby.StandbyComparison;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -77,6 +80,15 @@ record StandbyAdmin(OperationsContext context) {
         }
       }
     }
+    for (AwaitedKeyScan scan : AwaitedKeyScan.listScans(context)) {
+      // With a standby, the comparison or its absence is reported already.
+      if (!Standbys.hasStandby(scan.bucket()) && scan.findsKeys()) {
+        differenceCount++;
+        problems.add(
+            "missing: objects of %s in shard %d lost their bytes in a failover; `homeward lost-keys` lists them"
+                .formatted(scan.bucket().getName(), scan.shardId()));
+      }
+    }
     return report.withStandbyFindings(differenceCount, unchecked, problems);
   }
 
@@ -90,18 +102,33 @@ record StandbyAdmin(OperationsContext context) {
               .formatted(primary.getName(), primary.getHomeRegion(), standby.getHomeRegion()),
           standby.getId());
     }
-    Bucket bucket =
-        context
-            .services()
-            .failover()
-            .failOver(step.bucket(), step.checkpoint(), /* isMove= */ false)
-            .join();
+    StandbyFailover failover = context.services().failover();
+    if (step.acceptDataLoss()
+        && failover.forceFailover(step.bucket(), step.checkpoint()).join().getId()
+            != step.checkpoint()) {
+      return Progress.createRunning(
+          "Waiting up to %d s for the primary, whose lease then has expired."
+              .formatted(BucketLease.EXPIRY_WAIT.toSeconds()),
+          step.checkpoint());
+    }
+    Bucket bucket = failover.failOver(step.bucket(), step.checkpoint(), /* isMove= */ false).join();
+    StandbyBucket former = bucket.getSettings().getStandby();
+    if (former.hasAbandonment()) {
+      long completeMillis = former.getAbandonment().getCompleteMillis();
+      return Progress.createDone(
+          "Region %s serves bucket %s. %s `homeward lost-keys` lists the objects whose bytes only %s had."
+              .formatted(
+                  bucket.getHomeRegion(),
+                  bucket.getName(),
+                  completeMillis == 0
+                      ? "Its seeding was unfinished, so objects may be missing or outdated."
+                      : "It has every write acknowledged before %s."
+                          .formatted(Instant.ofEpochMilli(completeMillis)),
+                  former.getHomeRegion()));
+    }
     return Progress.createDone(
         "Region %s serves bucket %s, and %s is its standby."
-            .formatted(
-                bucket.getHomeRegion(),
-                bucket.getName(),
-                bucket.getSettings().getStandby().getHomeRegion()));
+            .formatted(bucket.getHomeRegion(), bucket.getName(), former.getHomeRegion()));
   }
 
   private Progress moveBucket(StandbyStatus.FailoverStep step) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Shard;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Deletes this node's replicas of a lost home's extents, which no shard can retire any more, once
- * all buckets of that home are deleted. It belongs to the RPC client's scheduler.
+ * all buckets and standbys of that home are deleted. It belongs to the RPC client's scheduler.
  */
 final class LostHomeCleanup {
   private static final int PAGE_SIZE = 512;
@@ -75,7 +76,10 @@ final class LostHomeCleanup {
 
   private static List<Integer> listObsoleteShardIds(ClusterSnapshot snapshot) {
     return snapshot.getLostShards().stream()
-        .filter(shard -> snapshot.listBucketNames(shard.getHomeRegion()).isEmpty())
+        .filter(
+            shard ->
+                Standbys.streamAllCopies(snapshot)
+                    .noneMatch(bucket -> bucket.getHomeRegion().equals(shard.getHomeRegion())))
         .map(Shard::getId)
         .toList();
   }

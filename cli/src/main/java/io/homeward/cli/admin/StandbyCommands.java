@@ -116,17 +116,22 @@ final class StandbyCommands {
 
   @Command(
       name = "failover",
-      description = "Swap a bucket and its standby, without losing a write.")
+      description = "Swap a bucket and its standby. By default no write is lost.")
   static final class FailOver extends OperationCommand {
     @Parameters(paramLabel = "BUCKET", description = "The bucket.")
     private String bucket;
+
+    @Option(
+        names = "--accept-data-loss",
+        description =
+            "Take over even if the primary does not answer. Its latest writes may be lost.")
+    private boolean acceptsDataLoss;
 
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
       return client.call(
           AdminMethods.FAIL_OVER,
-          new StandbyStatus.FailoverStep(
-              bucket, /* region= */ "", /* acceptDataLoss= */ false, checkpoint));
+          new StandbyStatus.FailoverStep(bucket, /* region= */ "", acceptsDataLoss, checkpoint));
     }
   }
 

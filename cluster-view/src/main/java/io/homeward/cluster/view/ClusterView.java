@@ -4,6 +4,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,11 @@ public interface ClusterView extends PeerDirectory {
    * requests. Fails with {@code UNAVAILABLE} within 4 s if the map group is unreachable.
    */
   CompletableFuture<ClusterSnapshot> refresh();
+
+  /** Returns whether a successful {@link #refresh} has begun within {@code age}. */
+  default boolean isConfirmedWithin(Duration age) {
+    return false;
+  }
 
   /** Returns the current copy if it has at least {@code version}, and otherwise refreshes it. */
   default CompletableFuture<ClusterSnapshot> refreshToVersion(long version) {

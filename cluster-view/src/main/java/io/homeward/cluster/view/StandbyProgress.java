@@ -1,5 +1,6 @@
 package io.homeward.cluster.view;
 
+import io.homeward.protocol.index.StandbyCheckpoint;
 import java.util.Optional;
 
 /**
@@ -9,13 +10,17 @@ import java.util.Optional;
  * @param queuedChangeCount the longest queue of any source shard
  * @param primaryAwaitedBytes empty unless all shards of the primary have answered
  * @param handover present once the primary is closed for its failover, and the standby has all rows
+ * @param highestSequence the last change of any source shard that the standby has heard of
+ * @param checkpoint present if the standby's rows are complete up to some time
  */
 public record StandbyProgress(
     StandbyState state,
     long attachment,
     long queuedChangeCount,
     Optional<Long> primaryAwaitedBytes,
-    Optional<Handover> handover) {
+    Optional<Handover> handover,
+    long highestSequence,
+    Optional<StandbyCheckpoint> checkpoint) {
 
   /** Lets versions, sequencers and dates continue upwards in the new primary. */
   public record Handover(long nextNumber, long deletedDateMillis) {}

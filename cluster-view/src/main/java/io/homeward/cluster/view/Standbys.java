@@ -45,11 +45,29 @@ public final class Standbys {
   }
 
   public static BucketSettings createStandbySettings(BucketSettings primary) {
-    return BucketSettings.newBuilder()
-        .setGeneration(primary.getGeneration())
-        .setVersioning(primary.getVersioning())
-        .setIsStandby(true)
-        .build();
+    var settings =
+        BucketSettings.newBuilder()
+            .setGeneration(primary.getGeneration())
+            .setVersioning(primary.getVersioning())
+            .setIsStandby(true);
+    if (primary.getStandby().hasAbandonment()) {
+      settings.addSubscribers(primary.getStandby().getAbandonment().getSubscriber());
+    }
+    return settings.build();
+  }
+
+  /** Returns whether a forced failover has taken a bucket from the home of {@code shardId}. */
+  public static boolean isAbandonedShard(ClusterSnapshot snapshot, int shardId) {
+    return snapshot.getBuckets().stream()
+        .map(bucket -> bucket.getSettings().getStandby())
+        .filter(StandbyBucket::hasAbandonment)
+        .anyMatch(
+            standby ->
+                snapshot.getMap().getShardsList().stream()
+                    .anyMatch(
+                        shard ->
+                            shard.getId() == shardId
+                                && shard.getHomeRegion().equals(standby.getHomeRegion())));
   }
 
   /** Returns the map's buckets and their standbys. */

@@ -5,29 +5,36 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.cluster.view.StandbyProgress.Handover;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.Abandonment;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketOrBuilder;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
+import io.homeward.protocol.index.StandbyCheckpoint;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Swaps a bucket and its standby without losing a write, in durable, numbered attempts. An attempt
  * closes the primary's shards, waits until the standby has all their rows, and then ends in the
  * map: with the swap, or with the primary's reopening. Any request may advance it, even two at
  * once, and the map's leader finishes one that has stalled. The standby opens only with the swap's
- * settings, so the two homes never serve the bucket at once.
+ * settings, so the two homes never serve the bucket at once. A forced attempt does without the
+ * primary once its {@link BucketLease} has expired.
  */
 public final class StandbyFailover {
   /** Clients wait meanwhile, and their deadline must leave time for the reopening. */
@@ -37,6 +44,9 @@ public final class StandbyFailover {
 
   /** About two batches, which a standby that keeps up takes within that timeout. */
   private static final long MAX_QUEUED_CHANGE_COUNT = 2048;
+
+  /** Exceeds the numbers that the primary can have used unseen, also in a few resumes. */
+  private static final long LOST_NUMBER_COUNT = 1L << 51;
 
   private final ClusterView view;
   private final MapUpdater updater;
@@ -65,7 +75,10 @@ public final class StandbyFailover {
               return bucket.getId() == targetId
                   ? completedFuture(bucket)
                   : checkReadiness(bucket)
-                      .thenCompose(_ -> beginAttempt(name, targetId, isMove))
+                      .thenCompose(
+                          _ ->
+                              beginAttempt(
+                                  name, targetId, standby -> standby.setIsMoveTarget(isMove)))
                       .thenCompose(this::finishAttempt);
             })
         .thenCompose(
@@ -79,19 +92,60 @@ public final class StandbyFailover {
             });
   }
 
+  /**
+   * Begins an attempt that swaps the homes even if the primary does not answer, unless one runs or
+   * {@code targetId} is the primary. The map's leader finishes it once every lease has expired.
+   */
+  public CompletableFuture<Bucket> forceFailover(String name, long targetId) {
+    return view.refresh()
+        .thenCompose(
+            snapshot -> {
+              Bucket bucket = getBucket(snapshot.getMap(), name, targetId);
+              return bucket.getId() == targetId || getAttempt(bucket) != 0
+                  ? completedFuture(bucket)
+                  : shardControl
+                      .inspectStandby(bucket)
+                      .thenAccept(progress -> checkForcedFailover(bucket, progress))
+                      .thenCompose(
+                          _ ->
+                              beginAttempt(
+                                  name, targetId, standby -> standby.setIsFailoverForced(true)));
+            });
+  }
+
   /** Ends the attempt of {@code bucket}, if it has one, and returns the bucket as it is then. */
   public CompletableFuture<Bucket> finishAttempt(Bucket bucket) {
     if (getAttempt(bucket) == 0) {
       return completedFuture(bucket);
     }
+    boolean isForced = bucket.getSettings().getStandby().getIsFailoverForced();
+    // An operator who has removed the primary's region has confirmed that it is stopped for good.
+    Duration timeout =
+        isForced && !view.getSnapshot().isRegionLost(bucket.getHomeRegion())
+            ? BucketLease.EXPIRY_WAIT
+            : HANDOVER_TIMEOUT;
     var handover = new CompletableFuture<Optional<Handover>>();
     scheduler.execute(
         () -> {
-          scheduler.schedule(HANDOVER_TIMEOUT, () -> handover.complete(Optional.empty()));
+          scheduler.schedule(timeout, () -> handover.complete(Optional.empty()));
           sendSettings(bucket).whenComplete((_, _) -> pollHandover(bucket, handover));
         });
     return handover
-        .thenCompose(outcome -> updater.updateMap(map -> endAttempt(map, bucket, outcome)))
+        .thenCompose(
+            outcome ->
+                outcome.isEmpty() && isForced
+                    ? shardControl
+                        .inspectStandby(bucket)
+                        .thenCompose(
+                            progress ->
+                                endAttempt(
+                                    bucket, (_, current) -> abandonPrimary(current, progress)))
+                    : endAttempt(
+                        bucket,
+                        (map, current) ->
+                            outcome.ifPresentOrElse(
+                                found -> handOver(map, current, found),
+                                () -> reopenPrimary(current))))
         .thenApply(
             ended -> {
               // The shards' leaders would otherwise wait until the map reaches them.
@@ -111,7 +165,7 @@ public final class StandbyFailover {
                   progress.state() == StandbyState.FROZEN
                       ? Reason.INVALID_ARGUMENT
                       : Reason.UNAVAILABLE,
-                  "The standby of bucket=%s has state=%s, and must be FOLLOWING"
+                  "The standby of bucket=%s has state=%s, so only --accept-data-loss lets it take over"
                       .formatted(bucket.getName(), progress.state()));
               require(
                   progress.queuedChangeCount() <= MAX_QUEUED_CHANGE_COUNT,
@@ -121,18 +175,19 @@ public final class StandbyFailover {
   }
 
   /** Joins an attempt that runs. */
-  private CompletableFuture<Bucket> beginAttempt(String name, long targetId, boolean isMove) {
+  private CompletableFuture<Bucket> beginAttempt(
+      String name, long targetId, Consumer<StandbyBucket.Builder> setKind) {
     return updater.updateMap(
         map -> {
           Bucket.Builder bucket = getBucket(map.build(), name, targetId).toBuilder();
           if (bucket.getId() != targetId && getAttempt(bucket) == 0) {
-            bucket
-                .getSettingsBuilder()
-                .setGeneration(map.getVersion())
-                .getStandbyBuilder()
-                .setFailoverAttempt(map.getVersion())
-                .setIsLeaving(false)
-                .setIsMoveTarget(isMove);
+            setKind.accept(
+                bucket
+                    .getSettingsBuilder()
+                    .setGeneration(map.getVersion())
+                    .getStandbyBuilder()
+                    .setFailoverAttempt(map.getVersion())
+                    .clearIsLeaving());
             map.setBuckets(BucketService.getBucketIndex(map, name), bucket);
           }
           return bucket.build();
@@ -153,46 +208,111 @@ public final class StandbyFailover {
     }
   }
 
-  private Bucket endAttempt(ClusterMap.Builder map, Bucket closed, Optional<Handover> handover) {
-    int index = BucketService.getBucketIndex(map, closed.getName());
-    Bucket.Builder bucket = map.getBuckets(index).toBuilder();
-    if (getAttempt(bucket) != getAttempt(closed)) {
-      // Another node has ended it, so the primary may have reopened since the handover.
-      return bucket.build();
-    }
-    if (handover.isPresent()) {
-      swapHomes(bucket, handover.get(), map.getVersion());
-    } else {
-      bucket
-          .getSettingsBuilder()
-          .setGeneration(map.getVersion())
-          .getStandbyBuilder()
-          .clearFailoverAttempt()
-          .clearIsMoveTarget();
-    }
-    return map.setBuckets(index, bucket).getBuckets(index);
+  /** A checkpoint also proves that every shard of the primary has logged its need for a lease. */
+  private void checkForcedFailover(Bucket bucket, StandbyProgress progress) {
+    require(
+        progress.state() != StandbyState.UNREACHABLE,
+        Reason.UNAVAILABLE,
+        "The standby of bucket=%s does not answer".formatted(bucket.getName()));
+    require(
+        canReplacePrimary(bucket, progress),
+        Reason.INVALID_ARGUMENT,
+        "The standby of bucket=%s %s, so it can take over only after `homeward region remove-lost %s`"
+            .formatted(
+                bucket.getName(),
+                progress.checkpoint().isEmpty()
+                    ? "is not fully seeded"
+                    : "has no lease on its primary, which needs index nodes in three regions",
+                bucket.getHomeRegion()));
   }
 
-  private void swapHomes(Bucket.Builder bucket, Handover handover, long mapVersion) {
+  private boolean canReplacePrimary(BucketOrBuilder bucket, StandbyProgress progress) {
+    long leaseAttachment = bucket.getSettings().getStandby().getLeaseAttachment();
+    return progress.state() != StandbyState.UNREACHABLE
+        && (view.getSnapshot().isRegionLost(bucket.getHomeRegion())
+            || (leaseAttachment != 0
+                && progress
+                    .checkpoint()
+                    .filter(checkpoint -> checkpoint.getAttachment() >= leaseAttachment)
+                    .isPresent()));
+  }
+
+  private CompletableFuture<Bucket> endAttempt(
+      Bucket closed, BiConsumer<ClusterMap.Builder, Bucket.Builder> end) {
+    return updater.updateMap(
+        map -> {
+          int index = BucketService.getBucketIndex(map, closed.getName());
+          Bucket.Builder bucket = map.getBuckets(index).toBuilder();
+          // If another node has ended it, the primary may have reopened since the handover.
+          if (getAttempt(bucket) == getAttempt(closed)) {
+            end.accept(map, bucket);
+            bucket.getSettingsBuilder().setGeneration(map.getVersion());
+          }
+          return map.setBuckets(index, bucket).getBuckets(index);
+        });
+  }
+
+  private static void reopenPrimary(Bucket.Builder bucket) {
+    bucket
+        .getSettingsBuilder()
+        .getStandbyBuilder()
+        .clearFailoverAttempt()
+        .clearIsMoveTarget()
+        .clearIsFailoverForced();
+  }
+
+  private void handOver(ClusterMap.Builder map, Bucket.Builder bucket, Handover handover) {
+    boolean isMove = bucket.getSettings().getStandby().getIsMoveTarget();
+    swapHomes(bucket, handover).setIsLeaving(isMove);
+    StandbyService.attachStandby(bucket.getSettingsBuilder(), map);
+    // Both homes have the same rows.
+    bucket
+        .getSettingsBuilder()
+        .getSubscribersBuilderList()
+        .forEach(Subscriber.Builder::clearRequestsBackfill);
+  }
+
+  private void abandonPrimary(Bucket.Builder bucket, StandbyProgress progress) {
+    if (!canReplacePrimary(bucket, progress)) {
+      reopenPrimary(bucket);
+      return;
+    }
+    var abandonment =
+        Abandonment.newBuilder()
+            .setCompleteMillis(
+                progress.checkpoint().map(StandbyCheckpoint::getTimeMillis).orElse(0L));
+    bucket.getSettings().getSubscribersList().stream()
+        .filter(Subscriber::hasStandbyBucketId)
+        .forEach(abandonment::setSubscriber);
+    long nextNumber =
+        Math.max(progress.highestSequence(), bucket.getSettings().getMinimumNumber())
+            + LOST_NUMBER_COUNT;
+    swapHomes(bucket, new Handover(nextNumber, scheduler.getEpochMillis()))
+        .setAbandonment(abandonment);
+    StandbyService.removeSubscriber(bucket.getSettingsBuilder());
+  }
+
+  /** Returns the former primary. */
+  private StandbyBucket.Builder swapHomes(Bucket.Builder bucket, Handover handover) {
+    StandbyBucket promoted = bucket.getSettings().getStandby();
     BucketSettings.Builder settings = bucket.getSettingsBuilder();
-    StandbyBucket promoted = settings.getStandby();
     settings
         .setMinimumNumber(handover.nextNumber())
         .setStandby(
-            StandbyBucket.newBuilder()
-                .setId(bucket.getId())
-                .setHomeRegion(bucket.getHomeRegion())
-                .setIsLeaving(promoted.getIsMoveTarget()));
-    StandbyService.attachStandby(settings, mapVersion);
-    // Both homes have the same rows, and the other subscribers have had their events.
+            StandbyBucket.newBuilder().setId(bucket.getId()).setHomeRegion(bucket.getHomeRegion()));
+    // The subscribers have had the events of the existing objects.
     settings.getSubscribersBuilderList().forEach(Subscriber.Builder::clearRequestsBackfill);
-    bucket.setId(promoted.getId()).setHomeRegion(promoted.getHomeRegion());
     // The standby has not seen the versions that were replaced between two batches.
     long maxDateMillis =
         scheduler.getEpochMillis() + BucketService.MAX_INHERITED_DATE_LEAD.toMillis();
-    bucket.setMinimumDateMillis(
-        Math.max(
-            bucket.getMinimumDateMillis(), Math.min(handover.deletedDateMillis(), maxDateMillis)));
+    bucket
+        .setId(promoted.getId())
+        .setHomeRegion(promoted.getHomeRegion())
+        .setMinimumDateMillis(
+            Math.max(
+                bucket.getMinimumDateMillis(),
+                Math.min(handover.deletedDateMillis(), maxDateMillis)));
+    return settings.getStandbyBuilder();
   }
 
   private CompletableFuture<?> sendSettings(Bucket bucket) {

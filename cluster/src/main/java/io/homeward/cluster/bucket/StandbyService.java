@@ -8,6 +8,7 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.cluster.view.StandbyState;
@@ -69,7 +70,7 @@ public final class StandbyService {
               .getStandbyBuilder()
               .setId(Standbys.createStandbyId(bucket.getId(), random))
               .setHomeRegion(region);
-          attachStandby(bucket.getSettingsBuilder(), map.getVersion());
+          attachStandby(bucket.getSettingsBuilder(), map);
         });
   }
 
@@ -79,19 +80,15 @@ public final class StandbyService {
    * @param acceptsLoss is needed unless the primary is known to have all that the standby has
    */
   public CompletableFuture<Bucket> removeStandby(String name, boolean acceptsLoss) {
-    return view.refresh()
+    return findPrimary(name)
         .thenCompose(
-            snapshot -> {
-              Bucket primary =
-                  snapshot.getBuckets().get(BucketService.getBucketIndex(snapshot.getMap(), name));
-              requireStandby(primary);
-              return acceptsLoss
-                  ? deleteStandby(primary)
-                  : shardControl
-                      .inspectStandby(primary)
-                      .thenAccept(progress -> checkRemoval(name, progress))
-                      .thenCompose(_ -> deleteStandby(primary));
-            });
+            primary ->
+                acceptsLoss
+                    ? deleteStandby(primary)
+                    : shardControl
+                        .inspectStandby(primary)
+                        .thenAccept(progress -> checkRemoval(primary, progress))
+                        .thenCompose(_ -> deleteStandby(primary)));
   }
 
   /**
@@ -101,18 +98,24 @@ public final class StandbyService {
    * @param acceptsLoss also discards the versions whose commits the primary has lost
    */
   public CompletableFuture<Bucket> resyncStandby(String name, boolean acceptsLoss) {
-    return changeBucket(
-        name,
-        (map, bucket) -> {
-          requireStandby(bucket);
-          attachStandby(bucket.getSettingsBuilder(), map.getVersion());
-          if (acceptsLoss) {
-            bucket
-                .getSettingsBuilder()
-                .getStandbyBuilder()
-                .setConsentedAttachment(map.getVersion());
-          }
-        });
+    return findPrimary(name)
+        .thenCompose(
+            primary ->
+                checkResync(primary, acceptsLoss)
+                    .thenCompose(
+                        _ ->
+                            changeIfUnchanged(
+                                primary,
+                                (map, bucket) -> {
+                                  attachStandby(bucket.getSettingsBuilder(), map);
+                                  if (acceptsLoss) {
+                                    bucket
+                                        .getSettingsBuilder()
+                                        .getStandbyBuilder()
+                                        .clearAbandonment()
+                                        .setConsentedAttachment(map.getVersion());
+                                  }
+                                })));
   }
 
   /**
@@ -142,15 +145,48 @@ public final class StandbyService {
                   "The standby of bucket={} lacks changes, and gets another backfill",
                   primary.getName());
               return changeIfUnchanged(
-                  primary,
-                  (map, bucket) -> attachStandby(bucket.getSettingsBuilder(), map.getVersion()));
+                  primary, (map, bucket) -> attachStandby(bucket.getSettingsBuilder(), map));
             });
   }
 
-  private static void checkRemoval(String name, StandbyProgress progress) {
+  private CompletableFuture<Bucket> findPrimary(String name) {
+    return view.refresh()
+        .thenApply(
+            snapshot -> {
+              Bucket primary =
+                  snapshot.getBuckets().get(BucketService.getBucketIndex(snapshot.getMap(), name));
+              requireStandby(primary);
+              return primary;
+            });
+  }
+
+  /** A former primary frees the ranges that it has held once it follows the new one. */
+  private CompletableFuture<Void> checkResync(Bucket primary, boolean acceptsLoss) {
+    if (!primary.getSettings().getStandby().hasAbandonment()) {
+      return completedFuture(null);
+    }
+    require(
+        acceptsLoss,
+        Reason.INVALID_ARGUMENT,
+        "The former primary of bucket=%s may have writes that the new one lacks; `homeward fsck` lists them. Confirm with --accept-data-loss"
+            .formatted(primary.getName()));
+    return shardControl
+        .inspectStandby(primary)
+        .thenAccept(
+            progress ->
+                require(
+                    progress.primaryAwaitedBytes().equals(Optional.of(0L)),
+                    Reason.UNAVAILABLE,
+                    "bucket=%s may still await bytes from its former primary. Wait for them, or delete the objects that `homeward lost-keys` lists"
+                        .formatted(primary.getName())));
+  }
+
+  private static void checkRemoval(Bucket primary, StandbyProgress progress) {
+    String name = primary.getName();
     String risk =
         progress.state() == StandbyState.FROZEN
-            ? "it has writes that the primary has lost"
+                || primary.getSettings().getStandby().hasAbandonment()
+            ? "it may have writes that the primary lacks"
             : progress
                 .primaryAwaitedBytes()
                 .map(
@@ -241,7 +277,13 @@ public final class StandbyService {
   }
 
   /** A map version as the attachment rises, also across a resume of the map. */
-  static void attachStandby(BucketSettings.Builder settings, long mapVersion) {
+  static void attachStandby(BucketSettings.Builder settings, ClusterMap.Builder map) {
+    long mapVersion = map.getVersion();
+    // Otherwise the loss of the map's region would stop a primary that nothing can replace.
+    if (settings.getStandby().getLeaseAttachment() == 0
+        && MapSpread.isEnabled(new ClusterSnapshot(map.build()))) {
+      settings.getStandbyBuilder().setLeaseAttachment(mapVersion);
+    }
     long standbyId = settings.getStandby().getId();
     removeSubscriber(settings)
         .setGeneration(mapVersion)
@@ -252,7 +294,7 @@ public final class StandbyService {
         .setRequestsBackfill(true);
   }
 
-  private static BucketSettings.Builder removeSubscriber(BucketSettings.Builder settings) {
+  static BucketSettings.Builder removeSubscriber(BucketSettings.Builder settings) {
     List<Subscriber> others =
         settings.getSubscribersList().stream().filter(each -> !each.hasStandbyBucketId()).toList();
     return settings.clearSubscribers().addAllSubscribers(others);

@@ -2,10 +2,12 @@ package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.MapSpread;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -46,6 +48,10 @@ public final class MapGroupClient implements ClusterView {
   private final Scheduler scheduler;
   private int targetNodeId;
   private long nextRefreshNanos;
+
+  /** When the latest successful refresh began. */
+  private volatile long confirmedNanos;
+
   private @Nullable CompletableFuture<ClusterSnapshot> unsentRefresh;
 
   public MapGroupClient(
@@ -56,6 +62,7 @@ public final class MapGroupClient implements ClusterView {
     this.client = client;
     scheduler = client.getScheduler();
     nextRefreshNanos = scheduler.getNanoTime();
+    confirmedNanos = nextRefreshNanos - Long.MAX_VALUE / 2;
   }
 
   @Override
@@ -71,6 +78,20 @@ public final class MapGroupClient implements ClusterView {
   @Override
   public CompletableFuture<ClusterSnapshot> refresh() {
     return Futures.startOn(scheduler, this::joinUnsentRefresh);
+  }
+
+  @Override
+  public boolean isConfirmedWithin(Duration age) {
+    return scheduler.getNanoTime() - confirmedNanos < age.toNanos();
+  }
+
+  /** Renews the {@link BucketLease}, before any bucket needs it, where a failover can be forced. */
+  public CompletableFuture<?> renewLease() {
+    return isConfirmedWithin(BucketLease.RENEWAL_INTERVAL)
+            || !(MapSpread.isEnabled(getSnapshot())
+                || getSnapshot().getBuckets().stream().anyMatch(Standbys::hasStandby))
+        ? CompletableFuture.completedFuture(null)
+        : refresh();
   }
 
   /** Returns the leader of the last successful request, or the voter that forwarded it. */
@@ -109,11 +130,20 @@ public final class MapGroupClient implements ClusterView {
               .thenCompose(
                   _ -> {
                     unsentRefresh = null;
-                    nextRefreshNanos = scheduler.getNanoTime() + REFRESH_INTERVAL.toNanos();
-                    return sendRequest(MapRequest.newBuilder());
+                    long startNanos = scheduler.getNanoTime();
+                    nextRefreshNanos = startNanos + REFRESH_INTERVAL.toNanos();
+                    return sendRequest(MapRequest.newBuilder())
+                        .thenApply(snapshot -> confirmSnapshot(snapshot, startNanos));
                   });
     }
     return unsentRefresh;
+  }
+
+  private ClusterSnapshot confirmSnapshot(ClusterSnapshot snapshot, long startNanos) {
+    if (startNanos - confirmedNanos > 0) {
+      confirmedNanos = startNanos;
+    }
+    return snapshot;
   }
 
   private CompletableFuture<ClusterSnapshot> sendRequest(MapRequest.Builder request) {

@@ -19,7 +19,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -168,7 +167,9 @@ final class ShardCopier implements Cancellable {
             locations -> {
               Map<Long, ExtentLocation> locationsById =
                   Maps.uniqueIndex(locations, ExtentLocation::getExtentId);
+              // The others are lost, or in a home that is away. A rescan finds them again.
               rows.stream()
+                  .filter(row -> streamExtentIds(row).allMatch(locationsById::containsKey))
                   .sorted(
                       Comparator.comparing(
                           row -> row.getFragments(0),
@@ -180,11 +181,7 @@ final class ShardCopier implements Cancellable {
                         waitingTasks.add(
                             new Task(
                                 row,
-                                streamExtentIds(row)
-                                    .distinct()
-                                    .map(locationsById::get)
-                                    .filter(Objects::nonNull)
-                                    .toList()));
+                                streamExtentIds(row).distinct().map(locationsById::get).toList()));
                       });
             });
   }

@@ -85,7 +85,7 @@ public final class StandbyStatuses {
       case PRIMARY_UNREACHABLE -> Optional.of("gets no answer from the primary.");
       case FROZEN ->
           Optional.of(
-              "has writes that the primary has lost, and is frozen. `homeward fsck` lists them, and `homeward bucket standby resync %s --accept-data-loss` discards them."
+              "may have writes that the primary lacks, and is frozen. `homeward fsck` lists them, and `homeward bucket standby resync %s --accept-data-loss` discards them."
                   .formatted(status.bucket()));
       case DETACHED -> Optional.of("has missed changes, and is about to be seeded again.");
       case SEEDING -> Optional.empty();

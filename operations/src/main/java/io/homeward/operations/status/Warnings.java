@@ -3,6 +3,7 @@ package io.homeward.operations.status;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.NodeHealth.Liveness;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.operations.api.ClusterStatus.GroupStatus;
 import io.homeward.operations.api.ClusterStatus.LinkStatus;
@@ -113,8 +114,11 @@ final class Warnings {
         .filter(bucket -> snapshot.isRegionLost(bucket.getHomeRegion()))
         .map(
             bucket ->
-                "All objects of bucket %s were lost with region %s. Delete the bucket to free its name."
-                    .formatted(bucket.getName(), bucket.getHomeRegion()))
+                Standbys.hasStandby(bucket)
+                    ? "Bucket %s was lost with region %s. `homeward bucket failover %1$s --accept-data-loss` lets its standby take over."
+                        .formatted(bucket.getName(), bucket.getHomeRegion())
+                    : "All objects of bucket %s were lost with region %s. Delete the bucket to free its name."
+                        .formatted(bucket.getName(), bucket.getHomeRegion()))
         .toList();
   }
 

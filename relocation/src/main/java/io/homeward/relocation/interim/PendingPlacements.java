@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import io.homeward.common.Futures;
+import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.PlacementRecord;
 import io.homeward.protocol.extents.PlacementRecordList;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -35,8 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What this node knows of the pending extents of which it holds a replica: from first appends, the
- * inventory, and the other holders. A record only guides interim repair; no deletion depends on it.
- * It belongs to the RPC client's scheduler.
+ * inventory, and the other holders. A record only guides interim repair, and reads after a forced
+ * failover; no deletion depends on it. It belongs to the RPC client's scheduler.
  */
 public final class PendingPlacements {
   /** The name of the records' directory in a storage directory. */
@@ -68,6 +69,18 @@ public final class PendingPlacements {
         ExtentMethods.EXCHANGE_PLACEMENTS,
         rpc.getScheduler(),
         (_, list) -> handleExchange(list.getRecordsList()));
+    server.register(
+        ExtentMethods.FIND_PENDING_LOCATIONS,
+        rpc.getScheduler(),
+        (_, ids) ->
+            completedFuture(
+                CatalogResponse.newBuilder()
+                    .addAllLocations(
+                        ids.getExtentIdsList().stream()
+                            .flatMap(id -> findRecord(id).stream())
+                            .map(PlacementRecord::getLocation)
+                            .toList())
+                    .build()));
   }
 
   /** Records the location that an extent's first append has carried. */

@@ -2,8 +2,10 @@ package io.homeward.shard.api;
 
 import io.homeward.protocol.erasure.EraseReplicasRequest;
 import io.homeward.protocol.erasure.EraseReplicasResponse;
+import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CreateInterimReplicaRequest;
 import io.homeward.protocol.extents.CreateInterimReplicaResponse;
+import io.homeward.protocol.extents.ExtentIdList;
 import io.homeward.protocol.extents.PlacementRecord;
 import io.homeward.protocol.extents.PlacementRecordList;
 import io.homeward.protocol.extents.RecordPlacementResponse;
@@ -56,6 +58,17 @@ public final class ExtentMethods {
           Callers.INDEX_NODES,
           EraseReplicasRequest.parser(),
           EraseReplicasResponse.parser());
+
+  /**
+   * Returns the locations that the node knows for these pending extents. Since feature version 4.
+   */
+  public static final RpcMethod<ExtentIdList, CatalogResponse> FIND_PENDING_LOCATIONS =
+      new RpcMethod<>(
+          110,
+          "extents.find_pending_locations",
+          Callers.MEMBERS,
+          ExtentIdList.parser(),
+          CatalogResponse.parser());
 
   private ExtentMethods() {}
 }

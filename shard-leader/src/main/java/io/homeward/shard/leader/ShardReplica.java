@@ -1,6 +1,7 @@
 package io.homeward.shard.leader;
 
 import io.homeward.cluster.group.GroupRegistry;
+import io.homeward.cluster.view.BucketLease;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupHost;
@@ -147,6 +148,16 @@ final class ShardReplica {
     if (leaderService == null) {
       return CompletableFuture.failedFuture(
           new ConsensusException(ConsensusException.Reason.NOT_LEADER, "shardId=" + shard.getId()));
+    }
+    long bucketId =
+        request.hasQuery()
+            ? request.getQuery().getBucketId()
+            : request.getCommand().getWrite().getBucketId();
+    if (stateMachine.needsLease(bucketId)
+        && !BucketLease.isHeld(loop.router().getClusterView(), bucketId)) {
+      // The caller sends the request again until its deadline.
+      return CompletableFuture.completedFuture(
+          Envelope.of(ShardResponse.newBuilder().setLeader(describeLeader()).build()));
     }
     return leaderService
         .serveRequest(request)

@@ -7,6 +7,7 @@ import io.homeward.protocol.index.AwaitedPage;
 import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.AwaitedTotals;
+import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.storage.Fragment;
 import java.util.List;
 import java.util.Objects;
@@ -92,7 +93,7 @@ final class AwaitedBytes {
               && fragmentCount < MAX_FRAGMENTS_PER_PAGE;
           cursor.next()) {
         AwaitedRow row = Rows.parseRow(AwaitedRow.parser(), cursor.getValue());
-        page.addRows(row);
+        page.addRows(request.getDescribesVersions() ? describeVersion(store, bucketId, row) : row);
         fragmentCount += row.getFragmentsCount();
       }
       return page.setHasMore(cursor.isValid()).build();
@@ -101,6 +102,16 @@ final class AwaitedBytes {
 
   static long getLength(AwaitedRow row) {
     return row.getFragmentsList().stream().mapToLong(Fragment::getLength).sum();
+  }
+
+  private static AwaitedRow describeVersion(
+      KeyValueReader store, long bucketId, AwaitedRow awaited) {
+    KeyRows key = KeyRows.read(store, bucketId, awaited.getKey());
+    ObjectRow row = Objects.requireNonNull(key.findByNumber(awaited.getVersion()));
+    return awaited.toBuilder()
+        .setHasVersionId(row.getInfo().getHasVersionId())
+        .setIsNoncurrent(!key.isNewest(row))
+        .build();
   }
 
   private static KeyValueCursor openCursor(KeyValueReader store, long bucketId, long startNumber) {

@@ -5,6 +5,7 @@ import io.homeward.cluster.view.Revocations;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.BucketRow;
@@ -33,6 +34,7 @@ final class Fences {
   private final Map<Integer, Integer> fencedSessionEpochsBySlot = new HashMap<>();
   private final Set<Long> closedBucketIds = new HashSet<>();
   private final Set<Long> fencedBucketIds = new HashSet<>();
+  private final Set<Long> leasedBucketIds = new HashSet<>();
   private ShardHeader header = ShardHeader.getDefaultInstance();
 
   void reloadState(KeyValueReader store) {
@@ -52,11 +54,12 @@ final class Fences {
     closedBucketIds.clear();
     listClosingAttempts(store).forEach(attempt -> closedBucketIds.add(attempt.getBucketId()));
     fencedBucketIds.clear();
+    leasedBucketIds.clear();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.BUCKET))) {
       for (; cursor.isValid(); cursor.next()) {
-        if (Rows.parseRow(BucketRow.parser(), cursor.getValue()).getIsFenced()) {
-          fencedBucketIds.add(RowKeys.getFirstNumber(cursor.getKey()));
-        }
+        cacheRole(
+            RowKeys.getFirstNumber(cursor.getKey()),
+            Rows.parseRow(BucketRow.parser(), cursor.getValue()));
       }
     }
   }
@@ -157,10 +160,9 @@ final class Fences {
       return;
     }
     var changed =
-        BucketRow.newBuilder()
+        (row == null ? BucketRow.newBuilder() : row.toBuilder())
             .setAttempt(attempt.getAttempt())
-            .setIsClosed(isClosed)
-            .setIsFenced(row != null && row.getIsFenced());
+            .setIsClosed(isClosed);
     batch.put(rowKey, changed.build().toByteArray());
     if (isClosed) {
       closedBucketIds.add(attempt.getBucketId());
@@ -170,11 +172,31 @@ final class Fences {
   }
 
   /** Mirrors the bucket's settings in a small row, which every query reads. */
-  void setBucketFenced(KeyValueBatch batch, long bucketId, boolean isFenced) {
-    if (isFenced ? fencedBucketIds.add(bucketId) : fencedBucketIds.remove(bucketId)) {
-      batch.put(
-          RowKeys.createKey(RowKeys.BUCKET, bucketId),
-          readBucketRow(batch, bucketId).toBuilder().setIsFenced(isFenced).build().toByteArray());
+  void followSettings(KeyValueBatch batch, long bucketId, BucketSettings settings) {
+    boolean isFenced = settings.getIsStandby() || settings.getStandby().getFailoverAttempt() != 0;
+    BucketRow stored = readBucketRow(batch, bucketId);
+    BucketRow row =
+        stored.toBuilder()
+            .setIsFenced(isFenced)
+            .setNeedsLease(!isFenced && settings.getStandby().getLeaseAttachment() != 0)
+            .build();
+    if (!row.equals(stored)) {
+      batch.put(RowKeys.createKey(RowKeys.BUCKET, bucketId), row.toByteArray());
+      cacheRole(bucketId, row);
+    }
+  }
+
+  boolean needsLease(long bucketId) {
+    return !leasedBucketIds.isEmpty() && leasedBucketIds.contains(bucketId);
+  }
+
+  private void cacheRole(long bucketId, BucketRow row) {
+    fencedBucketIds.remove(bucketId);
+    leasedBucketIds.remove(bucketId);
+    if (row.getIsFenced()) {
+      fencedBucketIds.add(bucketId);
+    } else if (row.getNeedsLease()) {
+      leasedBucketIds.add(bucketId);
     }
   }
 

@@ -89,6 +89,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     lastEntry = null;
   }
 
+  /** Returns whether the bucket is open, and its standby may take over without this shard. */
+  public boolean needsLease(long bucketId) {
+    return fences.needsLease(bucketId);
+  }
+
   /** Returns the entry of the last command since the state was loaded. */
   public Optional<LogPosition> findLastCommit() {
     return Optional.ofNullable(lastEntry)
@@ -190,8 +195,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     }
     BucketSettings next = command.getSettings();
     numbers.skipTo(batch, next.getMinimumNumber());
-    fences.setBucketFenced(
-        batch, bucketId, next.getIsStandby() || next.getStandby().getFailoverAttempt() != 0);
+    fences.followSettings(batch, bucketId, next);
     if (previous.getIsStandby() && !next.getIsStandby()) {
       StandbyStreams.deleteRow(batch, bucketId);
     }

@@ -2,12 +2,12 @@ package io.homeward.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.SourceStateRequest;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.StandbyQueryResult;
-import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionDigest;
 import io.homeward.protocol.index.VersionDigests;
 
@@ -39,25 +39,27 @@ final class StandbyQueries {
 
   private static SourceShardState readSourceState(
       KeyValueReader store, long bucketId, SourceStateRequest request) {
-    Subscription subscription =
-        ChangeQueues.findSubscription(
-                store, new SubscriptionId(bucketId, request.getSubscriberId()))
-            .orElse(null);
-    if (subscription == null) {
-      return SourceShardState.getDefaultInstance();
-    }
-    var snapshot = new StandbySnapshot(store, subscription);
-    return SourceShardState.newBuilder()
-        .setSubscription(subscription)
-        .setAwaitedByteCount(AwaitedBytes.readTotals(store, bucketId).getByteCount())
-        .setFailoverAttempt(snapshot.getStandby().getFailoverAttempt())
-        .setNextNumber(NumberAllocator.readNextNumber(store))
-        .setDeletedDateMillis(ModificationDates.readBucketMillis(store, bucketId))
-        .setOldestChangeMillis(
-            ChangeQueues.findRowMillis(store, subscription, subscription.getAcknowledgedSequence())
-                .orElse(0L))
-        .setIsDiverged(request.getPositionsList().stream().anyMatch(snapshot::isDiverged))
-        .build();
+    StandbyBucket standby = BucketSettingsTable.readSettings(store, bucketId).getStandby();
+    SourceShardState.Builder state =
+        SourceShardState.newBuilder()
+            .setAwaitedByteCount(AwaitedBytes.readTotals(store, bucketId).getByteCount())
+            .setFailoverAttempt(standby.getFailoverAttempt())
+            .setNextNumber(NumberAllocator.readNextNumber(store))
+            .setDeletedDateMillis(ModificationDates.readBucketMillis(store, bucketId))
+            .setIsDiverged(standby.hasAbandonment());
+    ChangeQueues.findSubscription(store, new SubscriptionId(bucketId, request.getSubscriberId()))
+        .ifPresent(
+            subscription ->
+                state
+                    .setSubscription(subscription)
+                    .setOldestChangeMillis(
+                        ChangeQueues.findRowMillis(
+                                store, subscription, subscription.getAcknowledgedSequence())
+                            .orElse(0L))
+                    .setIsDiverged(
+                        request.getPositionsList().stream()
+                            .anyMatch(new StandbySnapshot(store, subscription)::isDiverged)));
+    return state.build();
   }
 
   private static VersionDigests scanDigests(

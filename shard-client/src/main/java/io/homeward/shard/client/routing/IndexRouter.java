@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 public final class IndexRouter implements ShardRouter, AutoCloseable {
   private final RpcClient rpcClient;
   private final ClusterView clusterView;
+  private final ClusterHealth health;
   private final RouteTable routes;
 
   public IndexRouter(RpcClient rpcClient, ClusterView clusterView, ClusterHealth health) {
@@ -52,6 +53,7 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
       RpcClient rpcClient, ClusterView clusterView, ClusterHealth health, SharedPolls sharedPolls) {
     this.rpcClient = rpcClient;
     this.clusterView = clusterView;
+    this.health = health;
     routes = new RouteTable(rpcClient, clusterView, health, sharedPolls);
   }
 
@@ -80,6 +82,10 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
 
   @Override
   public CompletableFuture<List<ExtentLocation>> locateForRead(int shardId, List<Long> extentIds) {
+    var search = new PendingExtentSearch(rpcClient, clusterView.getSnapshot(), health);
+    if (search.replacesShard(shardId)) {
+      return search.locateExtents(extentIds);
+    }
     Supplier<CompletableFuture<List<ExtentLocation>>> askLeader =
         () -> ShardRouter.super.locateForRead(shardId, extentIds);
     ShardRoute route = routes.findRoute(shardId);

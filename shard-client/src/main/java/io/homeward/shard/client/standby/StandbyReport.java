@@ -82,11 +82,14 @@ public record StandbyReport(
    * It needs no source. There is none during a backfill, or after a shard has lost those rows.
    */
   public Optional<Long> findCompleteMillis() {
+    return findCheckpoint().map(StandbyCheckpoint::getTimeMillis);
+  }
+
+  private Optional<StandbyCheckpoint> findCheckpoint() {
     return standbyShards.stream()
         .limit(1)
         .map(first -> first.getRow().getCheckpoint())
         .filter(this::hasReached)
-        .map(StandbyCheckpoint::getTimeMillis)
         .findFirst();
   }
 
@@ -154,7 +157,13 @@ public record StandbyReport(
                 new StandbyProgress.Handover(
                     findMaximum(SourceShardState::getNextNumber),
                     findMaximum(SourceShardState::getDeletedDateMillis)))
-            : Optional.empty());
+            : Optional.empty(),
+        standbyShards.stream()
+            .flatMap(shard -> shard.getRow().getPositionsBySourceShardIdMap().values().stream())
+            .mapToLong(StreamPosition::getSnapshotSequence)
+            .max()
+            .orElse(0),
+        findCheckpoint());
   }
 
   private long findMaximum(ToLongFunction<SourceShardState> getValue) {
