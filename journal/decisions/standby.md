@@ -39,5 +39,8 @@ knew any longer. A copy made by an S3 client lags by the time that its bytes tak
 
 - A key's head row holds its newest marker without the attachment, so the sweep destroyed every newest marker.
   `StandbyModelTest` found it in 36 of 40 seeds.
+- A key's newest version first travelled without its parts, which its own change would bring. After a forced failover in between, it would have been
+  unreadable and not listed as lost. The simulation's check of the usage counters found it (seed 2); the first guess, that the check ignored awaited bytes,
+  was true but not the whole cause.
 - The change log acknowledged "the next batch's first sequence minus 1". That is above the number of that change's held
   release, and above the standby's position, so it would have freed awaited bytes and reported a gap.

@@ -121,7 +121,9 @@ final class ReferenceShard {
             .getStandbyState()
             .getAwaited()
             .getByteCount();
-    return shard.hasFirstUncountedBucketId()
+    // A standby counts an object before all its parts have arrived.
+    return readSettings(bucketId).getIsStandby()
+        || shard.hasFirstUncountedBucketId()
         || (usage.getObjectCount() == objectCount
             && usage.getVersionCount() + usage.getDeleteMarkerCount() == rows.size()
             && usage.getBytes() == byteCount);

@@ -198,8 +198,9 @@ class AdminIT {
             .matcher(Files.readString(Path.of("../packaging/alerts.yml")))
             .results()
             .map(MatchResult::group)
+            // This cluster has no standby. StandbyGaugesTest covers these.
+            .filter(name -> !name.startsWith("homeward_cluster_standby_"))
             .toList();
-
     // A gauge is absent while its figure is unknown, as after another test's partition.
     waitUntil(
         "every metric to be exported",

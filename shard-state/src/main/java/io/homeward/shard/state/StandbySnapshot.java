@@ -15,12 +15,15 @@ import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionCopy;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads what a source shard sends to its standby. {@code store} must be one linearizable read. */
@@ -95,13 +98,27 @@ public final class StandbySnapshot {
    * Each update also has its key's newest version. A changed version may be destroyed already, and
    * the standby would otherwise show an older one until the next change arrives.
    */
-  public Page readPage(List<ChangedVersion> changedVersions) {
+  public Page readPage(List<ChangedVersion> changedVersions, long previousSequence) {
+    Set<ChangedVersion> namedVersions =
+        changedVersions.stream()
+            .map(each -> new ChangedVersion(each.key(), each.version(), 0))
+            .collect(Collectors.toCollection(HashSet::new));
     Map<String, UpdateBuilder> buildersByKey = new LinkedHashMap<>();
     Deque<ChangedVersion> remaining = new ArrayDeque<>(changedVersions);
     int pageBytes = 0;
     while (!remaining.isEmpty() && pageBytes < MAX_PAGE_BYTES) {
       ChangedVersion changed = remaining.remove();
       UpdateBuilder update = buildersByKey.computeIfAbsent(changed.key(), UpdateBuilder::new);
+      ObjectRow newest = update.rows.findNewest();
+      if (newest != null
+          && VersionCopies.countParts(newest) > 0
+          && newest.getInfo().getVersion() > previousSequence) {
+        // A later change has created it, and it would be unreadable until that one arrives.
+        var created = new ChangedVersion(changed.key(), newest.getInfo().getVersion(), 0);
+        if (namedVersions.add(created)) {
+          remaining.addLast(created);
+        }
+      }
       pageBytes -= update.countedBytes;
       update.addVersion(changed, MAX_PAGE_BYTES - pageBytes).ifPresent(remaining::addFirst);
       update.countedBytes = update.byteCount;

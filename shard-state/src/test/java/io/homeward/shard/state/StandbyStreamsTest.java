@@ -3,11 +3,16 @@ package io.homeward.shard.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.encryption.ContentSecret;
 import io.homeward.protocol.index.AwaitedRow;
+import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.RowBatch;
+import io.homeward.protocol.index.SetBucketSettings;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +56,35 @@ class StandbyStreamsTest {
     assertDigestsAreEqual();
     assertThat(AwaitedBytes.readTotals(standby.store, TestStream.STANDBY_ID).getByteCount())
         .isEqualTo(400 * 200 * (5L << 20));
+  }
+
+  @Test
+  void sendsThePartsOfANewestVersionWhoseChangeComesLater() {
+    source.putObject("key", 1);
+    stream.uploadInParts("key", 2, 1);
+
+    stream.readBatches(1).forEach(stream::applyBatch);
+
+    assertDigestsAreEqual();
+  }
+
+  @Test
+  void failsTheLookupOfAnObjectThatIsPromotedWithoutAllParts() {
+    stream.uploadInParts("large", 400, 200);
+    stream.applyBatch(stream.readBatches(1).getFirst());
+    standby.applyCommand(
+        Command.newBuilder()
+            .setSetBucketSettings(
+                SetBucketSettings.newBuilder()
+                    .setBucketId(TestStream.STANDBY_ID)
+                    .setSettings(BucketSettings.newBuilder().setGeneration(100))));
+
+    var lookup = LookupRequest.newBuilder().setKey("large").setIncludeFragments(true);
+    assertThat(
+            standby
+                .runQuery(Query.newBuilder().setBucketId(TestStream.STANDBY_ID).setLookup(lookup))
+                .getStatus())
+        .isEqualTo(IndexStatus.INDEX_STATUS_UNAVAILABLE);
   }
 
   @Test

@@ -84,7 +84,7 @@ final class TestStream {
     List<RowBatch> batches = new ArrayList<>();
     List<StandbySnapshot.ChangedVersion> remaining = StandbySnapshot.listChangedVersions(changes);
     while (!changes.isEmpty() && (batches.isEmpty() || !remaining.isEmpty())) {
-      StandbySnapshot.Page page = takeSnapshot().readPage(remaining);
+      StandbySnapshot.Page page = takeSnapshot().readPage(remaining, previousSequence);
       remaining = page.remaining();
       batches.add(
           takeSnapshot()

@@ -119,7 +119,7 @@ public final class StandbySink implements ChangeSink {
     if (targets.isEmpty() || refusedPositions.values().stream().anyMatch(snapshot::isDiverged)) {
       return new Round(standby.getId(), Map.of(), versions);
     }
-    StandbySnapshot.Page page = snapshot.readPage(versions);
+    StandbySnapshot.Page page = snapshot.readPage(versions, changes.previousSequence());
     RowBatch common =
         snapshot
             .createBatch(
