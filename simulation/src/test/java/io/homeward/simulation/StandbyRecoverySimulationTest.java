@@ -50,12 +50,12 @@ class StandbyRecoverySimulationTest {
     cluster.timeline.runFor(SimulatedNode.EXTENT_SETTINGS.eraseDeadline());
     assertThat(await(operator.inspectStandby()).getState()).isEqualTo(StandbyState.UNREACHABLE);
 
-    // The map's leader cannot find out about the gap yet.
+    // The comparison precedes the next backfill.
     cluster.dropRules.clear();
     cluster.dropRules.add(
         message ->
             message.body() instanceof ShardRequest request
-                && request.getQuery().getStandby().hasSourceState());
+                && request.getCommand().getStandby().hasBatch());
     cluster.timeline.runFor(Duration.ofSeconds(5));
     assertThat(await(operator.compareVersions(false)).descriptions())
         .map(line -> line.replaceAll(".*clips/", ""))
