@@ -60,7 +60,7 @@ public record BucketAccess(
 
   public BucketAccess withBucket(Bucket movedBucket) {
     return new BucketAccess(
-        movedBucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption);
+        movedBucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption, requester);
   }
 
   public BucketAccess withEncryption(RequestedEncryption requested) {

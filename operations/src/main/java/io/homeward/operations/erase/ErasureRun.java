@@ -2,6 +2,7 @@ package io.homeward.operations.erase;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.Erasure;
 import io.homeward.protocol.cluster.Bucket;
@@ -12,7 +13,6 @@ import io.homeward.protocol.index.StandbyRow;
 import io.homeward.protocol.index.StandbyShardState;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
-import io.homeward.cluster.view.StandbyState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;

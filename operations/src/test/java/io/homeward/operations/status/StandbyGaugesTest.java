@@ -32,6 +32,7 @@ class StandbyGaugesTest {
             List.of(),
             List.of(),
             List.of(standby),
+            List.of(),
             List.of());
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     List<String> names =
