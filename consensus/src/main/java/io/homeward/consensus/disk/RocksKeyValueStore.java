@@ -10,8 +10,11 @@ import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.store.Keys;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Phaser;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +41,20 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   /** To the time of the last {@link #eraseDeletedRows}. */
   private static final byte[] ERASURE_TIME_KEY = {Keys.RESERVED_PREFIX, 1};
 
-  /** A snapshot's cursor that passes more deleted rows in one step starts a flush. */
-  private static final long MAX_SKIPPED_ROW_COUNT = 10_000;
+  /** A snapshot's cursor that passes more deleted rows in one step uses {@link EmptyRanges}. */
+  private static final long MAX_SKIPPED_ROW_COUNT = 1000;
+
+  /** One that passes this many outside those ranges also starts a flush. */
+  private static final long FLUSHING_SKIPPED_ROW_COUNT = 10_000;
+
+  /** Bounds the time that a write spends on finding the range that it has emptied. */
+  private static final long WRITE_SKIPPED_ROW_COUNT = 5000;
 
   private static final double MAX_SCAN_FLUSHES_PER_SECOND = 0.1;
 
   private final RateLimiter scanFlushes = RateLimiter.create(MAX_SCAN_FLUSHES_PER_SECOND);
+  private final EmptyRanges emptyRanges = new EmptyRanges();
+  private final DeletionCounter deletions = new DeletionCounter();
   private final Path directory;
   private final Consumer<DiskException> onFailure;
   private final RocksDB database;
@@ -90,7 +101,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
-    return openCursor(startKey, endKey, new ReadOptions());
+    return openCursor(startKey, endKey, new ReadOptions(), /* snapshot= */ null);
   }
 
   /** Returns whether {@link #get} would read no file. */
@@ -113,8 +124,9 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     return new RowSnapshot();
   }
 
-  private KeyValueCursor openCursor(byte[] startKey, byte[] endKey, ReadOptions readOptions) {
-    var cursor = new RocksCursor(startKey, endKey, readOptions);
+  private KeyValueCursor openCursor(
+      byte[] startKey, byte[] endKey, ReadOptions readOptions, @Nullable RowSnapshot snapshot) {
+    var cursor = new RocksCursor(startKey, endKey, readOptions, snapshot);
     try {
       cursor.seek(startKey);
     } catch (RuntimeException e) {
@@ -126,6 +138,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void write(KeyValueBatch batch) {
+    emptyRanges.beginWrite(batch);
     try {
       batch.forEachChange(this::addChange);
       database.write(writeOptions, writeBatch);
@@ -133,6 +146,12 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       throw reportFailure(e);
     } finally {
       writeBatch.clear();
+      emptyRanges.endWrite();
+    }
+    for (byte[] key = deletions.pollLowestKey(); key != null; key = deletions.pollLowestKey()) {
+      try (RowSnapshot snapshot = openSnapshot()) {
+        snapshot.recordEmptyRange(key);
+      }
     }
   }
 
@@ -267,6 +286,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     try {
       if (value == null) {
         writeBatch.delete(key);
+        deletions.countDeletion(key);
       } else {
         writeBatch.put(key, value);
       }
@@ -277,10 +297,12 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   /** The rows at one moment. It must be closed exactly once. */
   public final class RowSnapshot implements KeyValueReader, AutoCloseable {
+    private final EmptyRanges.Reader knownRanges = emptyRanges.new Reader();
     private final Snapshot snapshot = database.getSnapshot();
 
     private RowSnapshot() {
       users.register();
+      knownRanges.setSequenceNumber(snapshot.getSequenceNumber());
     }
 
     @Override
@@ -299,23 +321,110 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
           endKey,
           new ReadOptions()
               .setSnapshot(snapshot)
-              .setMaxSkippableInternalKeys(MAX_SKIPPED_ROW_COUNT));
+              .setMaxSkippableInternalKeys(MAX_SKIPPED_ROW_COUNT),
+          this);
+    }
+
+    /**
+     * Returns the first key with a row from {@code startKey} on, and remembers the gap before it.
+     */
+    private byte @Nullable [] crossTombstones(byte[] startKey, byte[] endKey) {
+      byte[] key = knownRanges.skipEmptyKeys(startKey);
+      while (Arrays.compareUnsigned(key, endKey) < 0) {
+        byte[] limit = knownRanges.findNextStart(key, endKey);
+        byte[] end = findGapEnd(key, limit, FLUSHING_SKIPPED_ROW_COUNT).orElse(null);
+        if (end == null) {
+          flushTombstones();
+          end = findGapEnd(key, limit, /* maxSkippedCount= */ 0).orElseThrow();
+        }
+        knownRanges.addRange(key, end);
+        if (!Arrays.equals(end, limit)) {
+          return end;
+        }
+        key = knownRanges.skipEmptyKeys(limit);
+      }
+      return null;
+    }
+
+    /** Spares the first scan after a mass delete its tombstones. */
+    private void recordEmptyRange(byte[] deletedKey) {
+      byte[] key = knownRanges.skipEmptyKeys(deletedKey);
+      byte[] limit = knownRanges.findNextStart(key, Keys.getPrefixEnd(new byte[] {deletedKey[0]}));
+      if (Arrays.compareUnsigned(key, limit) < 0) {
+        findGapEnd(key, limit, WRITE_SKIPPED_ROW_COUNT)
+            .ifPresent(end -> knownRanges.addRange(key, end));
+      }
+    }
+
+    /**
+     * Returns the first key with a row, or else {@code endKey}. Returns nothing after {@code
+     * maxSkippedCount} tombstones, unless that is 0.
+     */
+    private Optional<byte[]> findGapEnd(byte[] startKey, byte[] endKey, long maxSkippedCount) {
+      try (var upperBound = new Slice(endKey);
+          var options = new ReadOptions();
+          RocksIterator iterator =
+              database.newIterator(
+                  options
+                      .setSnapshot(snapshot)
+                      .setIterateUpperBound(upperBound)
+                      .setMaxSkippableInternalKeys(maxSkippedCount))) {
+        iterator.seek(startKey);
+        if (hasReachedSkipLimit(iterator)) {
+          return Optional.empty();
+        }
+        Map.Entry<byte[], byte[]> entry = readEntry(iterator);
+        return Optional.of(entry == null ? endKey : entry.getKey());
+      }
     }
 
     @Override
     public void close() {
+      knownRanges.close();
       database.releaseSnapshot(snapshot);
       users.arriveAndDeregister();
     }
   }
 
+  private static boolean hasReachedSkipLimit(RocksIterator iterator) {
+    if (iterator.isValid()) {
+      return false;
+    }
+    try {
+      iterator.status();
+      return false;
+    } catch (RocksDBException e) {
+      return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete;
+    }
+  }
+
+  private Map.@Nullable Entry<byte[], byte[]> readEntry(RocksIterator iterator) {
+    if (iterator.isValid()) {
+      return Map.entry(iterator.key(), iterator.value());
+    }
+    try {
+      // A read error also invalidates the iterator, and must not pass for the end of the range.
+      iterator.status();
+    } catch (RocksDBException e) {
+      throw reportFailure(e);
+    }
+    return null;
+  }
+
   private final class RocksCursor extends EntryCursor {
+    private final byte[] endKey;
     private final Slice upperBound;
     private final ReadOptions readOptions;
-    private RocksIterator iterator;
+    private final RocksIterator iterator;
 
-    RocksCursor(byte[] startKey, byte[] endKey, ReadOptions ownedOptions) {
+    /** Only a snapshot's cursor has a limit on skipped rows. */
+    private final @Nullable RowSnapshot snapshot;
+
+    RocksCursor(
+        byte[] startKey, byte[] endKey, ReadOptions ownedOptions, @Nullable RowSnapshot snapshot) {
       super(startKey, endKey);
+      this.endKey = endKey;
+      this.snapshot = snapshot;
       // Without the bound, the iterator would skip every tombstone beyond the range.
       upperBound = new Slice(endKey);
       readOptions = ownedOptions.setIterateUpperBound(upperBound);
@@ -324,47 +433,37 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
     @Override
     protected Map.@Nullable Entry<byte[], byte[]> findCeiling(byte[] key) {
-      iterator.seek(key);
-      return hasReachedSkipLimit() ? seekWithoutLimit(key) : readEntry();
+      byte[] firstKey = snapshot == null ? key : snapshot.knownRanges.skipEmptyKeys(key);
+      if (!isBeforeEnd(firstKey)) {
+        return null;
+      }
+      iterator.seek(firstKey);
+      return snapshot != null && hasReachedSkipLimit(iterator)
+          ? seekPastTombstones(snapshot, firstKey)
+          : readEntry(iterator);
     }
 
     @Override
     protected Map.@Nullable Entry<byte[], byte[]> findHigher(byte[] currentKey) {
+      if (!iterator.isValid()) {
+        return findCeiling(Keys.getSuccessor(currentKey));
+      }
       iterator.next();
-      return hasReachedSkipLimit() ? seekWithoutLimit(Keys.getSuccessor(currentKey)) : readEntry();
+      return snapshot != null && hasReachedSkipLimit(iterator)
+          ? seekPastTombstones(snapshot, Keys.getSuccessor(currentKey))
+          : readEntry(iterator);
     }
 
-    private boolean hasReachedSkipLimit() {
-      if (iterator.isValid() || readOptions.maxSkippableInternalKeys() == 0) {
-        return false;
+    private Map.@Nullable Entry<byte[], byte[]> seekPastTombstones(RowSnapshot rows, byte[] key) {
+      byte[] found = rows.crossTombstones(key, endKey);
+      if (found == null) {
+        return null;
       }
-      try {
-        iterator.status();
-        return false;
-      } catch (RocksDBException e) {
-        return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete;
-      }
-    }
-
-    /** Only a snapshot's cursor has a limit, so the new iterator sees the same rows. */
-    private Map.@Nullable Entry<byte[], byte[]> seekWithoutLimit(byte[] key) {
-      flushTombstones();
-      iterator.close();
-      iterator = database.newIterator(readOptions.setMaxSkippableInternalKeys(0));
-      return findCeiling(key);
-    }
-
-    private Map.@Nullable Entry<byte[], byte[]> readEntry() {
-      if (iterator.isValid()) {
-        return Map.entry(iterator.key(), iterator.value());
-      }
-      try {
-        // A read error also invalidates the iterator, and must not pass for the end of the range.
-        iterator.status();
-      } catch (RocksDBException e) {
-        throw reportFailure(e);
-      }
-      return null;
+      iterator.seek(found);
+      // Writes of this key after the snapshot can exceed the limit too.
+      return hasReachedSkipLimit(iterator)
+          ? Map.entry(found, Objects.requireNonNull(rows.get(found)))
+          : readEntry(iterator);
     }
 
     @Override

@@ -18,8 +18,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -90,8 +92,8 @@ class RocksKeyValueStoreTest {
     try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
         RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
       KeyValueBatch batch = store.createBatch();
-      for (int index = 0; index < 45_000; index++) {
-        if (index % 15_000 == 14_000) {
+      for (int index = 0; index < 60_000; index++) {
+        if (index % 20_000 == 19_000) {
           batch.put(Ints.toByteArray(index), new byte[1]);
         } else {
           batch.delete(Ints.toByteArray(index));
@@ -100,7 +102,7 @@ class RocksKeyValueStoreTest {
       store.write(batch);
 
       // The first cursor meets the first run in its seek, and the second one in a step.
-      for (int startIndex : new int[] {0, 14_000}) {
+      for (int startIndex : new int[] {0, 19_000}) {
         List<Integer> indexes = new ArrayList<>();
         try (var snapshot = store.openSnapshot();
             var cursor = snapshot.openCursor(Ints.toByteArray(startIndex), new byte[] {1})) {
@@ -108,9 +110,58 @@ class RocksKeyValueStoreTest {
             indexes.add(Ints.fromByteArray(cursor.getKey()));
           }
         }
-        assertThat(indexes).containsExactly(14_000, 29_000, 44_000);
+        assertThat(indexes).containsExactly(19_000, 39_000, 59_000);
       }
       await().atMost(Duration.ofMinutes(1)).until(() -> store.getSizeBytes() > 0);
+    }
+  }
+
+  /** Snapshots of every age share what they learn, while rows return into the emptied ranges. */
+  @Test
+  void snapshotsSkipOnlyRangesThatAreEmptyForThem(@TempDir Path directory) throws IOException {
+    record Sample(RocksKeyValueStore.RowSnapshot rows, NavigableSet<Integer> indexes) {}
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      NavigableSet<Integer> indexes = new TreeSet<>();
+      List<Sample> samples = new ArrayList<>();
+      try {
+        for (int round = 0; round < 300; round++) {
+          KeyValueBatch batch = store.createBatch();
+          int start = random.nextInt(20_000);
+          boolean isDeletion = random.nextInt(3) == 0;
+          for (int index = start + random.nextInt(isDeletion ? 6000 : 40);
+              index >= start;
+              index--) {
+            if (isDeletion) {
+              batch.delete(Ints.toByteArray(index));
+              indexes.remove(index);
+            } else {
+              batch.put(Ints.toByteArray(index), new byte[1]);
+              indexes.add(index);
+            }
+          }
+          store.write(batch);
+          samples.add(new Sample(store.openSnapshot(), new TreeSet<>(indexes)));
+          if (samples.size() > 5) {
+            samples.remove(random.nextInt(samples.size())).rows().close();
+          }
+          for (int scan = 0; scan < 3; scan++) {
+            Sample sample = samples.get(random.nextInt(samples.size()));
+            int first = random.nextInt(20_000);
+            int end = first + random.nextInt(15_000);
+            List<Integer> found = new ArrayList<>();
+            try (var cursor =
+                sample.rows().openCursor(Ints.toByteArray(first), Ints.toByteArray(end))) {
+              for (; cursor.isValid(); cursor.next()) {
+                found.add(Ints.fromByteArray(cursor.getKey()));
+              }
+            }
+            assertThat(found).isEqualTo(List.copyOf(sample.indexes().subSet(first, end)));
+          }
+        }
+      } finally {
+        samples.forEach(sample -> sample.rows().close());
+      }
     }
   }
 
