@@ -65,4 +65,22 @@ One shard's scan for 1,000 objects, as the median of 21, from one run each:
 The guess that a separate table is enough was wrong: the deleted object rows leave tombstones. Compaction on deletion removes
 those in table files, but the last ones stay in the memtables of a quiet shard. A manual flush took the 25 ms to 0.94 ms. So a
 snapshot's cursor now has a limit of 10,000 skipped rows per step. On reaching it, the cursor starts a flush, at most one in
-10 s, and continues without the limit. Listings in the first seconds after a mass delete are still slow.
+10 s, and continues without the limit. Listings in the first seconds after a mass delete were still slow.
+
+## Remembering empty ranges
+
+`ExpiryBenchmark` lists 1,000 objects of a shard with 2.5 million, directly after each change. One run each on a shared host, as the first listing and the median of 21:
+
+| Before the listing | Only the flush | Scans remember their gaps | Writes do too (chosen) |
+|---|---|---|---|
+| Nothing | 1.0, 1.1 ms | 1.4, 1.2 ms | 5.8, 1.0 ms |
+| A million deletes | 149, 148 ms | 522, 1.0 ms | 2.8, 0.6 ms |
+| A million markers | 350, 113 ms | 232, 1.0 ms | 0.9, 0.5 ms |
+| Then a million versions of one key | 78, 60 ms | 1.8, 1.0 ms | 1.8, 0.7 ms |
+
+`EmptyRanges` holds up to 256 key ranges without a row, and a put splits the range that it falls into. After each 1,000 deletes in a table, the writer
+looks for the gap that starts at the lowest of them. That finds deletes in key order, as from `rm --recursive` or a lifecycle rule. After deletes in random order, the first
+listing still passes the tombstones once.
+
+RocksDB's `min_tombstones_for_range_conversion` does what the middle column does, by writing range tombstones. It was not tried: a fix of its visibility
+(facebook/rocksdb pull request 15015) was still open, and a mistake there hides rows from every read, while one here cannot change what is stored.
