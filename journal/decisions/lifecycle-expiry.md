@@ -36,3 +36,6 @@ The integration test caught that only because it also demands that the history i
 
 `ExpiryBenchmark`, one shard with 2.5 million objects on a shared host, one run each: the scan takes 6 to 11 µs per expiry on a background thread, and applying it 27 to 68 µs.
 So a command of 48 expiries holds up a shard's commits for 1.3 to 3.3 ms.
+
+`benchmarks/expiry.sh 500000 500`, with all ten nodes and the load on 12 cores of a busy host, in one run: 10,325 expiries per second.
+The uploads' median rose from 185.5 to 190.2 ms. Their p99 was 229.6 ms before and 225.4 ms during the expiry, so noise hid the effect on it.
