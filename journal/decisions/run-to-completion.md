@@ -104,3 +104,16 @@ check would save a tenth, but only for requests within the pass's quota, and was
 Under such a storm a pass may refuse 1,024 requests, which takes over 50 ms, and every append and commit of the node waits for the data loop's passes.
 It now sheds its clients even if the other loops are full. It also read only 16 datagrams per pass, Netty's default, which
 is too few for a loop with long passes.
+
+One later run of that spike stored 10,000 to 13,000 uploads per second throughout. It also had the index's and the disks' changes,
+so the gain is not this change's alone. The generator's pools ran empty, so half of the attempts never reached a gateway,
+and the last failure came 10 s after the spike.
+
+## What remains
+
+With encryption and direct writes, the nearby nodes took 1,008 µs per upload of 20 KB at 3,000/s, of which the disk threads took 280,
+and 569 µs at 7,000/s. The home took 659 and 434 µs. **The targets of 1.3 and 0.7 ms are missed.** At 25,000 uploads/s of 1 KB the nearby nodes
+took 171 µs each, but the 12 cores were full and a third of the uploads failed.
+
+Large uploads were profiled and not changed. Of 63 ms on the nearby nodes per 5 MB, MD5 took 12, TLS 7.5, sockets 6 and copies 4, of which
+1.5 would be saved by passing a large frame on in pieces. At 120 uploads/s of 750 KB, the nodes took 12.5 ms, with 77 switches.
