@@ -33,6 +33,14 @@ The JDK's intrinsic takes only arrays, and its path for direct buffers allocates
 | With a master key | 6.2 to 7.6 us | the same |
 | Without C2 | 410 to 440 us | |
 
+`encryption-cost.sh` loads two gateways at once, on 12 cores of a loaded machine, in three rounds of 12 s on one cluster.
+These are microseconds of CPU per upload. The secret's 36 bytes in the index, and downloads, were not measured separately.
+
+| Load on each | Encrypting gateway | The other | All nodes |
+|---|---|---|---|
+| 1,200/s of 20 KB | 366, 343, 341 | 342, 337, 335 | 1,411, 1,289, 1,225 |
+| 6/s of 5 MB | 28,036, 25,806, 25,541 | 26,627, 24,857, 24,400 | 78,129, 78,636, 77,517 |
+
 **Without C2** there is no intrinsic, which affects the tests' nodes and `dev` on fewer than six cores. Five nodes that took
 150 MB up and down and 300 small puts used 15 s of CPU without encryption, and 21 to 25 s with it. Compiler directives that allow C2
 only for the JDK's providers brought that to 15 to 20 s, but added 2 to 4 s to the start. They were not adopted.
@@ -49,7 +57,17 @@ A lookup returns secrets only if it asks, and only gateways and index nodes may 
 theirs may lag behind the writer's. A read of an object that is labelled as encrypted fails if a secret is missing.
 
 The parts of an SSE-C upload must share a key. Its id carries an HMAC under that key, so a part needs no extra round trip to verify it.
-A bucket without a configuration reports AES256 and a wrong customer key gives 403, as Amazon S3 does; ceph/s3-tests expects 404 and 400.
+
+Over HTTPS, 76 of the 90 tests of ceph/s3-tests about encryption without KMS pass. The others:
+
+| Tests | Cause |
+|---|---|
+| 4 | Bucket policies with a `Condition` are not supported |
+| 2 | A wrong customer key gives 403, as in Amazon S3; the suite expects 400 |
+| 2 | A bucket without a configuration reports AES256, as in Amazon S3; the suite expects 404 |
+| 3 | The suite expects a completion without the customer's key to fail. It is accepted, since it reads and writes no bytes. |
+| 2 | A read of a missing part expects `InvalidPart`. It gets 416, or `InvalidRequest` if it has no key. |
+| 1 | The test's form upload does not trust the cluster's certificate |
 
 ## Copies of the index
 
@@ -68,3 +86,8 @@ entry after its compaction, takes two snapshots, and checks the log's first inde
 
 Journals and reused files are not forced to drop plaintext; the command waits out their two minutes. The catalog records whether it has
 ever had an unmarked extent, so a cluster founded with encryption skips the wait and the scan.
+
+A cluster of ten nodes without plaintext took 4 to 5 s. One upgraded from 0.3.0 took 128 s, after which `grep` found no deleted plaintext.
+
+The first disk search failed its own control: a live row's name was in no file, because the lowest level is compressed with ZSTD. A raw
+search would have passed whatever the erasure did. `DiskSearch` now reads each table's rows, and its raw blocks for the tombstones.
