@@ -166,7 +166,7 @@ public final class EraseCommand implements Callable<Integer> {
     }
     output.println("Finished:          " + erasure.finishedAt());
     output.printf(
-        "Index replicas:    %d of %d shards%n", erasure.indexReplicaCount(), erasure.shardCount());
+        "Index replicas:    %d, in %d shards%n", erasure.indexReplicaCount(), erasure.shardCount());
     output.println("Rewritten extents: " + erasure.rewrittenExtentCount());
     output.println("Reached nodes:     " + String.join(", ", erasure.reachedNodes()));
     erasure

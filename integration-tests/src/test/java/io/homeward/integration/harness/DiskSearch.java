@@ -2,6 +2,8 @@ package io.homeward.integration.harness;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -11,6 +13,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -21,6 +24,9 @@ import org.rocksdb.SstFileReaderIterator;
 
 /** Searches the files of running nodes, and the decompressed rows of their RocksDB tables. */
 public final class DiskSearch {
+  private static final String ZSTD_MAGIC =
+      new String(HexFormat.of().parseHex("28b52ffd"), ISO_8859_1);
+
   private DiskSearch() {}
 
   /** Returns the files below {@code directory} that hold any of {@code samples}. */
@@ -60,7 +66,25 @@ public final class DiskSearch {
 
   private static String readContent(Path file) throws IOException {
     String content = Files.readString(file, ISO_8859_1);
-    return file.toString().endsWith(".sst") ? content + readRows(file) : content;
+    return file.toString().endsWith(".sst")
+        ? content + readRows(file) + readZstdBlocks(content)
+        : content;
+  }
+
+  /** The blocks also hold tombstones, which {@link #readRows} skips, but only the tails of keys. */
+  private static StringBuilder readZstdBlocks(String table) {
+    byte[] bytes = table.getBytes(ISO_8859_1);
+    var blocks = new StringBuilder();
+    for (int offset = table.indexOf(ZSTD_MAGIC);
+        offset >= 0;
+        offset = table.indexOf(ZSTD_MAGIC, offset + 1)) {
+      try {
+        blocks.append(new String(Zstd.decompressFrame(bytes, offset), ISO_8859_1));
+      } catch (ZstdException _) {
+        // These bytes only look like the start of a frame.
+      }
+    }
+    return blocks;
   }
 
   private static StringBuilder readRows(Path table) {

@@ -76,6 +76,7 @@ public final class CiphertextScanner {
         new NodeStates(environment.view(), environment.health())
             .listWorkingNodes(homeRegion).stream()
                 .map(node -> environment.health().getHealth(node.getId()).disk())
+                .filter(disk -> !disk.isStorageFailed())
                 .toList();
     long capacityBytes = disks.stream().mapToLong(DiskUsage::capacityBytes).sum();
     long freeBytes = disks.stream().mapToLong(DiskUsage::freeBytes).sum();
