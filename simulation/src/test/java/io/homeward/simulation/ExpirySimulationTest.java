@@ -11,10 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The runs of {@link VersionSimulationTest}, with changing lifecycle rules and tags. */
 class ExpirySimulationTest {
-  private static final int MAX_SEEDS_PER_REMOVED_FENCE = 200;
-
-  /** Only saves time. Any seed in which a put falls between a scan and its command will do. */
-  private static final int FIRST_CATCHING_SEED = 5;
+  private static final int MAX_SEEDS_PER_REMOVED_FENCE = 20;
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("io.homeward.simulation.VersionSimulationTest#listSeeds")
@@ -32,9 +29,9 @@ class ExpirySimulationTest {
 
   @Test
   void catchesTheExpiryOfANewerWrite() {
-    for (long seed = FIRST_CATCHING_SEED; seed <= MAX_SEEDS_PER_REMOVED_FENCE; seed++) {
+    for (long seed = 1; seed <= MAX_SEEDS_PER_REMOVED_FENCE; seed++) {
       var simulation = new Simulation(seed, Mix.ALL, RemovedFence.EXPIRY_CONDITION);
-      Throwable violation = catchThrowable(() -> simulation.runWithExpiry(false));
+      Throwable violation = catchThrowable(() -> simulation.runWithExpiry(true));
       if (violation != null) {
         assertThat(violation).hasMessageStartingWith("L1:");
 

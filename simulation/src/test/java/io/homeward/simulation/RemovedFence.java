@@ -37,7 +37,7 @@ enum RemovedFence {
   SETTINGS,
   /** A standby takes a batch from any snapshot. */
   SNAPSHOT_ORDER,
-  /** An expiry applies to whichever version is current. */
+  /** An expiry applies to the key's current version, whichever version it names. */
   EXPIRY_CONDITION,
   /** An acknowledgement trims the whole queue of changes. */
   DELIVERY_CURSOR,
@@ -70,7 +70,7 @@ enum RemovedFence {
       return noOperation;
     } else if (this == EXPIRY_CONDITION && command.hasExpireObjects()) {
       for (Expiry.Builder expiry : rewritten.getExpireObjectsBuilder().getExpiriesBuilderList()) {
-        if (expiry.getKind() == ExpiryKind.EXPIRY_KIND_CURRENT) {
+        if (expiry.getKind() != ExpiryKind.EXPIRY_KIND_UPLOAD) {
           Query lookup =
               Query.newBuilder()
                   .setBucketId(command.getExpireObjects().getBucketId())
@@ -80,7 +80,11 @@ enum RemovedFence {
           ObjectInfo current = ShardQueries.runQuery(store, lookup).getLookup().getInfo();
           // A new version has no tags.
           if (current.getVersion() != expiry.getVersion()) {
-            expiry.setVersion(current.getVersion()).clearTagsFingerprint();
+            expiry
+                .setVersion(current.getVersion())
+                .setKind(ExpiryKind.EXPIRY_KIND_CURRENT)
+                .clearSupersededMillis()
+                .clearTagsFingerprint();
           }
         }
       }
