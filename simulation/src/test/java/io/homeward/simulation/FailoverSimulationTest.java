@@ -141,6 +141,21 @@ class FailoverSimulationTest {
   }
 
   @Test
+  void keepsTheFormerPrimaryWhenANodeReturnsWithAnEarlierMap() {
+    putObject("key");
+    SimulatedNode node = cluster.nodes.getLast();
+    node.crash();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+    await(failOver(false));
+
+    node.start(SimulatedNode.DiskState.CURRENT);
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getNewestSnapshot().getMap().getDeletedBucketsList()).isEmpty();
+    assertThat(cluster.invariants.listVersions(TestMaps.BUCKET_ID)).hasSize(1);
+  }
+
+  @Test
   void swapsOnceForTwoCommands() {
     long standbyId = getStandbyId();
     List<CompletableFuture<Bucket>> commands =

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.homeward.cluster.map.MapResumes;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
@@ -61,7 +62,12 @@ public final class DeletionRecorder {
     if (!MapResumes.descendsFrom(map, stored)) {
       return List.of();
     }
-    Set<Long> liveIds = map.getBucketsList().stream().map(Bucket::getId).collect(toSet());
+    // After a failover, the stored map's bucket is the standby.
+    Set<Long> liveIds =
+        map.getBucketsList().stream()
+            .flatMap(Standbys::streamCopies)
+            .map(Bucket::getId)
+            .collect(toSet());
     return stored.getBucketsList().stream()
         .filter(bucket -> !liveIds.contains(bucket.getId()))
         .limit(BucketDeleter.MAX_DELETED_BUCKET_COUNT)

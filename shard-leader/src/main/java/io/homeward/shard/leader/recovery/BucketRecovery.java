@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReadSize;
@@ -168,7 +169,10 @@ final class BucketRecovery {
   private List<DeletedBucket> listDeletedBuckets(ClusterSnapshot snapshot) {
     return snapshot.getMap().getDeletedBucketsList().stream()
         .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
-        .filter(bucket -> snapshot.findBucket(bucket.getId()).isEmpty())
+        .filter(
+            bucket ->
+                snapshot.findBucket(bucket.getId()).isEmpty()
+                    && Standbys.findPrimary(snapshot, bucket.getId()).isEmpty())
         .toList();
   }
 
