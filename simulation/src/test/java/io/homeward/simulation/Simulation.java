@@ -95,7 +95,10 @@ final class Simulation {
 
     versionWorkload.changesVersioning = isVersioned;
     String summary = runWithVersions();
-    assertThat(cluster.invariants.expiries.changeCount).as("expiries").isPositive();
+    // In an unversioned bucket, overwrites can preempt every expiry of a run.
+    if (isVersioned) {
+      assertThat(cluster.invariants.expiries.changeCount).as("expiries").isPositive();
+    }
     return summary + " expiryCount=" + cluster.invariants.expiries.changeCount;
   }
 
