@@ -20,13 +20,11 @@ final class Requesters {
     return switch (context.trace().getOperation()) {
       case POST_OBJECT -> describeRequest(context, access, ChangeCause.CHANGE_CAUSE_POST);
       case COPY_OBJECT -> describeRequest(context, access, ChangeCause.CHANGE_CAUSE_COPY);
+      case PUT_OBJECT_TAGGING ->
+          describeRequest(context, access, ChangeCause.CHANGE_CAUSE_PUT_TAGS);
       case DELETE_OBJECT_TAGGING ->
           describeRequest(context, access, ChangeCause.CHANGE_CAUSE_DELETE_TAGS);
-      case PUT_OBJECT,
-          COMPLETE_MULTIPART_UPLOAD,
-          DELETE_OBJECT,
-          DELETE_OBJECTS,
-          PUT_OBJECT_TAGGING ->
+      case PUT_OBJECT, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECT, DELETE_OBJECTS ->
           hasRules ? describeRequest(context, access, null) : access;
       default -> access;
     };
