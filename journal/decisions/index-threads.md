@@ -48,6 +48,24 @@ groups would save only their headers.
 scheduler moves between loops. Followers never share the leaders' loop, since they apply up to 128 KiB at once.
 The first limit, 0.7 cores in one sample, separated the loops for good at 10,000/s on the busy machine.
 
+## The index alone
+
+`commit-cost.sh 10000:8 30000:14 3000:6 10000:6 30000:6 60000:6` on the same 12 cores, with twelve gateways that send
+each commit by itself. Cores of all five nodes; p50 and p99 in ms. The former code ran twice, and the new once per placement.
+
+| Commits/s | Before | Now, spread | Now, gathered |
+|---|---|---|---|
+| 10,000 | 3.6; 5.1; 22 and 4.2; 6.4; 31 | 3.4; 4.3; 10 | 2.0; 4.7; 8 |
+| 30,000 | 5.6; 11; 69, and a run with 6,480 failures | 5.8; 4.9; 19 | 5.0; 4.2; 58 |
+| 60,000 | p99 2,707, and a run with 210,137 failures | 8.4; 290; 952 | 7.7; 20; 72 |
+
+Gateways and index together saturate the 12 cores at 60,000/s, and the machine's load fell between the runs. So the
+table shows little but the CPU time: spread leaders have gained almost none. Gathered ones win even above the rate at
+which a home spreads them, but their datagrams' loop takes 0.8 cores from 30,000/s on.
+
+RocksDB's flushes took 0.6 to 0.7 cores in the phase after a burst, in all variants. Their share of the tail was
+not separated from the machine's noise, and their options are unchanged.
+
 ## What remains
 
 Of about 420 µs per commit at 3,000/s, by `perf`:
