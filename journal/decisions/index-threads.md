@@ -85,5 +85,11 @@ would take about 700 rounds, which saves 1.5 ms of latency for about 400 µs per
 On the gateway, a lone lookup's datagrams cost about 50 µs. The former timer of 1 ms would halve their
 number at 2,000 lookups/s per gateway, but its wake-ups cost as much as they save.
 
+Datagrams on the gateway's first loop were compared with a thread of their own once, at 10,000 HEADs/s: 156
+against 202 µs of the gateways' loops. Other work overloaded the cores in both runs, so this only suggests the direction.
+
+An idle cluster fell from 0.54 to 0.42 cores by this method, and misses its target of 0.25. Raft's threads take
+0.07 of that. A tick of heartbeats wakes about as few threads as it can, but each wake-up runs cold code.
+
 Not built: followers that sync on the loop that reads the entries. It saves two wake-ups per round, but a
 hung disk would stop the heartbeats.
