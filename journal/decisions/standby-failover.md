@@ -30,3 +30,10 @@ A bucket must change its home without losing a write, while gateways have outdat
 
 - The copy of a refused upload first got its secret from a wrapper around the commit. When the copy was itself moved again, its ciphertext counted as
   plaintext and was encrypted twice. `FailoverSimulationTest` read wrong bytes. The upload now carries the secret.
+
+## Measured
+
+One run of `PROFILE=dev benchmarks/standby.sh 4KB 300`, on a machine with a load average of 200, so the latencies say little. A failover under that load
+failed none of 4,518 uploads, and the slowest took 3.5 s; without a standby the slowest took 1.0 s, and with one 2.6 s. Five samples of the
+lag reached 0.6 s for rows and 1.0 s for bytes. Seeding 7,474 objects took 23 s, with the starts of the polling commands. In virtual time,
+`FailoverSimulationTest` keeps every request below 3 s. Nothing is measured at 3,000 uploads a second or on a quiet machine.
