@@ -126,6 +126,10 @@ public final class ClusterExtentReader implements ExtentReader {
     return placementReader;
   }
 
+  HotChunkCache getHotChunks() {
+    return sharedState.hotChunks;
+  }
+
   public RouteMonitor createRouteMonitor() {
     return new RouteMonitor(health);
   }

@@ -87,12 +87,20 @@ final class RelocatingReads {
 
   /** Reads {@code range}, which lies within {@code fragment}. */
   CompletableFuture<ByteBuf> readRange(Fragment fragment, ByteRange range) {
-    return tryRead(
-        locations.computeIfAbsent(fragment.getExtentId(), this::resolveLocation),
-        fragment,
-        range,
-        1,
-        scheduler.getNanoTime());
+    long startNanos = scheduler.getNanoTime();
+    HotChunkCache hotChunks = reader.getHotChunks();
+    ByteBuf cached = hotChunks.findChunk(fragment, range, startNanos);
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    CompletableFuture<ExtentLocation> lookup =
+        locations.computeIfAbsent(fragment.getExtentId(), this::resolveLocation);
+    return tryRead(lookup, fragment, range, 1, startNanos)
+        .thenApply(
+            bytes -> {
+              hotChunks.recordRead(fragment, range, bytes, startNanos);
+              return bytes;
+            });
   }
 
   private CompletableFuture<ByteBuf> tryRead(

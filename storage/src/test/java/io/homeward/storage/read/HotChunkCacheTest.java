@@ -1,0 +1,72 @@
+package io.homeward.storage.read;
+
+import static io.homeward.storage.Placements.REPLICATED;
+import static io.homeward.storage.SimulatedStorageCluster.NEARBY_CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.SimulatedStorageCluster;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HotChunkCacheTest {
+  private static final int LENGTH = 3_000_000;
+  private static final long NONCE = 7;
+
+  private final SimulatedStorageCluster cluster = new SimulatedStorageCluster(1);
+  private final byte[] data = cluster.createBytes(LENGTH);
+  private final ExtentLocation extent = cluster.writeExtent(REPLICATED, data);
+
+  private byte[] readRange(long nonce, int offset, int length) {
+    ExtentLocation location = extent.toBuilder().setNonce(nonce).build();
+    Fragment fragment =
+        SimulatedStorageCluster.createFragment(extent, offset, length).toBuilder()
+            .setExtentNonce(nonce)
+            .build();
+    return cluster.readToEnd(
+        cluster
+            .getReader(NEARBY_CLIENT)
+            .openStream(
+                List.of(fragment),
+                List.of(location),
+                _ -> CompletableFuture.completedFuture(location)));
+  }
+
+  private void stopReplicaNodes() {
+    extent.getPlacement().getReplicasList().forEach(each -> cluster.stopNode(each.getNodeId()));
+  }
+
+  @Test
+  void servesRepeatedReadsFromMemoryUntilTheyExpire() {
+    for (int count = 0; count < 2; count++) {
+      readRange(NONCE, 0, LENGTH);
+      readRange(NONCE, 5, 100);
+    }
+    stopReplicaNodes();
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(readRange(NONCE, 0, LENGTH)).isEqualTo(data);
+      assertThat(readRange(NONCE, 5, 100)).isEqualTo(Arrays.copyOfRange(data, 5, 105));
+    }
+    cluster.scheduler.runFor(HotChunkCache.MAX_AGE);
+    assertThatThrownBy(() -> readRange(NONCE, 5, 100)).hasMessageContaining("nodeId=");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,7,7,0", "3,7,8,0", "3,0,0,0", "3,7,7,1"})
+  void asksTheReplicasForAnyOtherRead(int readCount, long nonce, long laterNonce, int laterOffset) {
+    for (int count = 0; count < readCount; count++) {
+      readRange(nonce, 0, 100);
+    }
+    stopReplicaNodes();
+
+    assertThatThrownBy(() -> readRange(laterNonce, laterOffset, 100))
+        .hasMessageContaining("nodeId=");
+  }
+}
