@@ -45,11 +45,7 @@ public record EventLoopScheduler(EventLoop eventLoop, WallClock wallClock) imple
 
   @Override
   public Cancellable scheduleRepeatedly(Duration period, Runnable task) {
-    long periodNanos = period.toNanos();
-    Future<?> timer =
-        eventLoop.scheduleWithFixedDelay(
-            () -> runLogged(task), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
-    return () -> timer.cancel(false);
+    return AlignedTimer.start(this, period, () -> runLogged(task));
   }
 
   private static void runLogged(Runnable task) {

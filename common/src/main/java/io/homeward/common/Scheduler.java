@@ -33,7 +33,9 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} once after {@code delay}. */
   Cancellable schedule(Duration delay, Runnable task);
 
-  /** Runs {@code task} repeatedly, with {@code period} between runs. An exception is logged. */
+  /**
+   * Runs {@code task} repeatedly, with about {@code period} between runs. An exception is logged.
+   */
   Cancellable scheduleRepeatedly(Duration period, Runnable task);
 
   /** Runs {@code task} at once on this scheduler's thread, and queues it from any other thread. */
