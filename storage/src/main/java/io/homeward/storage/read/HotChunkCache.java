@@ -25,6 +25,7 @@ final class HotChunkCache {
 
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final int HISTORY_LENGTH = 1 << 15;
+  private static final int COUNT_MASK = 15;
 
   private record Key(long extentId, long nonce, long offset, long length) {
     static Key create(Fragment fragment, ByteRange range) {
@@ -39,7 +40,7 @@ final class HotChunkCache {
   private final Cache<Key, Entry> smallChunks;
   private final Cache<Key, Entry> largeChunks;
 
-  /** The hashes of recently read chunks. One that is read only once is never copied. */
+  /** The hashes of recently read chunks, with a count in their low bits. */
   private final AtomicIntegerArray history = new AtomicIntegerArray(HISTORY_LENGTH);
 
   HotChunkCache(long capacityBytes) {
@@ -68,16 +69,32 @@ final class HotChunkCache {
         : Unpooled.wrappedBuffer(entry.bytes()).asReadOnly();
   }
 
-  /** Copies the verified {@code bytes} of {@code range} if they have been read before. */
+  /** May copy the verified {@code bytes} of {@code range}, but never at their first read. */
   void recordRead(Fragment fragment, ByteRange range, ByteBuf bytes, long nowNanos) {
     // Without a nonce, the id may be given to another extent after lost commits.
     if (fragment.getExtentNonce() == 0) {
       return;
     }
     Key key = Key.create(fragment, range);
-    int hash = Hashing.murmur3_32_fixed().hashInt(key.hashCode()).asInt();
-    if (history.getAndSet(Math.floorMod(hash, HISTORY_LENGTH), hash) == hash) {
+    int readCount = countRead(key);
+    // If the large chunks in demand do not fit, a copy at every read would cost more than it saves.
+    if (key.length() <= MAX_SMALL_BYTES ? readCount > 1 : readCount == 2) {
       selectCache(key).put(key, new Entry(ByteBufUtil.getBytes(bytes), nowNanos));
     }
+  }
+
+  /** Returns 1 at the first recent read of {@code key}, and then 2 to 15 in rotation. */
+  private int countRead(Key key) {
+    int hash = Hashing.murmur3_32_fixed().hashInt(key.hashCode()).asInt();
+    int first = (hash & ~COUNT_MASK) + 1;
+    return COUNT_MASK
+        & history.updateAndGet(
+            hash & (HISTORY_LENGTH - 1),
+            previous -> {
+              if ((previous & ~COUNT_MASK) != (hash & ~COUNT_MASK)) {
+                return first;
+              }
+              return (previous & COUNT_MASK) == COUNT_MASK ? first + 1 : previous + 1;
+            });
   }
 }
