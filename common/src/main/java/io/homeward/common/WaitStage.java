@@ -12,7 +12,7 @@ public enum WaitStage {
   ADMISSION("gateway.admission", "From an upload's authorization until its body may be read"),
   JOURNAL_QUEUE("storage.journal.queue", "From a small append until its journal group is written"),
   JOURNAL_SYNC("storage.journal.sync", "The write and sync of one journal group"),
-  REPLICA_SYNC("storage.replica.sync", "From a small append that skips the journal until its sync"),
+  REPLICA_SYNC("storage.replica.sync", "From an upload's append to a fast disk until its sync"),
   NEARBY_SYNC("gateway.sync", "From an upload's last byte until all replicas have synced it"),
   COMMIT("gateway.commit", "From an upload's last sync until the index has answered"),
   LINK("index.link", "A commit's round trip, without the time that the index node reports"),

@@ -10,18 +10,17 @@ import java.time.Duration;
  * its load. See journal/decisions/one-write-per-byte.md.
  */
 final class JournalPolicy {
-  private static final int WINDOW_WRITE_COUNT = 32;
-
-  /** A hard disk has a fast write now and then, but not this many in one window. */
-  private static final int MIN_FAST_WRITE_COUNT = 16;
+  // A fast write raises a score, and a slow one lowers it by one. So it grows if more than a
+  // quarter are fast, which a busy SSD achieves and a hard disk does not.
+  private static final int FAST_WRITE_SCORE = 3;
+  private static final int FAST_DEVICE_SCORE = 48;
 
   private static final Duration MAX_FAST_SYNC_TIME = Duration.ofNanos(800_000);
   private static final long TRANSFER_NANOS_PER_BYTE = 1;
 
   private final boolean isJournalRequired;
   private boolean isDeviceFast;
-  private int writeCount;
-  private int fastWriteCount;
+  private int score;
 
   JournalPolicy(StorageSettings settings) {
     // Both settings say that the data disks should sync rarely.
@@ -34,12 +33,12 @@ final class JournalPolicy {
   }
 
   void recordJournalWrite(int byteCount, long durationNanos) {
-    if (durationNanos - byteCount * TRANSFER_NANOS_PER_BYTE < MAX_FAST_SYNC_TIME.toNanos()) {
-      isDeviceFast |= ++fastWriteCount == MIN_FAST_WRITE_COUNT;
-    }
-    if (++writeCount == WINDOW_WRITE_COUNT) {
-      writeCount = 0;
-      fastWriteCount = 0;
-    }
+    long syncNanos = durationNanos - byteCount * TRANSFER_NANOS_PER_BYTE;
+    score =
+        Math.clamp(
+            score + (syncNanos < MAX_FAST_SYNC_TIME.toNanos() ? FAST_WRITE_SCORE : -1),
+            0,
+            FAST_DEVICE_SCORE);
+    isDeviceFast |= score == FAST_DEVICE_SCORE;
   }
 }

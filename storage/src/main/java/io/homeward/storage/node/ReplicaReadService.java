@@ -58,7 +58,9 @@ final class ReplicaReadService {
             .register(meters);
   }
 
-  CompletableFuture<Envelope<ReadResponse>> handleRead(ReadRequest request) {
+  /** Repairs read within their region, so only copies home yield to uploads. */
+  CompletableFuture<Envelope<ReadResponse>> handleRead(
+      ReadRequest request, boolean isFromOtherRegion) {
     List<ByteRange> ranges = request.getRangesList();
     ByteRanges.checkReadable(ranges);
     StoredReplica replica = store.findReplica(ReplicaId.of(request.getKey()));
@@ -72,7 +74,11 @@ final class ReplicaReadService {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
     }
     return queue
-        .submit(() -> readRanges(replica, ranges, !request.getBackground()))
+        .submit(
+            () ->
+                request.getBackground() && isFromOtherRegion
+                    ? readWhenDue(replica, ranges)
+                    : readRanges(replica, ranges, !request.getBackground()))
         .handle(
             (data, failure) -> {
               if (failure != null) {
@@ -100,6 +106,13 @@ final class ReplicaReadService {
           }
           return failure == null;
         });
+  }
+
+  private CompletableFuture<ByteBuf> readWhenDue(StoredReplica replica, List<ByteRange> ranges) {
+    return store
+        .getBackgroundThrottle()
+        .awaitTurn(Placements.sumLengths(ranges))
+        .thenCompose(_ -> readRanges(replica, ranges, /* usesPageCache= */ false));
   }
 
   private CompletableFuture<ByteBuf> readRanges(

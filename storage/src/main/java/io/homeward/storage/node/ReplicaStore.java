@@ -54,6 +54,7 @@ final class ReplicaStore {
   private final SpaceReservations space;
   private final JournalPolicy journalPolicy;
   private final Journal journal;
+  private final BackgroundThrottle backgroundThrottle;
   private final FilePool filePool;
   private final MeterRegistry meters;
   private final Counter appendedBytesCounter;
@@ -81,6 +82,7 @@ final class ReplicaStore {
       updateDamagedReplicas(replica);
     }
     space = new SpaceReservations(settings.capacityBytes(), usedBytes, deviceFreeBytes);
+    backgroundThrottle = new BackgroundThrottle(scheduler);
     journalPolicy = new JournalPolicy(settings);
     filePool = new FilePool(disk, scheduler, space, journalPolicy);
     journal =
@@ -223,7 +225,7 @@ final class ReplicaStore {
       appendTimes.recordAppend(id, request.getOffset(), replica.lastAppendNanos);
     }
     boolean isSmall = !isCopy && (byteCount <= MAX_JOURNALED_BYTES || request.getIsSmall());
-    boolean isDirectUpload = isSmall && !journalPolicy.usesJournal();
+    boolean isDirectUpload = !isCopy && !journalPolicy.usesJournal();
     long startNanos = replica.lastAppendNanos;
     CompletableFuture<AppendStatus> outcome =
         isSmall && !isDirectUpload
@@ -236,7 +238,9 @@ final class ReplicaStore {
     return outcome.whenComplete(
         (status, _) -> {
           if (isDirectUpload) {
-            directSyncWait.record(scheduler.getNanoTime() - startNanos, NANOSECONDS);
+            long durationNanos = scheduler.getNanoTime() - startNanos;
+            directSyncWait.record(durationNanos, NANOSECONDS);
+            backgroundThrottle.recordUploadSync(byteCount, durationNanos);
           }
           if (status == AppendStatus.APPEND_STATUS_CLOSED) {
             // A discarded writer holds the bytes until its file operations have ended.
@@ -271,6 +275,10 @@ final class ReplicaStore {
       replica.reservedBytes += missingBytes;
     }
     return null;
+  }
+
+  BackgroundThrottle getBackgroundThrottle() {
+    return backgroundThrottle;
   }
 
   AppendTimes getAppendTimes() {

@@ -146,7 +146,7 @@ public final class StorageNode implements AutoCloseable {
                       topology,
                       settings,
                       meters);
-              node.registerHandlers(server);
+              node.registerHandlers(server, topology);
               node.registerGauges(meters);
               node.scrubber.start();
               return node;
@@ -204,7 +204,7 @@ public final class StorageNode implements AutoCloseable {
     replicaScheduler.dispatch(scrubber::stop);
   }
 
-  private void registerHandlers(RpcServer server) {
+  private void registerHandlers(RpcServer server, StorageTopology topology) {
     server.registerWithPayload(
         StorageMethods.APPEND,
         replicaScheduler,
@@ -227,9 +227,9 @@ public final class StorageNode implements AutoCloseable {
     server.registerWithPayload(
         StorageMethods.READ,
         replicaScheduler,
-        (_, request) -> {
+        (nodeId, request) -> {
           request.payload().release();
-          return reads.handleRead(request.message());
+          return reads.handleRead(request.message(), !topology.isInLocalRegion(nodeId));
         });
     server.registerWithPayload(
         StorageMethods.READ_CACHED,

@@ -122,7 +122,7 @@ class MultipleDisksTest {
             .setKey(Placements.createKey(1, replicaId))
             .addRanges(Placements.createRange(offset, length))
             .build();
-    var response = scheduler.await(reads.handleRead(request));
+    var response = scheduler.await(reads.handleRead(request, /* isFromOtherRegion= */ false));
     ByteBuf payload = response.payload();
     if (response.message().getStatus() == ReadStatus.READ_STATUS_OK) {
       assertThat(ByteBufUtil.getBytes(payload))

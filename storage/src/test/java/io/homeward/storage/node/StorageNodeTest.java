@@ -9,6 +9,7 @@ import static io.homeward.storage.SimulatedStorageCluster.NEARBY_CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.protocol.storage.AppendStatus;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +46,10 @@ class StorageNodeTest {
   private final ExtentLocation extent = createExtent();
 
   private ExtentLocation createExtent() {
+    return createExtent(cluster);
+  }
+
+  private static ExtentLocation createExtent(SimulatedStorageCluster cluster) {
     return SimulatedStorageCluster.withReplicas(
         cluster.createNearbyExtent(REPLICATED), List.of(cluster.createReplica(NODE, 0)));
   }
@@ -114,11 +120,53 @@ class StorageNodeTest {
     InMemoryDisk disk = cluster.getDisk(NODE);
     String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
     for (int offset = 0; offset < 100; offset++) {
-      disk.setLatency(offset % 4 == 0 ? InMemoryDisk.FAST_LATENCY : Duration.ofMillis(5));
+      disk.setLatency(offset % 10 == 0 ? InMemoryDisk.FAST_LATENCY : Duration.ofMillis(5));
       assertThat(append(offset, new byte[1])).isEqualTo(APPEND_STATUS_OK);
     }
 
     assertThat(disk.getUsedBytes(fileName)).isZero();
+  }
+
+  @Test
+  void slowsCopiesHomeOnlyWhileUploadsWaitForTheDisk() {
+    var busyCluster = new SimulatedStorageCluster(1);
+    ExtentLocation source = createExtent(busyCluster);
+    ExtentLocation upload = createExtent(busyCluster);
+    int length = (int) BackgroundThrottle.MIN_BYTES_PER_SECOND * 4;
+    for (int offset = 0; offset < length; offset += 1 << 20) {
+      busyCluster.append(source, offset, new byte[1 << 20]);
+    }
+    busyCluster.startDirectWrites(NODE);
+    busyCluster.getDisk(NODE).setLatency(Duration.ofMillis(20));
+    var uploadOffset = new AtomicLong();
+    Cancellable uploads =
+        busyCluster.scheduler.scheduleRepeatedly(
+            Duration.ofMillis(10),
+            () -> busyCluster.startAppend(upload, uploadOffset.getAndIncrement(), new byte[1]));
+    busyCluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(measureCopy(busyCluster, source, length))
+        .isBetween(Duration.ofMillis(3800), Duration.ofMillis(5000));
+
+    uploads.cancel();
+    busyCluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(measureCopy(busyCluster, source, length)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  /** Returns the virtual time of a copy to a home node. */
+  private static Duration measureCopy(
+      SimulatedStorageCluster cluster, ExtentLocation source, long length) {
+    long startNanos = cluster.scheduler.getNanoTime();
+    cluster.scheduler.await(
+        cluster
+            .getNode(1)
+            .getCopier()
+            .rebuildReplicas(
+                source,
+                length,
+                List.of(cluster.createReplica(1, 0)),
+                WritePurpose.WRITE_PURPOSE_RELOCATION));
+    return Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos);
   }
 
   @Test
