@@ -1,5 +1,7 @@
 # Extent writes: a shared journal, direct I/O and reused files
 
+Since 0.4.0 only slow disks use the journal: see [one-write-per-byte.md](one-write-per-byte.md).
+
 ## Problem
 
 Every upload waits for three synced appends, so their p99 and CPU are a large part of both main

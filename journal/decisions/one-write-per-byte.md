@@ -1,0 +1,97 @@
+# One write per byte, and no hand-off for an append
+
+**Problem.** Release 0.3.0 wrote every upload of up to 1 MiB twice on each of its three nearby nodes: to
+the journal, and later to the replica's file. That made 8.4 disk bytes per byte at 20 KB and 7.5 at 750 KB.
+At 10,000 uploads/s the one disk of the test machine was the limit, and appends waited 4 s in the journal's
+queue. The journal was built to share syncs, but a group held little more than one append.
+
+Cluster figures are from 13 nodes on 12 cores of a machine whose other cores and disk were busy (load average
+45 to 90), once each. Counts are reliable there, CPU times are good to about 15%, and latencies say nothing.
+
+## A log that holds the bytes, or direct writes
+
+| Design | Verdict |
+|---|---|
+| **Each append goes to its replica's file** | No new format, since large appends always did this. It costs one write per replica and batch, and 4 KiB for the rewritten last block. |
+| A log holds the bytes until the replica is deleted | Not built. It needs an index of entries, recovery of gigabytes, and a new feature version. A backlog outlives the log, so bytes would be written twice just when the disk is busiest. Its sync costs what the journal's does, so the journal is its upper bound below. |
+
+| Per upload, nearby nodes | Journal | Direct |
+|---|---|---|
+| 750 KB at 120/s: KB to disk | 4,633 | 2,636 |
+| The same: µs of the writing threads | 2,129 | 1,632 |
+| 20 KB at 3,000/s: KB to disk | 123 | 84 |
+| The same: µs of the writing threads; their wake-ups | 164; 4.7 | 268; 7.0 |
+
+The direct runs include the first seconds, in which a node still uses its journal. **At 20 KB, direct writes
+cost more CPU,** up to 100 µs per upload; some of that is completion work that left another thread.
+They make 1.3 writes per upload against 0.85, and most of them extend a file. That cost falls as
+batches grow, while the journal's second write is per byte. The disk is the scarcer resource, so direct
+writes are the default.
+
+## When the journal is still used
+
+On a hard disk, eight writers would wait for eight seeks. The journal therefore stays for slow devices.
+
+The first rule went both ways: it returned to the journal when fewer than 4 of 32 writes took under 1 ms.
+**That was wrong.** At 7,000 uploads/s the saturated SSD looked slow, the nodes doubled their writes, and the
+journal's queue reached 1.9 s. The second rule went one way, after 16 fast writes of 32. On a host that stole
+three cores, some nodes never got there. The present score needs a quarter.
+
+## io_uring or a disk thread
+
+A loop in C waits in `epoll` for each synced direct write of 64 KiB. CPU in µs and context switches per write,
+two runs:
+
+| File | Disk thread, with `stat` | io_uring | io_uring with a linked `statx` |
+|---|---|---|---|
+| Overwritten | 57, 63; 5 | 31, 24; 1 | 56, 50; 3 |
+| Extended | 85, 69; 5 to 6 | 82, 67; 5 to 6 | 94, 94; 6 |
+| Extended after `fallocate` | 76, 76; 5 | 41, 34; 1 | 66, 53; 2 to 3 |
+
+io_uring gains only without the `stat` that detects a deleted file, since the kernel runs `statx` and extending
+writes on its own worker threads. A `stat` on the event loop could hang with its disk. Part of the remaining
+gain is the flush, which moves to kernel threads that these figures omit. It was not built into the node.
+
+## No thread for the replicas
+
+An append or a read spends microseconds in the replicas' state, but crossed that thread twice. Putting the state
+on the first event loop suits small appends, and burdens that loop with all reads and large appends. A
+`SerialScheduler` runs it on whichever thread has work. Wake-ups of the thread that received appends fell from
+3.2 to 1.7 per upload of 20 KB, and from 9.8 to 5.2 at 750 KB. At 5 MB in the home region, its 51 wake-ups and
+4.9 ms vanished, but the disk and `bulk` threads took 3.4 ms more in that run.
+
+Disk threads are now woken last in, first out. No gain was measurable: 245 µs per upload against 242.
+
+## Copies yield to uploads
+
+With single writes, 250 uploads/s of 750 KB still saturated a quiet machine's disk at 0.9 GB/s, and syncs took
+395 ms. A third of that traffic is the copy home. Its sources now slow their reads in proportion to the delay
+of their uploads' syncs, which slows the targets' writes too. Repairs are not slowed. The scrubber pauses for
+three times as long as each read took. I/O priorities and smaller bulk writes had failed
+[before](large-uploads.md).
+
+## A latent fault
+
+`PowerLossTest` failed for one seed after an unrelated change had shifted its random numbers. A pooled file was
+renamed and overwritten, and a power loss undid the rename, so a deleted replica returned as a corrupt one. The
+new name is now synced first.
+
+## The coder
+
+GB/s of input on one busy core, for inputs of 2 MiB that are cached and not, before and after the data cells became
+views of the input:
+
+| Instructions | 6+2 before | 6+2 after | 4+2 in 16 KiB cells before | After |
+|---|---|---|---|---|
+| AVX-512 | 7.9, 5.3 | 7.4, 4.0 | 4.8, 4.0 | 4.8, 4.0 |
+| AVX2 | 3.4, 2.9 | 2.1, 2.0 | 2.4, 2.6 | 2.2, 1.9 |
+| SSE | 4.0, 2.5 | 3.2, 2.6 | 3.2, 2.6 | 3.9, 2.5 |
+
+The runs differ by more than the change, which thus shows no gain here; it saves the buffers. No instruction set
+has a cliff. Coding takes 0.15 to 0.4 ms per 750 KB, so the kernel stayed.
+
+## What remains per byte
+
+One TLS hop costs about 1.5 ns per byte: 0.45 in the kernel's TCP, 0.4 in AES-GCM, 0.25 in BoringSSL's copies and
+the rest in frames and Netty. An upload from afar makes 4.2 hops, which is 4.7 ms at 750 KB. MD5 adds 1.4 ms, and
+blocks, disks and coding about 2.3 ms.
