@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures one storage node without a network; docs/storage-formats.md lists the results.
 # Usage: benchmarks/storage.sh appends|start|coding DIRECTORY [JVM_OPTION...]
-#   appends: -Drate=3000 -Dsize=20000 -Dextents=12 -DsyncMicros=2000
+#   appends: -Drate=3000 -Dsize=20000 -Dextents=12 -DsyncMicros=0 (more keeps the journal)
 #            -Dbuffered=true -DnoJournal=true -DlogSyncs=true
 #   start:   -Dreplicas=300000
 set -euo pipefail

@@ -65,7 +65,7 @@ public final class StorageBenchmark {
     var disk = new FileSystemDisk(directory, scheduler, !Boolean.getBoolean("buffered"));
     StorageSettings settings =
         StorageSettings.DEFAULTS.withSyncInterval(
-            Duration.ofNanos(1000L * Integer.getInteger("syncMicros", 2000)));
+            Duration.ofNanos(1000L * Integer.getInteger("syncMicros", 0)));
     return Futures.startOn(
             scheduler,
             () -> DirectoryLoader.loadReplicas(disk, scheduler, new UnreadableJournalFiles(disk)))
