@@ -204,7 +204,8 @@ final class SimulatedNode {
             environment,
             cluster.random);
     var topology = new ClusterStorageTopology(self.getId(), member.getView(), member.getHealth());
-    StorageNode.start(disk, rpc, rpc, topology, StorageSettings.DEFAULTS, METERS)
+    StorageNode.start(
+            disk, rpc, rpc, topology, StorageSettings.DEFAULTS.withJournalBytesPerSecond(0), METERS)
         .thenAccept(storage -> startRoles(rpc, member, storage))
         .whenComplete(
             (_, failure) ->

@@ -16,6 +16,9 @@ import java.util.Optional;
  *     node, 2 ms saves about 3% of its CPU. It is off because that adds 1 ms to the median upload;
  *     turn it on where the device's operations are limited. See
  *     journal/decisions/nearby-latency.md.
+ * @param journalBytesPerSecond the rate of small appends from which a fast disk gets them without
+ *     the journal. 0 halves their disk bytes at any rate, but doubles their syncs, which lengthens
+ *     the tail. Use it to spare an SSD. See journal/decisions/one-write-per-byte.md.
  * @param scrubBytesPerSecond the most that the scrubber reads
  * @param scrubPause the least time between two passes of the scrubber
  * @param cacheRetention how long another region's bytes may stay in the read cache
@@ -26,6 +29,7 @@ import java.util.Optional;
 public record StorageSettings(
     long capacityBytes,
     Duration syncInterval,
+    long journalBytesPerSecond,
     long scrubBytesPerSecond,
     Duration scrubPause,
     Duration cacheRetention,
@@ -35,6 +39,7 @@ public record StorageSettings(
       new StorageSettings(
           0,
           Duration.ZERO,
+          88 << 20,
           16 << 20,
           Duration.ofSeconds(30),
           Duration.ofMinutes(10),
@@ -44,6 +49,10 @@ public record StorageSettings(
   public StorageSettings {
     checkArgument(capacityBytes >= 0, "capacityBytes=%s must not be negative", capacityBytes);
     checkArgument(!syncInterval.isNegative(), "syncInterval=%s must not be negative", syncInterval);
+    checkArgument(
+        journalBytesPerSecond >= 0,
+        "journalBytesPerSecond=%s must not be negative",
+        journalBytesPerSecond);
     checkArgument(
         scrubBytesPerSecond > 0, "scrubBytesPerSecond=%s must be positive", scrubBytesPerSecond);
     checkArgument(scrubPause.isPositive(), "scrubPause=%s must be positive", scrubPause);
@@ -55,6 +64,19 @@ public record StorageSettings(
     return new StorageSettings(
         bytes,
         syncInterval,
+        journalBytesPerSecond,
+        scrubBytesPerSecond,
+        scrubPause,
+        cacheRetention,
+        directories,
+        journalDirectory);
+  }
+
+  public StorageSettings withJournalBytesPerSecond(long rate) {
+    return new StorageSettings(
+        capacityBytes,
+        syncInterval,
+        rate,
         scrubBytesPerSecond,
         scrubPause,
         cacheRetention,
@@ -66,6 +88,7 @@ public record StorageSettings(
     return new StorageSettings(
         capacityBytes,
         interval,
+        journalBytesPerSecond,
         scrubBytesPerSecond,
         scrubPause,
         cacheRetention,

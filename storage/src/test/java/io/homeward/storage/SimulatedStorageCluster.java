@@ -170,7 +170,7 @@ public final class SimulatedStorageCluster {
     processes.get(nodeId).pause(duration);
   }
 
-  /** Makes the node's disk fast, and appends until the node has stopped using its journal. */
+  /** Makes the node's disk fast, and appends until the node has noticed it. */
   public void startDirectWrites(int nodeId) {
     getDisk(nodeId).setLatency(InMemoryDisk.FAST_LATENCY);
     ExtentLocation extent =

@@ -86,7 +86,7 @@ final class FilePool {
         boolean isReusing =
             !isCreated
                 && !files.isEmpty()
-                && (length >= MIN_FIRST_WRITE_BYTES || !policy.usesJournal());
+                && (length >= MIN_FIRST_WRITE_BYTES || policy.hasFastDataDisk());
         isCreated = true;
         if (!isReusing) {
           return writer.write(position, length, encoder);

@@ -1,13 +1,15 @@
 package io.homeward.storage.node;
 
+import io.homeward.common.load.DecayingSum;
 import io.homeward.storage.StorageSettings;
 import java.time.Duration;
 
 /**
- * Decides whether small appends use the journal. It shares one sync among all replicas, but writes
- * every byte twice, which pays only where a sync is slow. So it is used until its own writes have
- * shown a fast device. If that device slows down later, it is busy, and second writes would add to
- * its load. See journal/decisions/one-write-per-byte.md.
+ * Decides which appends of uploads use the journal. It shares one sync among all replicas and needs
+ * no sync of metadata, but writes every byte twice. So a device that has proved fast gets long
+ * appends directly, and all appends at a rate where bytes cost more than syncs. If that device
+ * slows down later, it is busy, and second writes would add to its load. See
+ * journal/decisions/one-write-per-byte.md.
  */
 final class JournalPolicy {
   // A fast write raises a score, and a slow one lowers it by one. So it grows if more than a
@@ -18,7 +20,12 @@ final class JournalPolicy {
   private static final Duration MAX_FAST_SYNC_TIME = Duration.ofNanos(800_000);
   private static final long TRANSFER_NANOS_PER_BYTE = 1;
 
+  /** A longer chunk of a large upload goes straight to its file on any device. */
+  private static final int MAX_SHORT_APPEND_BYTES = 128 << 10;
+
   private final boolean isJournalRequired;
+  private final long maxBytesPerSecond;
+  private final DecayingSum smallAppendBytes = new DecayingSum(Duration.ofSeconds(1));
   private boolean isDeviceFast;
   private int score;
 
@@ -26,10 +33,23 @@ final class JournalPolicy {
     // Both settings say that the data disks should sync rarely.
     isJournalRequired =
         settings.journalDirectory().isPresent() || settings.syncInterval().isPositive();
+    maxBytesPerSecond = settings.journalBytesPerSecond();
   }
 
-  boolean usesJournal() {
-    return isJournalRequired || !isDeviceFast;
+  /** Returns whether the replicas' own files are fit to sync small appends. */
+  boolean hasFastDataDisk() {
+    return isDeviceFast && !isJournalRequired;
+  }
+
+  /** Counts one append of an upload, and returns whether it uses the journal. */
+  boolean routeAppend(int byteCount, boolean isSmallUpload, long nowNanos) {
+    boolean isShort = byteCount <= MAX_SHORT_APPEND_BYTES;
+    if (!isShort && !isSmallUpload) {
+      return false;
+    }
+    smallAppendBytes.add(byteCount, nowNanos);
+    return !hasFastDataDisk()
+        || (isShort && smallAppendBytes.getRate(nowNanos) < maxBytesPerSecond);
   }
 
   void recordJournalWrite(int byteCount, long durationNanos) {

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's replicas: admits appends, accounts for space, lists and deletes. */
 final class ReplicaStore {
-  /** A longer chunk of a large upload goes straight to its file, and so is written only once. */
-  private static final int MAX_JOURNALED_BYTES = 128 << 10;
-
   private static final int MAX_OPEN_REPLICA_COUNT = 4096;
   private static final int MAX_PAGE_SIZE = 10_000;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
@@ -58,7 +55,7 @@ final class ReplicaStore {
   private final FilePool filePool;
   private final MeterRegistry meters;
   private final Counter appendedBytesCounter;
-  private final Timer directSyncWait;
+  private final Timer uploadSyncWait;
   private final long maxUnsyncedBytes = DirectMemoryLimit.UNSYNCED_APPENDS.getBytes();
   private long unsyncedBytes;
   private long sealedBytes;
@@ -93,7 +90,7 @@ final class ReplicaStore {
             space.getJournalSegmentBytes(),
             settings.syncInterval(),
             meters);
-    directSyncWait = WaitStage.REPLICA_SYNC.register(meters);
+    uploadSyncWait = WaitStage.REPLICA_SYNC.register(meters);
     appendedBytesCounter =
         Counter.builder("homeward.storage.appended.bytes")
             .description("Bytes appended to replicas")
@@ -224,11 +221,10 @@ final class ReplicaStore {
     if (!isCopy) {
       appendTimes.recordAppend(id, request.getOffset(), replica.lastAppendNanos);
     }
-    boolean isSmall = !isCopy && (byteCount <= MAX_JOURNALED_BYTES || request.getIsSmall());
-    boolean isDirectUpload = !isCopy && !journalPolicy.usesJournal();
+    boolean isMeasured = !isCopy && journalPolicy.hasFastDataDisk();
     long startNanos = replica.lastAppendNanos;
     CompletableFuture<AppendStatus> outcome =
-        isSmall && !isDirectUpload
+        !isCopy && journalPolicy.routeAppend(byteCount, request.getIsSmall(), startNanos)
             ? writer.appendToJournal(data, journal)
             : writer.appendToFile(data);
     if (request.getFinalLength() > 0 && endOffset >= request.getFinalLength()) {
@@ -237,9 +233,9 @@ final class ReplicaStore {
     unsyncedBytes += byteCount;
     return outcome.whenComplete(
         (status, _) -> {
-          if (isDirectUpload) {
+          if (isMeasured) {
             long durationNanos = scheduler.getNanoTime() - startNanos;
-            directSyncWait.record(durationNanos, NANOSECONDS);
+            uploadSyncWait.record(durationNanos, NANOSECONDS);
             backgroundThrottle.recordUploadSync(byteCount, durationNanos);
           }
           if (status == AppendStatus.APPEND_STATUS_CLOSED) {

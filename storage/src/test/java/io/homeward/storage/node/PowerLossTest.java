@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Cuts one node's power at random points of pipelined appends, with torn writes. */
 class PowerLossTest {
   private static final int NODE = 11;
+  private static final StorageSettings DIRECT_SETTINGS =
+      StorageSettings.DEFAULTS.withJournalBytesPerSecond(0);
 
   private static final class WrittenExtent {
     final ExtentLocation location;
@@ -42,26 +44,29 @@ class PowerLossTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void keepsEveryAcknowledgedByte(long seed) {
-    verifyPowerLosses(seed, _ -> {});
+    verifyPowerLosses(seed, StorageSettings.DEFAULTS, _ -> {});
   }
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void keepsEveryAcknowledgedByteWithoutTheJournal(long seed) {
-    verifyPowerLosses(seed, cluster -> cluster.startDirectWrites(NODE));
+    verifyPowerLosses(seed, DIRECT_SETTINGS, cluster -> cluster.startDirectWrites(NODE));
   }
 
   /** The node stops using its journal in the middle of the appends. */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void keepsEveryAcknowledgedByteWhileTheDiskProvesFast(long seed) {
-    verifyPowerLosses(seed, cluster -> cluster.getDisk(NODE).setLatency(InMemoryDisk.FAST_LATENCY));
+    verifyPowerLosses(
+        seed,
+        StorageSettings.DEFAULTS.withJournalBytesPerSecond(2 << 20),
+        cluster -> cluster.getDisk(NODE).setLatency(InMemoryDisk.FAST_LATENCY));
   }
 
-  private static void verifyPowerLosses(long seed, Consumer<SimulatedStorageCluster> prepareRound) {
+  private static void verifyPowerLosses(
+      long seed, StorageSettings settings, Consumer<SimulatedStorageCluster> prepareRound) {
     // A small capacity means small journal segments, which are then reused often.
-    var cluster =
-        new SimulatedStorageCluster(seed, StorageSettings.DEFAULTS.withCapacityBytes(48 << 20));
+    var cluster = new SimulatedStorageCluster(seed, settings.withCapacityBytes(48 << 20));
     List<WrittenExtent> extents = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
       prepareRound.accept(cluster);

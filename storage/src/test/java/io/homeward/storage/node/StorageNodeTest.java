@@ -104,27 +104,40 @@ class StorageNodeTest {
   }
 
   @Test
-  void writesSmallAppendOnceOnAFastDisk() {
-    InMemoryDisk disk = cluster.getDisk(NODE);
-    String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
-    cluster.startDirectWrites(NODE);
-    int syncCount = disk.getSyncCount();
+  void writesLongAppendsAndHighRatesOnceOnAFastDisk() {
+    var fastCluster =
+        new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withJournalBytesPerSecond(1 << 20));
+    fastCluster.startDirectWrites(NODE);
 
-    assertThat(append(0, cluster.createBytes(SMALL_SIZE))).isEqualTo(APPEND_STATUS_OK);
-    assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
-    assertThat(disk.getUsedBytes(fileName)).isGreaterThan(SMALL_SIZE);
+    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isFalse();
+    assertThat(appendAndCheckFile(fastCluster, LARGE_SIZE)).isTrue();
+    assertThat(appendAndCheckFile(fastCluster, LARGE_SIZE)).isTrue();
+    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isTrue();
+    fastCluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isFalse();
+  }
+
+  /** Appends a small upload to a new replica, and returns whether that went to its own file. */
+  private static boolean appendAndCheckFile(SimulatedStorageCluster cluster, int size) {
+    ExtentLocation target = createExtent(cluster);
+    var options = new CallOptions(TrafficClass.SMALL_WRITE, Duration.ofSeconds(1));
+    var data = Unpooled.wrappedBuffer(new byte[size]);
+    var response =
+        cluster.scheduler.await(cluster.client.append(target, 0, data, options).getFirst());
+    assertThat(response.getStatus()).isEqualTo(APPEND_STATUS_OK);
+    String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(target))).toString();
+    return cluster.getDisk(NODE).getUsedBytes(fileName) > size;
   }
 
   @Test
   void keepsUsingTheJournalOnASlowDiskWithSomeFastWrites() {
     InMemoryDisk disk = cluster.getDisk(NODE);
-    String fileName = new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
     for (int offset = 0; offset < 100; offset++) {
       disk.setLatency(offset % 10 == 0 ? InMemoryDisk.FAST_LATENCY : Duration.ofMillis(5));
       assertThat(append(offset, new byte[1])).isEqualTo(APPEND_STATUS_OK);
     }
 
-    assertThat(disk.getUsedBytes(fileName)).isZero();
+    assertThat(appendAndCheckFile(cluster, 300_000)).isFalse();
   }
 
   @Test
