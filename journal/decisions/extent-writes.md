@@ -1,6 +1,6 @@
 # Extent writes: a shared journal, direct I/O and reused files
 
-Since 0.4.0 only slow disks use the journal: see [one-write-per-byte.md](one-write-per-byte.md).
+Since 0.4.0 fewer appends use the journal: see [one-write-per-byte.md](one-write-per-byte.md).
 
 ## Problem
 

@@ -25,12 +25,25 @@ Cluster figures are from 13 nodes on 12 cores of a machine whose other cores and
 The direct runs include the first seconds, in which a node still uses its journal. **At 20 KB, direct writes
 cost more CPU,** up to 100 µs per upload; some of that is completion work that left another thread.
 They make 1.3 writes per upload against 0.85, and most of them extend a file. That cost falls as
-batches grow, while the journal's second write is per byte. The disk is the scarcer resource, so direct
-writes are the default.
+batches grow, while the journal's second write is per byte.
 
-## When the journal is still used
+We still made direct writes the rule for every fast disk. **That lengthened the tail.** One run on a quiet 32-core
+machine, with 20 KB:
 
-On a hard disk, eight writers would wait for eight seeks. The journal therefore stays for slow devices.
+| Uploads/s | 0.3.0 | All appends direct |
+|---|---|---|
+| 3,000 | p99 +24 to +41 ms; 168 KB to disk | p99 +136 ms; 111 KB; 1.8 replica syncs per upload |
+| 6,000 | p99 +72 to +98 ms | p99 +380 ms |
+| 10,000 | 26 to 46% fail | 27% fail |
+
+The replicas' syncs had a p99 of up to 50 ms. The likely cause is their number, and that each writes the inode too;
+other changes were in that build as well. So appends of up to 128 KiB use the journal again, until a node takes
+88 MiB/s of them, which is 7,500 uploads/s in that cluster. `storage.journal_bytes_per_second` moves that limit.
+The log that holds the bytes would have the journal's few syncs and single writes, and is the next thing to try.
+
+## Telling a fast disk from a slow one
+
+On a hard disk, eight writers would wait for eight seeks. The journal therefore takes all small uploads on slow devices.
 
 The first rule went both ways: it returned to the journal when fewer than 4 of 32 writes took under 1 ms.
 **That was wrong.** At 7,000 uploads/s the saturated SSD looked slow, the nodes doubled their writes, and the
@@ -67,7 +80,7 @@ Disk threads are now woken last in, first out. No gain was measurable: 245 µs p
 With single writes, 250 uploads/s of 750 KB still saturated a quiet machine's disk at 0.9 GB/s, and syncs took
 395 ms. A third of that traffic is the copy home. Its sources now slow their reads in proportion to the delay
 of their uploads' syncs, which slows the targets' writes too. Repairs are not slowed. The scrubber pauses for
-three times as long as each read took. I/O priorities and smaller bulk writes had failed
+three times as long as each read took. The gain of both was not measured by itself. I/O priorities and smaller bulk writes had failed
 [before](large-uploads.md).
 
 ## A latent fault
