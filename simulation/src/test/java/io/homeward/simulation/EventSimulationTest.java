@@ -1,6 +1,7 @@
 package io.homeward.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.homeward.simulation.FaultInjector.Mix;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,13 @@ class EventSimulationTest {
 
   @Test
   void catchesATrimPastTheDeliveredEvents() {
-    assertThatThrownBy(new Simulation(1, Mix.ALL, RemovedFence.DELIVERY_CURSOR)::runWithEvents)
-        .hasMessageStartingWith("I10:");
+    // About one seed in eight misses it, and any change of the timing moves those.
+    Throwable violation = null;
+    for (long seed = 1; violation == null && seed <= 4; seed++) {
+      violation =
+          catchThrowable(
+              new Simulation(seed, Mix.ALL, RemovedFence.DELIVERY_CURSOR)::runWithEvents);
+    }
+    assertThat(violation).hasMessageStartingWith("I10:");
   }
 }
