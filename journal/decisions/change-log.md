@@ -22,11 +22,29 @@ node's setting that replicas need not agree on. The byte limit covers all queues
 
 ## Delivery
 
-A failed batch keeps one of the 32 places in flight, and is repeated alone. Going back to the cursor would let one event that a webhook
+A failed batch keeps one of the slots for batches in flight, and is repeated alone. Going back to the cursor would let one event that a webhook
 always refuses, such as a damaged clip, stop its shard. Now it holds back only the trimming.
 
 Each target has its own thread and connections on each node, because Netty's name lookup and Kafka's `send` both block.
 `java.net.http` was not tried. Kafka gets one batch at a time from each shard, which keeps a key's records in order.
+
+## Measurements
+
+`benchmarks/events.sh` with 1 KB objects, on a busy machine. At 1,500 uploads/s (one round), versioning and a webhook took 2.70 ms of CPU
+per upload instead of 2.58, and the upload p99 was 17 ms higher. The events' p99 was 23 to 43 ms in six of seven intervals, and 171 ms in one.
+In the first 15 s of a cold cluster they lagged by up to 7 s.
+
+At 10,000 uploads/s, ten nodes and both clients overloaded their 12 cores even without events, so the targets for that rate are not met:
+
+| Requests in flight per shard | Uploads/s, plain | With versions and events | CPU per upload | Worst event delay |
+|---|---|---|---|---|
+| 32, two rounds | 9,120 and 9,350 | 6,167 and 5,937 | 0.63 to 0.70 ms, against 0.96 to 1.06 | 18 s |
+| 1,024, with pages of 1,024 rows, one round on a busier machine | 5,795 | 2,998 | 0.80 ms, against 1.56 | 6 s |
+
+With 32, webhooks often got only 500 to 3,000 events/s under load, and over 10,000/s once it ended. Committed entries waited 35 to 44 ms to be
+applied, against 10 to 13. The likely cause is the saturated loop of the gathered leaders, of which each refill of the window needs several
+passes; no profile confirms that. The larger window was not adopted: it may have cost uploads, and it multiplies the attempts against a target
+that is down. Versioning and events were not measured apart. The next step is to run `OutboxDelivery` on the target's thread.
 
 ## The sequencer
 
