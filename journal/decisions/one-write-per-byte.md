@@ -108,3 +108,19 @@ has a cliff. Coding takes 0.15 to 0.4 ms per 750 KB, so the kernel stayed.
 One TLS hop costs about 1.5 ns per byte: 0.45 in the kernel's TCP, 0.4 in AES-GCM, 0.25 in BoringSSL's copies and
 the rest in frames and Netty. An upload from afar makes 4.2 hops, which is 4.7 ms at 750 KB. MD5 adds 1.4 ms, and
 blocks, disks and coding about 2.3 ms.
+
+## Against 0.3.0 on a quiet machine
+
+20 KB at 3,000/s, two alternating runs of each, on ext4 mounted with `discard`:
+
+| Appends | CPU, ms | p99 | Disk, KB |
+|---|---|---|---|
+| 0.3.0 | 3.40, 3.41 | +22, +39 | 162, 168 |
+| All direct | 2.42, 2.38 | +69, +97 | 114, 112 |
+| All through the journal | 2.34, 2.23 | +25, +53 | 163, 163 |
+
+So at this rate direct writes save only disk bytes. At 10,000/s they cut those to 111 to 115 KB, and 18 to 36% of the uploads still fail, as
+with 0.3.0: a sync then takes 53 to 82 ms on average. Why the disk stalls at about 1 GB/s was not established.
+
+The scrubber's longer pauses were removed again. Their gain was never measured, and their timing exposed
+[a stall of compactions](../bugs/compactions-stall-in-a-filled-headroom.md).

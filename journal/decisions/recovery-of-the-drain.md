@@ -39,3 +39,9 @@ The queue on the link while it is slow rose from 6 to 7 ms. Under averaged share
 
 **Not built.** Packet trains would measure the rate with a bounded queue. TCP's own pacing and token buckets both hide them, so they
 would need datagrams and a way to learn that a link lies.
+
+## On a quiet machine
+
+One run of the same command after both changes: 2, 2, 3, 32, 94 and 89%, and a steady 92.3%. So the rate returns after 4.2 s instead of 5.9, but
+**the steady rate has not improved.** It was 95 to 99% from the ninth to the fourteenth second, and about 91% afterwards. Whether the cap
+engaged then was not traced.

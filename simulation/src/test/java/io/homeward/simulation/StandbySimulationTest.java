@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StandbySimulationTest {
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 1));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 3));
   }
 
   @ParameterizedTest(name = "seed={0}")

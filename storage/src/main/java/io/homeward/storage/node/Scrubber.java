@@ -25,9 +25,6 @@ final class Scrubber {
   /** Opening a small file costs about as much as reading this many bytes. */
   private static final int MIN_CHARGED_BYTES = 64 << 10;
 
-  /** On a busy disk, reads take long and so become rare. */
-  private static final int MIN_PAUSE_TO_READ_RATIO = 3;
-
   private static final int PAUSE_TO_PASS_RATIO = 10;
   private static final Duration MAX_PAUSE = Duration.ofDays(1);
 
@@ -112,19 +109,11 @@ final class Scrubber {
     }
     long delayNanos =
         Math.max(length, MIN_CHARGED_BYTES) * 1_000_000_000 / settings.scrubBytesPerSecond();
-    long startNanos = scheduler.getNanoTime();
     reads
         .verifyRange(replica, Placements.createRange(offset, length))
-        .thenCompose(
-            isIntact -> {
-              long readNanos = scheduler.getNanoTime() - startNanos;
-              long pauseNanos =
-                  Math.max(delayNanos - readNanos, MIN_PAUSE_TO_READ_RATIO * readNanos);
-              return Futures.sleep(scheduler, Duration.ofNanos(isPaced ? pauseNanos : 0))
-                  .thenApply(_ -> isIntact);
-            })
-        .thenAccept(
-            isIntact -> {
+        .thenAcceptBoth(
+            Futures.sleep(scheduler, Duration.ofNanos(isPaced ? delayNanos : 0)),
+            (isIntact, _) -> {
               if (isIntact) {
                 verifyFrom(replica, offset + length, isPaced, onDone);
               } else {
