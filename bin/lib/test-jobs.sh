@@ -49,9 +49,26 @@ count_tests() {
     awk -v outcome="$1" '/^\[ +[0-9]+ tests / && $4 == outcome { sum += $2 } END { print sum + 0 }'
 }
 
+# Prints one line per failed test or check, for readers who see only the end of the output.
+summarize_failures() {
+  # shellcheck disable=SC2016 # The variables are awk's.
+  find "$results_directory" -name failure.log -printf '%h/output.log\n' | xargs --no-run-if-empty --delimiter '\n' --max-args 1 awk '
+    /^ +(JUnit Jupiter|jqwik).*:.*:/ { sub(/^[^:]*:/, ""); name = $0 }
+    name && sub(/^ +=> ([a-z0-9]+\.)*/, "") {
+      message = $0; getline; print substr(name " " message $0, 1, 260); name = ""; is_reported = 1 }
+    /^FAILED  / { print; is_reported = 1 }
+    NF { last_line = $0 }
+    END { if (!is_reported) print substr(last_line, 1, 260) }'
+}
+
+read_stolen_seconds() {
+  awk -v ticks_per_second="$(getconf CLK_TCK)" '$1 == "cpu" { print int($9 / ticks_per_second) }' /proc/stat
+}
+
 # Runs the jobs on standard input, passes the arguments to each test's JVM, and fails if a job does.
 run_test_jobs() {
-  local core_groups marker failed_job_count=0 exit_code=0
+  local core_groups marker stolen_seconds failed_job_count=0 exit_code=0
+  stolen_seconds=$(read_stolen_seconds)
   core_groups=$(list_core_groups)
   rm -rf "$results_directory"
   mkdir -p "$results_directory"
@@ -66,7 +83,8 @@ run_test_jobs() {
     cat "$marker"
     failed_job_count=$((failed_job_count + 1))
   done < <(find "$results_directory" -name failure.log)
-  echo "Finished in $SECONDS s; $failed_job_count jobs failed"
+  summarize_failures
+  echo "Finished in $SECONDS s; $failed_job_count jobs failed; the host stole $(($(read_stolen_seconds) - stolen_seconds)) core-seconds"
   echo "$(count_tests successful) passed, $(count_tests failed) failed, $(($(count_tests skipped) + $(count_tests aborted))) skipped"
   return "$exit_code"
 }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's two UDP sockets: one accepts connections on the RPC port, and one opens them from an
  * ephemeral port. Each is bound on first use, so that a start does not wait for the native library.
- * Used only on the transport's event loop.
+ * A port that is in use is tried again. Used only on the transport's event loop.
  */
 final class QuicSockets {
   private static final Logger LOG = LoggerFactory.getLogger(QuicSockets.class);
@@ -42,6 +42,7 @@ final class QuicSockets {
   private static final int MAX_PACKET_SIZE = 1200;
   private static final int SOCKET_BUFFER_SIZE = 4 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int BIND_RETRY_SECONDS = 5;
   private static final int READ_BUFFER_SIZE = 2048;
 
   /** A loop that also serves clients makes few passes under overload, and must still keep up. */
@@ -60,6 +61,8 @@ final class QuicSockets {
   private @Nullable Channel clientSocket;
   private boolean isClientOpened;
   private boolean isServerOpened;
+  private boolean isClosed;
+  private boolean hasLoggedUnavailability;
 
   QuicSockets(RpcNodeOptions options, EventLoop eventLoop, IntSupplier rpcPort) {
     this.options = options;
@@ -111,14 +114,16 @@ final class QuicSockets {
 
   /** No socket is bound afterwards. */
   void close() {
-    isServerOpened = true;
-    isClientOpened = true;
+    isClosed = true;
     clientSocket = null;
-    sockets.forEach(Channel::close);
+    List.copyOf(sockets).forEach(Channel::close);
   }
 
   private void bindSocket(
       int port, Supplier<ChannelHandler> createCodec, Consumer<Channel> onBound) {
+    if (isClosed) {
+      return;
+    }
     if (!Quic.isAvailable()) {
       logUnavailability(port, Quic.unavailabilityCause());
       return;
@@ -142,6 +147,9 @@ final class QuicSockets {
             onBound.accept(binding.channel());
           } else {
             logUnavailability(port, binding.cause());
+            sockets.remove(binding.channel());
+            eventLoop.schedule(
+                () -> bindSocket(port, createCodec, onBound), BIND_RETRY_SECONDS, SECONDS);
           }
         });
   }
@@ -154,7 +162,11 @@ final class QuicSockets {
     socket.pipeline().addLast(new DelayedAckHandler(), createCodec.get());
   }
 
-  private static void logUnavailability(int port, Throwable cause) {
+  private void logUnavailability(int port, Throwable cause) {
+    if (hasLoggedUnavailability) {
+      return;
+    }
+    hasLoggedUnavailability = true;
     LOG.warn(
         "Cannot use QUIC on UDP port={}, so commits between regions take TCP: {}",
         port,

@@ -33,7 +33,7 @@ final class LossyRelay implements AutoCloseable {
 
   LossyRelay(InetSocketAddress target) throws IOException {
     serverAddress = target;
-    listener = new ServerSocket(0, 50, target.getAddress());
+    listener = new ServerSocket(UnusedPorts.findPort(), 50, target.getAddress());
     datagramSocket = new DatagramSocket(listener.getLocalSocketAddress());
     startThread(this::acceptConnections);
     startThread(this::forwardDatagrams);

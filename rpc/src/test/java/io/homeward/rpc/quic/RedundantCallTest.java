@@ -81,7 +81,7 @@ class RedundantCallTest {
 
   @BeforeEach
   void startNodes() throws IOException {
-    serverNode = createServer(0, issueCredentials(SERVER_ID));
+    serverNode = createServer(UnusedPorts.findPort(), issueCredentials(SERVER_ID));
     serverAddress = serverNode.start();
     relay = new LossyRelay(serverAddress);
     resources.add(relay);
@@ -184,6 +184,18 @@ class RedundantCallTest {
   }
 
   @Test
+  void usesQuicOnceAnotherSocketHasReleasedThePort() throws IOException {
+    int port = UnusedPorts.findPort();
+    MeterRegistry caller = startCaller(issueCredentials(CLIENT_ID), port);
+    try (var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+      createTransport(port, issueCredentials(SERVER_ID), new SimpleMeterRegistry()).listen();
+      await().atMost(TIMEOUT).until(() -> countPaths(caller, "tcp") == 1);
+    }
+
+    await().atMost(TIMEOUT).until(() -> countPaths(caller, "quic") == 1);
+  }
+
+  @Test
   void appliesTheCallerRuleAndTheHistoryGuard() {
     assertRefused(RESTRICTED, Refusal.REFUSAL_NOT_PERMITTED);
     serverNode.setHistoryGuard(new HistoryGuard(() -> 7, Set.of()));
@@ -239,10 +251,7 @@ class RedundantCallTest {
   }
 
   private int startListener(PemCredentials credentials) throws IOException {
-    int port;
-    try (var socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = UnusedPorts.findPort();
     createTransport(port, credentials, new SimpleMeterRegistry()).listen();
     return port;
   }
