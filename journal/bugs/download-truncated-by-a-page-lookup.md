@@ -15,3 +15,5 @@ and a home that is cut off still fail at once.
 changed during the read, or its home region is unreachable."
 
 **Cost.** If the shard stays without a leader in a reachable home, such a download is reset about 10 s later.
+
+A read now [loads all pages first](overwrite-beyond-the-prefetched-pages.md), which removed this retry and its test.

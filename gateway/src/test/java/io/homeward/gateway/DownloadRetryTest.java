@@ -18,9 +18,6 @@ import org.junit.jupiter.api.Test;
 class DownloadRetryTest {
   private static final int SENT_BYTES = 1000;
 
-  /** The first page of a fragment list, and those that are prefetched before the status is sent. */
-  private static final int HELD_PAGE_COUNT = 65;
-
   private static final long LIST_BUDGET_BYTES = 16 << 20;
 
   private final FragmentListBudget listBudget = new FragmentListBudget(LIST_BUDGET_BYTES);
@@ -76,55 +73,17 @@ class DownloadRetryTest {
   }
 
   @Test
-  void continuesAfterAPageLookupFailsDuringAnElection() {
-    byte[] expected = fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
-    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
-      fixture.scheduler.schedule(Duration.ofSeconds(5), fixture.index.nextLatencies::clear);
-
-      assertThat(fixture.readBytes(reader, 10))
-          .isEqualTo(Arrays.copyOfRange(expected, HELD_PAGE_COUNT, expected.length));
-    }
-  }
-
-  @Test
-  void failsIfPageLookupsKeepFailing() {
-    fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
-    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
-      assertReadFailsWithin(reader, Duration.ofSeconds(15));
-    }
-  }
-
-  @Test
-  void doesNotRepeatAPageLookupWhileHomeIsCutOff() {
-    fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
-    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
-      fixture.health.setRegionReachable("sin", false);
-
-      assertReadFailsWithin(reader, Duration.ofSeconds(4));
-    }
-  }
-
-  @Test
-  void doesNotRepeatAPageLookupOfAReplacedVersion() {
-    fixture.putFragmentedObject("key", HELD_PAGE_COUNT + 10);
-    try (ObjectReader reader = readHeldPagesWithoutLeader()) {
-      fixture.index.nextLatencies.clear();
-      fixture.putObject("key", new byte[1]);
-
-      assertReadFailsWithin(reader, Duration.ofSeconds(5));
-    }
-  }
-
-  /** Each page has one byte. Every lookup after the open times out. */
-  private ObjectReader readHeldPagesWithoutLeader() {
-    // With spare memory, the reader would hold every page.
+  void finishesLongListOfReplacedVersionWithoutIndexOrSpareMemory() {
+    byte[] expected = fixture.putFragmentedObject("key", 75);
     listBudget.tryReserveBytes("other", LIST_BUDGET_BYTES / 2);
     fixture.index.maxFragmentsPerLookup = 1;
-    ObjectReader reader = fixture.openObject("key", new ByteSelection.All());
-    fixture.index.nextLatencies.addAll(Collections.nCopies(100, Duration.ofMinutes(1)));
-    fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime();
-    assertThat(fixture.readBytes(reader, HELD_PAGE_COUNT)).hasSize(HELD_PAGE_COUNT);
-    return reader;
+    try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
+      fixture.putObject("key", new byte[1]);
+      fixture.index.nextLatencies.addAll(Collections.nCopies(100, Duration.ofMinutes(1)));
+      fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime();
+
+      assertThat(fixture.readBytes(reader, expected.length)).isEqualTo(expected);
+    }
   }
 
   private ObjectReader startDownload() {

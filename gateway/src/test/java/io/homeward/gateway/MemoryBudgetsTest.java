@@ -184,7 +184,7 @@ class MemoryBudgetsTest {
   }
 
   @Test
-  void keepsPrefetchingWhileOtherReadsTakeAllFreeBudget() {
+  void keepsItsListWhileOtherReadsTakeAllFreeBudget() {
     var budget = new FragmentListBudget(FRAGMENT_LIST_BYTES);
     fixture = createFixture(budget);
     byte[] expected = putFragmentedObject();

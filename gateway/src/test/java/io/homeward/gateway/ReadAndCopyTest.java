@@ -7,7 +7,6 @@ import com.google.common.primitives.Bytes;
 import io.homeward.cluster.view.NodeHealth;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
-import io.homeward.gateway.common.AsyncLoops;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
@@ -20,7 +19,6 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
-import io.homeward.testkit.KnownBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
@@ -72,33 +70,36 @@ class ReadAndCopyTest {
   }
 
   @Test
-  void reportsUnavailableIfKeyIsDeletedBeyondThePrefetchedPages() {
-    fixture.putFragmentedObject("key", 200);
-    // The prefetch is at about page 110 when the read starts, after 20 s.
+  void finishesReadOfManyPagesAfterDelete() {
+    byte[] expected = fixture.putFragmentedObject("key", 200);
     fixture.index.maxFragmentsPerLookup = 1;
 
     try (ObjectReader reader = fixture.openObject("key", new ByteSelection.All())) {
       fixture.index.objects.remove("key");
 
-      var reading =
-          AsyncLoops.repeatWhile(() -> true, () -> reader.read().thenAccept(b -> b.release()));
-
-      assertThat(fixture.awaitFailure(reading)).isEqualTo(Reason.UNAVAILABLE);
+      assertThat(fixture.readBytes(reader, expected.length)).isEqualTo(expected);
     }
   }
 
   @Test
-  @KnownBug(failureMessage = "The object changed during the read")
-  void finishesReadWhosePrefetchStillRunsAfterOverwrite() {
-    assertFinishesReadAfterOverwrite(/* pageCount= */ 200);
+  void refusesReadWhoseListDoesNotArriveBeforeTheClientsTimeout() {
+    fixture.putFragmentedObject("key", 400);
+    fixture.index.maxFragmentsPerLookup = 1;
+    fixture.index.nextLatencies.addAll(Collections.nCopies(400, Duration.ofSeconds(3)));
+
+    var opening =
+        fixture.gateway.openObject(
+            fixture.getAccess(), "key", new ByteSelection.All(), ReadIntent.PREFETCH);
+    fixture.scheduler.runFor(Duration.ofSeconds(55));
+
+    assertThat(opening).isDone();
+    assertThat(fixture.awaitFailure(opening)).isEqualTo(Reason.UNAVAILABLE);
   }
 
-  @Test
-  void finishesReadBeyondThePrefetchedPagesAfterOverwrite() {
-    assertFinishesReadAfterOverwrite(/* pageCount= */ 100);
-  }
-
-  private void assertFinishesReadAfterOverwrite(int pageCount) {
+  /** An object of 5 TiB has about 330 pages. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 1000})
+  void finishesReadOfManyPagesAfterOverwrite(int pageCount) {
     byte[] expected = fixture.putFragmentedObject("key", pageCount);
     fixture.index.maxFragmentsPerLookup = 1;
 
@@ -163,8 +164,8 @@ class ReadAndCopyTest {
   }
 
   @Test
-  void opensNewVersionIfKeyIsOverwrittenDuringPrefetch() {
-    fixture.putFragmentedObject("key", 50);
+  void opensNewVersionIfKeyIsOverwrittenWhileItsListLoads() {
+    fixture.putFragmentedObject("key", 800);
     fixture.index.maxFragmentsPerLookup = 1;
     byte[] newContent = fixture.createContent(10);
     fixture.scheduler.schedule(Duration.ofSeconds(1), () -> fixture.startPut("key", newContent));
@@ -173,7 +174,7 @@ class ReadAndCopyTest {
   }
 
   @Test
-  void startsReadWhileSlowPrefetchContinues() {
+  void startsReadInTimeAlthoughEachPageIsSlow() {
     byte[] expected = fixture.putFragmentedObject("key", 50);
     fixture.index.maxFragmentsPerLookup = 1;
     fixture.index.nextLatencies.addAll(Collections.nCopies(50, Duration.ofSeconds(3)));

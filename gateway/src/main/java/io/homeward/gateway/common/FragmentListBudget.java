@@ -19,16 +19,10 @@ public final class FragmentListBudget {
   private static final int HEADROOM_DIVISOR = 4;
 
   private final Map<String, Long> reservedBytesByKeyId = new HashMap<>();
-  private final long maxBytes;
   private long availableBytes;
 
   public FragmentListBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
     availableBytes = maxBytes;
-  }
-
-  public synchronized boolean isHalfFree() {
-    return availableBytes > maxBytes / 2;
   }
 
   /** Reserves {@code heapBytes}, and returns whether they fit. */

@@ -3,8 +3,6 @@ package io.homeward.gateway.read;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.objectapi.ReadIntent;
-import io.homeward.protocol.index.IndexStatus;
-import io.homeward.shard.api.IndexException;
 import io.homeward.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -32,13 +30,9 @@ record ReadRetryPolicy(GatewayContext context, String homeRegion, ReadIntent int
     return Futures.sleep(context.getScheduler(), RETRY_DELAY);
   }
 
-  /** The index is the cause if the lookup of a later page of the fragment list has failed. */
   private static boolean isTransient(@Nullable Throwable cause) {
-    return switch (cause) {
-      case StorageException e ->
-          e.getReason() == StorageException.Reason.SOURCE_UNREACHABLE && !e.isCutOff();
-      case IndexException e -> e.getStatus() == IndexStatus.INDEX_STATUS_UNAVAILABLE;
-      case null, default -> false;
-    };
+    return cause instanceof StorageException failure
+        && failure.getReason() == StorageException.Reason.SOURCE_UNREACHABLE
+        && !failure.isCutOff();
   }
 }

@@ -65,9 +65,6 @@ public final class ReadService {
   /** A page is large, so its lookup can time out on a busy link although home answers. */
   private static final int MAX_PAGE_ATTEMPT_COUNT = 5;
 
-  /** After this long a read starts, and its remaining pages are prefetched in the background. */
-  private static final Duration PREFETCH_TIMEOUT = Duration.ofSeconds(20);
-
   private record CacheKey(long bucketId, String key, String versionName, ByteSelection selection) {}
 
   /** The bytes at the start of a fragment never change (I5), so the fragment validates them. */
@@ -129,14 +126,14 @@ public final class ReadService {
     retention.reportIfDue();
   }
 
-  /** Starts again with the new version if the key is overwritten during the prefetch. */
+  /** Starts again with the new version if the key is overwritten while its list is loaded. */
   private CompletableFuture<ObjectReader> attemptOpen(
       BucketAccess access,
       Supplier<CompletableFuture<VersionReader>> lookUpVersion,
       int attemptNumber) {
     return lookUpVersion
         .get()
-        .thenCompose(reader -> awaitPrefetch(access, reader))
+        .thenCompose(reader -> loadPages(access, reader))
         .exceptionallyCompose(
             failure ->
                 Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_VERSION_CHANGED)
@@ -145,15 +142,13 @@ public final class ReadService {
                     : CompletableFuture.failedFuture(Failures.translate(failure)));
   }
 
-  private CompletableFuture<ObjectReader> awaitPrefetch(BucketAccess access, VersionReader reader) {
-    CompletableFuture<Void> prefetch = reader.prefetchPages();
-    if (prefetch.state() == Future.State.SUCCESS) {
+  private static CompletableFuture<ObjectReader> loadPages(
+      BucketAccess access, VersionReader reader) {
+    CompletableFuture<Void> load = reader.loadPages();
+    if (load.state() == Future.State.SUCCESS) {
       return CompletableFuture.completedFuture(reader);
     }
-    Futures.pollUntilDone(
-        context.getScheduler(), prefetch, PREFETCH_TIMEOUT, () -> prefetch.complete(null));
-    return prefetch
-        .whenComplete(
+    return load.whenComplete(
             (_, failure) -> {
               access.deadline().restart();
               if (failure != null) {
@@ -297,7 +292,7 @@ public final class ReadService {
             selectedSpan,
             firstBytes,
             lookup.getIsPopular() && !firstBytes.isReadable() ? keepBytes : _ -> {},
-            new PagePrefetcher(
+            new FragmentListLoader(
                 context.getScheduler(),
                 list,
                 listedSpan,

@@ -77,10 +77,12 @@ public final class SharedFragmentList {
   private final Map<Long, CompletableFuture<SerializedPage>> fetchesByOffset = new HashMap<>();
   private int readerCount;
 
-  /** The memory for all pages before {@code countedEndOffset}, both serialized and parsed. */
+  /**
+   * The memory for the pages that cover {@code countedLength} bytes, both serialized and parsed.
+   */
   private long listBytes;
 
-  private long countedEndOffset;
+  private long countedLength;
   private long reservedBytes;
   private long chargedBytes;
 
@@ -96,7 +98,7 @@ public final class SharedFragmentList {
     this.span = span;
     bytesPerReader = STREAM_BYTES_PER_LOCATION * firstPage.getLocationsCount();
     listBytes = FragmentListBudget.countBytes(firstPage);
-    countedEndOffset = span.offset() + FragmentCursor.sumLengths(firstPage.getFragmentsList());
+    countedLength = FragmentCursor.sumLengths(firstPage.getFragmentsList());
   }
 
   /** Reserves {@code heapBytes} for one read, and returns whether they fit. */
@@ -110,21 +112,8 @@ public final class SharedFragmentList {
     return true;
   }
 
-  boolean hasSpareBudget() {
-    return registry.budget.isHalfFree();
-  }
-
   boolean tryReservePage(LookupResult page) {
     return tryReserveBytes(FragmentListBudget.countBytes(page));
-  }
-
-  /** Never fails a running read. A page with a successor is full, so the sum hardly grows. */
-  void replacePage(LookupResult page, LookupResult nextPage) {
-    releaseBytes(FragmentListBudget.countBytes(page) - FragmentListBudget.countBytes(nextPage));
-  }
-
-  void releasePage(LookupResult page) {
-    releaseBytes(FragmentListBudget.countBytes(page));
   }
 
   synchronized void releaseBytes(long heapBytes) {
@@ -208,9 +197,8 @@ public final class SharedFragmentList {
             length,
             lookup.toByteString(),
             RangeRetention.mergeByExtent(lookup.getFragmentsList()));
-    serializedPagesByOffset.put(offset, new WeakReference<>(page));
-    if (offset == countedEndOffset) {
-      countedEndOffset += length;
+    if (serializedPagesByOffset.put(offset, new WeakReference<>(page)) == null) {
+      countedLength += length;
       listBytes += page.bytes().size() + FragmentListBudget.countBytes(lookup);
       updateCharge();
     }
@@ -227,9 +215,9 @@ public final class SharedFragmentList {
     chargedBytes = newChargedBytes;
   }
 
-  /** The size of the whole list is known only once some read has fetched its last page. */
+  /** The size of the whole list is known only once each page has been fetched. */
   private long getCharge(long heapBytes) {
-    return key != null && countedEndOffset >= span.offset() + span.length()
+    return key != null && countedLength >= span.length()
         ? Math.min(heapBytes, listBytes + readerCount * bytesPerReader)
         : heapBytes;
   }

@@ -2,6 +2,7 @@ package io.homeward.gateway.read;
 
 import com.google.common.math.LongMath;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.common.FragmentListBudget;
 import io.homeward.gateway.encryption.KeystreamCursor;
 import io.homeward.gateway.encryption.ReadKeys;
 import io.homeward.gateway.read.DownloadAdmission.Download;
@@ -34,7 +35,7 @@ public final class VersionReader implements ObjectReader {
   private final ObjectInfo info;
   private final Optional<PartInfo> part;
   private final Optional<Span> span;
-  private final PagePrefetcher laterPages;
+  private final FragmentListLoader laterPages;
   private final RangeRetention retention;
   private final ReadKeys keys;
 
@@ -46,6 +47,9 @@ public final class VersionReader implements ObjectReader {
 
   /** The latest lookup, and the position of its first fragment. Positions count within the span. */
   private LookupResult page;
+
+  /** A first page with a successor is full, so its reservation covers each later one. */
+  private long reservedPageBytes;
 
   private long pagePosition;
   private long position;
@@ -66,7 +70,7 @@ public final class VersionReader implements ObjectReader {
       Optional<Span> span,
       ByteBuf firstBytes,
       Consumer<ByteBuf> onFirstBytes,
-      PagePrefetcher laterPages,
+      FragmentListLoader laterPages,
       RangeRetention retention,
       ReadKeys keys) {
     this.keys = keys;
@@ -82,6 +86,7 @@ public final class VersionReader implements ObjectReader {
     this.onFirstBytes = onFirstBytes;
     this.laterPages = laterPages;
     page = lookup;
+    reservedPageBytes = FragmentListBudget.countBytes(lookup);
   }
 
   /** Returns the latest lookup, which begins at the span's start until the first read. */
@@ -101,7 +106,8 @@ public final class VersionReader implements ObjectReader {
               if (!list.tryReservePage(locatedPage)) {
                 throw Failures.createFragmentListBudgetFull();
               }
-              list.releasePage(page);
+              list.releaseBytes(reservedPageBytes);
+              reservedPageBytes = FragmentListBudget.countBytes(locatedPage);
               page = locatedPage;
             });
   }
@@ -111,15 +117,15 @@ public final class VersionReader implements ObjectReader {
     return keys.listKeystreams(page, span.orElseThrow().offset() + spanPosition, length);
   }
 
-  /** Returns ranges that cover the fragments of the current and the prefetched pages. */
+  /** Returns ranges that cover the fragments of the current and the later pages. */
   Stream<Fragment> streamRanges() {
     return Stream.concat(
         RangeRetention.mergeByExtent(page.getFragmentsList()).stream(), laterPages.streamRanges());
   }
 
-  /** See {@link PagePrefetcher#fillQueue}. */
-  CompletableFuture<Void> prefetchPages() {
-    return laterPages.fillQueue();
+  /** See {@link FragmentListLoader#loadPages}. */
+  CompletableFuture<Void> loadPages() {
+    return laterPages.loadPages();
   }
 
   @Override
@@ -164,7 +170,7 @@ public final class VersionReader implements ObjectReader {
   public void close() {
     if (!isClosed) {
       list.close();
-      list.releasePage(page);
+      list.releaseBytes(reservedPageBytes);
     }
     isClosed = true;
     retention.removeReader(this);
@@ -227,25 +233,12 @@ public final class VersionReader implements ObjectReader {
     if (stream != null && stream.hasNext()) {
       return Failures.translate(stream.readNext());
     }
-    if (position < pagePosition + FragmentCursor.sumLengths(page.getFragmentsList())) {
-      return readPage();
-    }
-    return laterPages
-        .takePage()
-        .thenCompose(
-            nextPage -> {
-              if (!isClosed) {
-                list.replacePage(page, nextPage);
-                page = nextPage;
-              }
-              pagePosition = position;
-              return readPage();
-            });
-  }
-
-  private CompletableFuture<ByteBuf> readPage() {
     if (isClosed) {
       return CompletableFuture.failedFuture(createCancellation());
+    }
+    if (position >= pagePosition + FragmentCursor.sumLengths(page.getFragmentsList())) {
+      page = laterPages.takePage();
+      pagePosition = position;
     }
     closeStream();
     var fragments =
