@@ -58,5 +58,12 @@ latency was not measured.
 **Tests.** `LostLogFilesTest`, of whose 27 cases 22 fail without the fix, `LostDirectoryTest` and `DamageDetectionTest`. With it, the
 tester's script loses 0 of 1,123 uploads.
 
-**Limit.** Deleted tables of the rows or a snapshot are found within 500 ms, but not saved from their descriptors. The replica
-rebuilds them, or copies its group's history.
+## The tables of rows and snapshots
+
+Deleting `*.sst` on all five voters lost the shard, since the log no longer holds what a snapshot covers. We first meant to copy the open rows,
+like the log. That copy is no snapshot: it needs the applied index, a description and a checksum, and JRaft must be told of it. `OpenSnapshot` instead keeps a
+descriptor of each file of the latest snapshot. A replica that reopens writes the missing ones again, and rebuilds its rows as after any damage.
+
+The periodic check only opens the files. Restoring them there would race with a recursive deletion of the whole directory.
+
+**Limit.** A snapshot is open within 500 ms of its creation. Files of a stopped node, and deleted directories, are lost like a disk.

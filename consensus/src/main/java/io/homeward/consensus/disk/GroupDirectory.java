@@ -28,10 +28,14 @@ final class GroupDirectory {
   private static final String PREFIX = "group-";
 
   private final Path path;
+  private final OpenSnapshot openSnapshot;
   private final Map<Path, PathIdentity> identitiesByPath = new ConcurrentHashMap<>();
 
   GroupDirectory(Path path) {
     this.path = path;
+    openSnapshot =
+        new OpenSnapshot(
+            new StoredSnapshots(path.resolve(SNAPSHOTS_NAME)), path.resolve("restored-file"));
   }
 
   static Path getPath(Path consensusDirectory, int groupId) {
@@ -56,6 +60,10 @@ final class GroupDirectory {
 
   Path getSnapshotsPath() {
     return path.resolve(SNAPSHOTS_NAME);
+  }
+
+  OpenSnapshot getOpenSnapshot() {
+    return openSnapshot;
   }
 
   /** Fails if a directory that this process has seen is gone. Any thread may call it. */
@@ -92,6 +100,7 @@ final class GroupDirectory {
   void moveTo(Path target) throws IOException {
     requireKnownDirectories();
     Files.move(path, target);
+    openSnapshot.close();
     identitiesByPath.clear();
     Directories.syncParent(path);
   }

@@ -62,7 +62,11 @@ public final class GroupDisk {
     snapshots = new StoredSnapshots(groupDirectory.getSnapshotsPath());
     rows = new StoredRows(directory, rowOptions, onFailure);
     quarantine = new Quarantine(directory);
-    checkHistory(this::checkLogStart);
+    checkHistory(
+        version -> {
+          groupDirectory.getOpenSnapshot().restoreDeletedFiles();
+          checkLogStart(version);
+        });
     lastEntryTerm = log.readLastTerm();
   }
 
@@ -137,13 +141,15 @@ public final class GroupDisk {
   }
 
   private void verifyHistory() throws IOException {
+    // A deletion may have gone on after the replica reopened.
+    groupDirectory.getOpenSnapshot().restoreDeletedFiles();
     snapshots.verifyContent(rows, _ -> {});
     log.verifyEntries();
     verifyHistoryStart();
   }
 
   /**
-   * Reads a damaged history again, and changes nothing. If all of it is readable now, this reports
+   * Reads a damaged history again, and deletes nothing. If all of it is readable now, this reports
    * a failure, so that the replica reopens and calls {@link #diagnoseFailure}.
    */
   public void recheckDamage() {
@@ -298,6 +304,7 @@ public final class GroupDisk {
       return;
     }
     store.failIfLost();
+    groupDirectory.getOpenSnapshot().openLatest();
     findSnapshotLoss()
         .filter(_ -> store.isOpen())
         .map(loss -> DiskException.createLoss("A part of the replica's snapshot", loss))

@@ -227,6 +227,7 @@ public final class NodeDisk implements AutoCloseable {
 
   @Override
   public void close() {
+    directoriesByGroupId.values().forEach(group -> group.getOpenSnapshot().close());
     logOpener.close();
     resources.close();
   }

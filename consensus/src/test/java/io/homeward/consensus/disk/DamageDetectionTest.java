@@ -141,6 +141,25 @@ class DamageDetectionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot_9/rows/.*sst", ".*"})
+  void aReopeningRestoresTheDeletedFilesOfASnapshot(String pattern) throws IOException {
+    createHistory();
+    try (NodeDisk disk = openDisk()) {
+      GroupDisk group = disk.openGroup(1, _ -> {});
+      try (RocksKeyValueStore _ = group.openRows()) {
+        disk.failLostFiles();
+        FileDamage.deleteFiles(group.getSnapshotDirectory(), pattern);
+      }
+
+      GroupDisk reopened = disk.openGroup(1, _ -> {});
+
+      reopened.diagnoseFailure();
+      assertThat(reopened.isDamaged()).isFalse();
+      assertThat(reopened.verifyFiles(_ -> {})).isEmpty();
+    }
+  }
+
   @Test
   void anEmptiedLogDirectoryIsDamage() throws IOException {
     createHistory();

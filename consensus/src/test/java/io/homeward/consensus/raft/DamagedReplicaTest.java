@@ -8,16 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.disk.FileDamage;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +51,28 @@ class DamagedReplicaTest {
 
     cluster.assertConsistent(List.of());
 
+    assertRecovered();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void keepsAllRowsAfterTheTablesOfEveryVoterAreDeleted() throws IOException {
+    // The second snapshot truncates the log, which has finished once the third exists.
+    takeSnapshots(FIVE_NODES, 3);
+    awaitWithTimeout()
+        .ignoreExceptions()
+        .until(() -> listSnapshots(FIVE_NODES).stream().allMatch(listOpenFiles()::containsAll));
+
+    for (int nodeId : FIVE_NODES) {
+      FileDamage.deleteFiles(cluster.getDirectory(nodeId), "group-7/.*sst");
+    }
+
+    for (int nodeId : FIVE_NODES) {
+      awaitWithTimeout()
+          .ignoreExceptions()
+          .until(() -> !listFiles(nodeId, SNAPSHOT_TABLES).isEmpty());
+    }
+    cluster.awaitVoters(FIVE_NODES);
     assertRecovered();
   }
 
@@ -225,6 +251,14 @@ class DamagedReplicaTest {
                   listSnapshots(nodeIds).stream()
                       .allMatch(files -> files.size() == 1 && !before.contains(files)));
     }
+  }
+
+  private static List<Path> listOpenFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      files.add(descriptor.getCanonicalFile().toPath());
+    }
+    return files;
   }
 
   private List<List<Path>> listSnapshots(List<Integer> nodeIds) {
