@@ -3,6 +3,7 @@
 #
 # Uploads one object (default: 1000 MB) at home and reads it in usw, over the 1 Gbps, 180 ms link.
 # Then reads a 20 MB clip 20 times through all gateways of usw, and counts the link's bytes.
+# Last it times the first GET of photos.
 # Needs curl 7.75 or later. Variables: those of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
@@ -48,3 +49,11 @@ for index in {0..19}; do
   ((index % 19 != 0)) || echo "clip read $((index + 1)): $figures"
 done
 echo "20 reads of 20 MB moved $((($(get_link_bytes sin usw) - start_bytes) / 1000000)) MB over the link"
+
+for size in 300000 1000000 4000000; do
+  for index in {0..10}; do
+    upload_random_object photo-"$size-$index" "$size"
+    read_object "${endpoints[index % ${#endpoints[@]}]}" photo-"$size-$index" >/dev/null
+    awk '{ printf "%.0f\n", $3 * 1000 }' "$cluster_directory/figures"
+  done | sort --numeric-sort | xargs echo "uncached GETs of $size bytes, in ms:"
+done

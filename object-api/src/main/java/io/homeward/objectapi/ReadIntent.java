@@ -6,6 +6,12 @@ public enum ReadIntent {
   INFO_ONLY,
   /** The bytes may be read, perhaps by a node closer to them. */
   LOCATE,
-  /** The bytes will be read here, so the first ones should come with the lookup. */
-  PREFETCH
+  /** The bytes will be read here, so the lookup should fetch them. */
+  PREFETCH,
+  /** The bytes will be read here only if the client's copy is outdated. */
+  REVALIDATE;
+
+  public boolean isDownload() {
+    return this == PREFETCH || this == REVALIDATE;
+  }
 }

@@ -104,6 +104,9 @@ public final class NodeRuntime implements AutoCloseable {
         () -> extentUsage.get().withIndexFull(services.groupHost().getDiskSpace().isFull());
     if (config.hasRole(NodeRole.INDEX)) {
       roles.startIndex();
+      // The first loop asks other regions' nodes for pushes.
+      shutdown.add(
+          "push connections", services.loops().getFirst().reader().warmRemoteConnections());
     }
     if (config.hasRole(NodeRole.INDEX) || config.hasRole(NodeRole.GATEWAY)) {
       for (NodeLoop loop : services.loops()) {

@@ -1,6 +1,7 @@
 package io.homeward.storage;
 
 import io.homeward.common.load.FlowId;
+import io.homeward.protocol.storage.CachePush;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import java.time.Duration;
@@ -22,12 +23,23 @@ public interface ExtentReader {
 
   /**
    * Returns the bytes of {@code fragments}, back to back. Nothing is read before the first call.
+   *
+   * @param pushes the bytes that this region's cache awaits instead of fetching them
    */
   ExtentStream openStream(
       List<Fragment> fragments,
       Collection<ExtentLocation> knownLocations,
       LocationResolver resolver,
-      FlowId flowId);
+      FlowId flowId,
+      List<CachePush> pushes);
+
+  default ExtentStream openStream(
+      List<Fragment> fragments,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver,
+      FlowId flowId) {
+    return openStream(fragments, knownLocations, resolver, flowId, List.of());
+  }
 
   /** Opens a stream that belongs to no access key. */
   default ExtentStream openStream(

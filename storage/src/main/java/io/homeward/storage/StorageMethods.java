@@ -9,10 +9,13 @@ import io.homeward.protocol.storage.CheckBacklogRequest;
 import io.homeward.protocol.storage.CheckBacklogResponse;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.DeleteReplicasResponse;
+import io.homeward.protocol.storage.FillCacheRequest;
 import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.InspectReplicasResponse;
 import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ListReplicasResponse;
+import io.homeward.protocol.storage.PushRequest;
+import io.homeward.protocol.storage.PushResponse;
 import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReconstructRequest;
@@ -87,6 +90,18 @@ public final class StorageMethods {
           Callers.MEMBERS,
           CancelReadsRequest.parser(),
           CancelReadsResponse.parser());
+
+  public static final RpcMethod<PushRequest, PushResponse> PUSH =
+      new RpcMethod<>(
+          340, "storage.push", Callers.INDEX_NODES, PushRequest.parser(), PushResponse.parser());
+
+  public static final RpcMethod<FillCacheRequest, PushResponse> FILL_CACHE =
+      new RpcMethod<>(
+          341,
+          "storage.fill_cache",
+          Callers.STORAGE_NODES,
+          FillCacheRequest.parser(),
+          PushResponse.parser());
 
   private StorageMethods() {}
 }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a download, before its status is sent, if its bytes must cross a link on which its flow
- * is backlogged. It also tracks which links are too congested for bytes in the index's replies,
- * since those bypass the links' queues.
+ * is backlogged. It also tracks which links are too congested for pushes and for bytes in the
+ * index's replies, since those bypass the links' queues.
  */
 final class DownloadAdmission {
   private static final long INLINE_SUSPENSION_NANOS = Duration.ofSeconds(5).toNanos();
@@ -157,6 +157,12 @@ final class DownloadAdmission {
     Long congestionNanos = congestionNanosByRegion.get(homeRegion);
     return congestionNanos == null
         || context.getNanoTime() - congestionNanos > INLINE_SUSPENSION_NANOS;
+  }
+
+  /** A push may come from any region. */
+  boolean allowsPushes() {
+    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V4
+        && congestionNanosByRegion.keySet().stream().allMatch(this::allowsInlineBytes);
   }
 
   /** Records that bytes have arrived from {@code region} for a call made at {@code startNanos}. */

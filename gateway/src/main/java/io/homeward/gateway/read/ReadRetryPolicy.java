@@ -20,7 +20,7 @@ record ReadRetryPolicy(GatewayContext context, String homeRegion, ReadIntent int
 
   /** {@code startNanos} is when the download began to wait for these bytes. */
   boolean allowsRetry(Throwable failure, long startNanos) {
-    return intent == ReadIntent.PREFETCH
+    return intent.isDownload()
         && isTransient(Futures.unwrap(failure).getCause())
         && !context.health().isRegionSilent(homeRegion)
         && context.getNanoTime() - startNanos < RETRY_PERIOD.toNanos();

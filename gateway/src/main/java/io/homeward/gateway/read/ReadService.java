@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadService {
   private static final int MAX_INLINE_BYTES = 256 << 10;
 
-  /** A longer object needs a second round trip, which starts only when the reply has arrived. */
+  /** The response of a longer object starts only when the reply has arrived. */
   private static final int MAX_PARTIAL_INLINE_BYTES = 48 << 10;
 
   private static final int MAX_INLINE_SOURCE_BYTES = 1 << 20;
@@ -170,7 +170,7 @@ public final class ReadService {
           var cacheKey = new CacheKey(bucket.bucketId(), key, versionName, selection);
           boolean isDistant = !bucket.homeRegion().equals(context.region());
           boolean allowsInlineBytes = admission.allowsInlineBytes(bucket.homeRegion());
-          boolean isInlined = intent == ReadIntent.PREFETCH && isDistant;
+          boolean isInlined = intent.isDownload() && isDistant;
           // A small source of a copy is read here, and a large one where it is.
           boolean isWholeInlined = intent == ReadIntent.LOCATE && isDistant && allowsInlineBytes;
           FirstBytes cached = isInlined ? cache.getIfPresent(cacheKey) : null;
@@ -186,6 +186,8 @@ public final class ReadService {
                   .setMaxInlineBytes(isWholeInlined ? MAX_INLINE_SOURCE_BYTES : firstByteCount)
                   .setMaxPartialInlineBytes(isWholeInlined ? 0 : MAX_PARTIAL_INLINE_BYTES)
                   .setReaderRegion(context.region())
+                  .setAcceptsPushes(
+                      intent == ReadIntent.PREFETCH && isDistant && admission.allowsPushes())
                   .setCachedVersion(cached == null ? 0 : cached.version());
           long startNanos = context.getNanoTime();
           return versions

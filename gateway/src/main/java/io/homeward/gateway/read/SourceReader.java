@@ -25,6 +25,16 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
     return reader.openStream(fragments, knownLocations, this::resolveLocation, flowId);
   }
 
+  /** Reads {@code fragments}, which are part of those of {@code lookup}. */
+  ExtentStream openStream(List<Fragment> fragments, LookupResult lookup, FlowId flowId) {
+    return reader.openStream(
+        fragments,
+        lookup.getLocationsList(),
+        this::resolveLocation,
+        flowId,
+        lookup.getPushesList());
+  }
+
   /** Passes all bytes of {@code fragments} to {@code consumer}, which does not own them. */
   public CompletableFuture<Void> consumeBytes(
       List<Fragment> fragments, List<ExtentLocation> knownLocations, Consumer<ByteBuf> consumer) {

@@ -243,7 +243,7 @@ public final class VersionReader implements ObjectReader {
     closeStream();
     var fragments =
         new FragmentSlice(page.getFragmentsList(), position - pagePosition, maxStreamBytes);
-    stream = sources.openStream(fragments, page.getLocationsList(), download.getFlowId());
+    stream = sources.openStream(fragments, page, download.getFlowId());
     maxStreamBytes = LongMath.saturatedMultiply(maxStreamBytes, 4);
     return Failures.translate(stream.readNext());
   }

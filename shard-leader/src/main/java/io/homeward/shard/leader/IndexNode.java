@@ -82,6 +82,7 @@ public final class IndexNode {
         new LookupService(
             nodeId,
             readLoops.lookupLoops(),
+            loops.getFirst().catalogEnvironment().health(),
             (shardId, extentIds) ->
                 findLocalLocations(shardId, extentIds, /* needsLeader= */ true));
     scheduler = loops.getFirst().router().getScheduler();

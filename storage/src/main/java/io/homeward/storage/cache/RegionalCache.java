@@ -4,8 +4,8 @@ import static io.homeward.storage.Placements.getEndOffset;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.CacheReadRequest;
@@ -14,7 +14,9 @@ import io.homeward.protocol.storage.CancelReadsResponse;
 import io.homeward.protocol.storage.CheckBacklogRequest;
 import io.homeward.protocol.storage.CheckBacklogResponse;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.FillCacheRequest;
 import io.homeward.protocol.storage.Placement;
+import io.homeward.protocol.storage.PushResponse;
 import io.homeward.protocol.storage.ReadFlow;
 import io.homeward.protocol.storage.ReadResponse;
 import io.homeward.protocol.storage.ReadStatus;
@@ -44,18 +46,22 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's share of its region's cache of other regions' bytes. It is keyed by extent and
  * logical offset, so it is never stale. A read fetches only the bytes that are neither cached nor
- * on their way.
+ * on their way. Other regions may also push bytes that a reader is about to request.
  *
  * <p>Copies home pass through the cache only when that saves link traffic: when their bytes are
  * here already, or while clients in this region read a good share of what is being copied.
  */
 public final class RegionalCache {
   private static final int SHARE_DIVISOR = 4;
+
+  /** Pushed bytes stay in memory for their first reader, even if no file has room for them. */
+  private static final Duration PUSH_RETENTION = Duration.ofSeconds(1);
 
   private record ExtentKey(long extentId, long nonce) {
     static ExtentKey create(ExtentLocation extent) {
@@ -92,14 +98,23 @@ public final class RegionalCache {
   private final Counter hitBytesCounter;
   private final Counter missBytesCounter;
   private final Map<ExtentKey, NavigableMap<Long, Entry>> entriesByExtent = new HashMap<>();
-  private final long maxPendingBytes = DirectMemoryLimit.CACHE_READS.getBytes();
-  private long pendingBytes;
+  private final CacheBudget budget = new CacheBudget();
+  private final Scheduler scheduler;
+  private final PushWaiters pushWaiters;
+  private final Counter pushedBytesCounter;
 
   // Requested bytes of extents that have not been relocated. Both halve periodically.
   private long recentForegroundBytes;
   private long recentBackgroundBytes;
 
-  public RegionalCache(ClusterExtentReader reader, CacheFiles files, MeterRegistry meters) {
+  public RegionalCache(
+      Scheduler scheduler, ClusterExtentReader reader, CacheFiles files, MeterRegistry meters) {
+    this.scheduler = scheduler;
+    pushWaiters = new PushWaiters(scheduler);
+    pushedBytesCounter =
+        Counter.builder("homeward.storage.cache.pushed.bytes")
+            .description("Bytes that other regions have pushed to the regional cache")
+            .register(meters);
     this.reader = reader.getPlacementReader();
     remoteReads = reader.getRemoteReadQueue();
     routes = reader.createRouteMonitor();
@@ -114,6 +129,10 @@ public final class RegionalCache {
             .description("Bytes read through the regional cache, by hit or miss")
             .tags("result", "miss")
             .register(meters);
+  }
+
+  CacheBudget getBudget() {
+    return budget;
   }
 
   public CompletableFuture<?> deleteAllFiles() {
@@ -140,13 +159,63 @@ public final class RegionalCache {
   }
 
   public CancelReadsResponse handleCancellation(int sourceNodeId, CancelReadsRequest request) {
-    waiters.cancelStream(new StreamKey(sourceNodeId, request.getStreamId()));
+    var stream = new StreamKey(sourceNodeId, request.getStreamId());
+    waiters.cancelStream(stream);
+    pushWaiters.cancelStream(stream);
     return CancelReadsResponse.getDefaultInstance();
+  }
+
+  /** Takes ownership of {@code bytes}, and keeps those that are neither cached nor on their way. */
+  public PushResponse handleFill(int sourceNodeId, FillCacheRequest request, ByteBuf bytes) {
+    try {
+      var range = Placements.createRange(request.getOffset(), bytes.readableBytes());
+      ByteRanges.checkReadable(List.of(range));
+      pushedBytesCounter.increment(bytes.readableBytes());
+      var extentKey = new ExtentKey(request.getExtentId(), request.getNonce());
+      for (ByteRange gap : findGaps(extentKey, List.of(range))) {
+        int index = bytes.readerIndex() + (int) (gap.getOffset() - range.getOffset());
+        ByteBuf data = Buffers.compact(bytes.retainedSlice(index, (int) gap.getLength()));
+        storeEntry(addEntry(extentKey, gap), data, reserveForFirstReader(gap.getLength()));
+      }
+    } finally {
+      bytes.release();
+    }
+    pushWaiters.recordChunk(sourceNodeId);
+    return PushResponse.getDefaultInstance();
+  }
+
+  private CompletableFuture<Void> reserveForFirstReader(long byteCount) {
+    if (!budget.hasRoomForPush(byteCount)) {
+      return completedFuture(null);
+    }
+    budget.addBytes(byteCount);
+    return Futures.sleep(scheduler, PUSH_RETENTION).thenRun(() -> budget.removeBytes(byteCount));
   }
 
   public CompletableFuture<Envelope<ReadResponse>> handleRead(
       int sourceNodeId, CacheReadRequest request) {
     ByteRanges.checkReadable(request.getRangesList());
+    ExtentKey extentKey = ExtentKey.create(request.getLocation());
+    ByteRange pushed = request.getPush().getRange();
+    List<ByteRange> awaitedRanges =
+        ByteRanges.clip(request.getRangesList(), pushed.getOffset(), getEndOffset(pushed));
+    BooleanSupplier hasBytes = () -> findGaps(extentKey, awaitedRanges).isEmpty();
+    if (hasBytes.getAsBoolean()) {
+      return serveRead(sourceNodeId, request);
+    }
+    var stream = new StreamKey(sourceNodeId, request.getStreamId());
+    return pushWaiters
+        .awaitPush(request.getPush().getPusherNodeId(), stream, hasBytes)
+        .thenCompose(
+            isNeeded ->
+                isNeeded
+                    ? serveRead(sourceNodeId, request)
+                    : completedFuture(
+                        ReadResponses.createFailure(ReadStatus.READ_STATUS_OVERLOADED)));
+  }
+
+  private CompletableFuture<Envelope<ReadResponse>> serveRead(
+      int sourceNodeId, CacheReadRequest request) {
     ExtentKey extentKey = ExtentKey.create(request.getLocation());
     long byteCount = Placements.sumLengths(request.getRangesList());
     List<ByteRange> gaps = findGaps(extentKey, request.getRangesList());
@@ -160,12 +229,12 @@ public final class RegionalCache {
     } else if (!request.getLocation().getPlacement().hasPacking()) {
       recentForegroundBytes += byteCount;
     }
-    if (pendingBytes + byteCount > maxPendingBytes
+    if (!budget.hasRoomForRead(byteCount)
         || (!gaps.isEmpty() && routes.isUnreachable(request.getLocation()))) {
       return completedFuture(ReadResponses.createFailure(ReadStatus.READ_STATUS_UNAVAILABLE));
     }
     // The missing bytes count from the start of their read, since a queued read holds no memory.
-    pendingBytes += byteCount - missingBytes;
+    budget.addBytes(byteCount - missingBytes);
     hitBytesCounter.increment((double) (byteCount - missingBytes));
     missBytesCounter.increment((double) missingBytes);
     List<Entry> newEntries = gaps.stream().map(gap -> addEntry(extentKey, gap)).toList();
@@ -187,7 +256,7 @@ public final class RegionalCache {
         Buffers.collectAll(parts)
             .handle(
                 (buffers, failure) -> {
-                  pendingBytes -= byteCount - missingBytes;
+                  budget.removeBytes(byteCount - missingBytes);
                   return failure == null
                       ? ReadResponses.createSuccess(Buffers.concatenate(buffers))
                       : describeFailure(request, failure, awaitsOtherPlacement);
@@ -271,8 +340,8 @@ public final class RegionalCache {
     long byteCount = Placements.sumLengths(gaps);
     started.thenRun(
         () -> {
-          pendingBytes += byteCount;
-          loaded.whenComplete((_, _) -> pendingBytes -= byteCount);
+          budget.addBytes(byteCount);
+          loaded.whenComplete((_, _) -> budget.removeBytes(byteCount));
         });
     routes
         .failWhenUnreachable(extent, loaded)
@@ -288,17 +357,22 @@ public final class RegionalCache {
                 return;
               }
               for (Entry entry : entries) {
-                storeEntry(entry, data.readRetainedSlice((int) entry.range.getLength()));
+                storeEntry(
+                    entry,
+                    data.readRetainedSlice((int) entry.range.getLength()),
+                    completedFuture(null));
               }
               data.release();
             });
   }
 
-  private void storeEntry(Entry entry, ByteBuf data) {
+  /** {@code data} stays in memory until it is written and {@code retention} is complete. */
+  private void storeEntry(Entry entry, ByteBuf data, CompletableFuture<Void> retention) {
     entry.data = data;
     entry.loaded.complete(null);
     files
         .store(data, () -> removeEntry(entry))
+        .thenCombine(retention, (address, _) -> address)
         .whenComplete(
             (address, failure) -> {
               entry.address = address;

@@ -23,6 +23,7 @@ import io.homeward.storage.StorageMethods;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.StorageTopology;
 import io.homeward.storage.cache.CacheFiles;
+import io.homeward.storage.cache.CachePusher;
 import io.homeward.storage.cache.RegionalCache;
 import io.homeward.storage.copy.PipelinedExtentCopier;
 import io.homeward.storage.disk.Disk;
@@ -53,6 +54,7 @@ public final class StorageNode implements AutoCloseable {
   private final ReplicaReadService reads;
   private final Scrubber scrubber;
   private final RegionalCache cache;
+  private final CachePusher pusher;
   private final ClusterExtentReader reader;
   private final ExtentCopier copier;
   private final Cancellable ticker;
@@ -93,7 +95,8 @@ public final class StorageNode implements AutoCloseable {
                     .filter(limit -> limit.compareTo(settings.cacheRetention()) < 0)
                     .orElse(settings.cacheRetention()),
             () -> hasCacheSpace);
-    cache = new RegionalCache(reader, cacheFiles, meters);
+    cache = new RegionalCache(copyScheduler, reader, cacheFiles, meters);
+    pusher = new CachePusher(rpc, reader, cache);
     diskUsage = store.getDiskUsage();
     hasCacheSpace = store.getSpace().hasCacheSpace();
     cacheConnections = reader.warmRemoteConnections();
@@ -238,6 +241,12 @@ public final class StorageNode implements AutoCloseable {
           request.payload().release();
           return cache.handleRead(nodeId, request.message());
         });
+    server.register(StorageMethods.PUSH, copyScheduler, (_, push) -> pusher.handlePush(push));
+    server.registerWithPayload(
+        StorageMethods.FILL_CACHE,
+        copyScheduler,
+        (nodeId, fill) ->
+            completedFuture(Envelope.of(cache.handleFill(nodeId, fill.message(), fill.payload()))));
     server.register(
         StorageMethods.CHECK_BACKLOG,
         copyScheduler,

@@ -1,9 +1,9 @@
 package io.homeward.storage.read;
 
-import com.google.common.hash.Hashing;
 import io.homeward.common.Futures;
 import io.homeward.common.load.FlowId;
 import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.CachePush;
 import io.homeward.protocol.storage.CacheReadRequest;
 import io.homeward.protocol.storage.CheckBacklogRequest;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -12,6 +12,7 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.ByteRanges;
+import io.homeward.storage.CacheSegments;
 import io.homeward.storage.ExtentReader;
 import io.homeward.storage.ExtentReader.LocationResolver;
 import io.homeward.storage.ExtentStream;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads this region's bytes from their replicas, and other regions' through its cache nodes. */
 public final class ClusterExtentReader implements ExtentReader {
-  /** One node of each region caches each segment of an extent. */
-  private static final int CACHE_SEGMENT_BYTES = 4 << 20;
-
   /** A cache node that takes longer counts as not backlogged, and the read finds out the rest. */
   private static final CallOptions BACKLOG_CHECK_OPTIONS =
       new CallOptions(TrafficClass.READ, Duration.ofMillis(300));
@@ -68,8 +66,9 @@ public final class ClusterExtentReader implements ExtentReader {
       List<Fragment> fragments,
       Collection<ExtentLocation> knownLocations,
       LocationResolver resolver,
-      FlowId flowId) {
-    var requests = new StreamRequests(sharedState.createStreamId(), flowId, rpc);
+      FlowId flowId,
+      List<CachePush> pushes) {
+    var requests = new StreamRequests(sharedState.createStreamId(), flowId, pushes, rpc);
     var reads =
         new RelocatingReads(this, requests, health.getScheduler(), knownLocations, resolver);
     return new FragmentStream(fragments, reads, health.getScheduler(), sharedState.readAheadBudget);
@@ -87,13 +86,12 @@ public final class ClusterExtentReader implements ExtentReader {
     if (placementReader.isLocal(source)) {
       return CompletableFuture.completedFuture(false);
     }
-    int cacheNodeId = selectCacheNode(source.getExtentId(), offset / CACHE_SEGMENT_BYTES);
+    int cacheNodeId = selectCacheNode(source.getExtentId(), offset);
     if (cacheNodeId == 0) {
       return CompletableFuture.completedFuture(
           remoteReads.isBacklogged(source.getRegion(), flowId, downloadCount, toleratedWait));
     }
-    long length =
-        Math.min(fragment.getLength(), CACHE_SEGMENT_BYTES - offset % CACHE_SEGMENT_BYTES);
+    long length = Math.min(fragment.getLength(), CacheSegments.getSegmentEnd(offset) - offset);
     CheckBacklogRequest request =
         CheckBacklogRequest.newBuilder()
             .setLocation(source.toBuilder().clearPlacement().clearHomePrefix())
@@ -111,7 +109,7 @@ public final class ClusterExtentReader implements ExtentReader {
     return new ConnectionWarmer(rpc, topology::listCacheNodes, placementReader::hasClientReads);
   }
 
-  /** Keeps a cache node's reader connected to the other regions' storage nodes. */
+  /** Keeps a cache or an index node's reader connected to the other regions' storage nodes. */
   public ConnectionWarmer warmRemoteConnections() {
     return new ConnectionWarmer(rpc, topology::listRemoteNodes, placementReader::hasClientReads);
   }
@@ -200,9 +198,9 @@ public final class ClusterExtentReader implements ExtentReader {
     List<CompletableFuture<ByteBuf>> parts = new ArrayList<>();
     List<ByteRange> remaining = ranges;
     while (!remaining.isEmpty()) {
-      long segmentIndex = remaining.getFirst().getOffset() / CACHE_SEGMENT_BYTES;
-      long endOffset = (segmentIndex + 1) * CACHE_SEGMENT_BYTES;
-      int cacheNodeId = selectCacheNode(extent.getExtentId(), segmentIndex);
+      long offset = remaining.getFirst().getOffset();
+      long endOffset = CacheSegments.getSegmentEnd(offset);
+      int cacheNodeId = selectCacheNode(extent.getExtentId(), offset);
       List<ByteRange> segmentRanges = ByteRanges.clip(remaining, 0, endOffset);
       parts.add(
           cacheNodeId == 0
@@ -213,25 +211,9 @@ public final class ClusterExtentReader implements ExtentReader {
     return Buffers.collectAll(parts).thenApply(Buffers::concatenate);
   }
 
-  /** Uses rendezvous hashing, so a node's failure moves only its own segments. 0 means none. */
-  private int selectCacheNode(long extentId, long segmentIndex) {
-    int bestNodeId = 0;
-    long bestScore = Long.MIN_VALUE;
-    for (int nodeId : topology.listCacheNodes()) {
-      long score =
-          Hashing.murmur3_32_fixed()
-              .newHasher()
-              .putLong(extentId)
-              .putLong(segmentIndex)
-              .putInt(nodeId)
-              .hash()
-              .asInt();
-      if (score > bestScore && !health.isSuspect(nodeId)) {
-        bestNodeId = nodeId;
-        bestScore = score;
-      }
-    }
-    return bestNodeId;
+  private int selectCacheNode(long extentId, long offset) {
+    return CacheSegments.selectNode(
+        topology.listCacheNodes(), nodeId -> !health.isSuspect(nodeId), extentId, offset);
   }
 
   /** Reads another region's replicas without the cache. */
@@ -263,6 +245,7 @@ public final class ClusterExtentReader implements ExtentReader {
       request
           .setStreamId(requests.getStreamId())
           .setFlow(StreamRequests.encodeFlow(requests.getFlowId()));
+      requests.findPush(cacheNodeId, extent.getExtentId(), ranges).ifPresent(request::setPush);
     }
     CompletableFuture<ByteBuf> cached =
         placementReader.callNode(

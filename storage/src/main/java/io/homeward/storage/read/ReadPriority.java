@@ -20,7 +20,7 @@ public enum ReadPriority {
     this.timeout = timeout;
   }
 
-  CallOptions getCallOptions() {
+  public CallOptions getCallOptions() {
     return new CallOptions(trafficClass, timeout);
   }
 }

@@ -1,6 +1,10 @@
 package io.homeward.storage.read;
 
+import static io.homeward.storage.Placements.getEndOffset;
+
 import io.homeward.common.load.FlowId;
+import io.homeward.protocol.storage.ByteRange;
+import io.homeward.protocol.storage.CachePush;
 import io.homeward.protocol.storage.CancelReadsRequest;
 import io.homeward.protocol.storage.ReadFlow;
 import io.homeward.rpc.RpcClient;
@@ -11,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,12 +24,14 @@ import java.util.concurrent.CompletableFuture;
 final class StreamRequests {
   private final long streamId;
   private final FlowId flowId;
+  private final List<CachePush> pushes;
   private final RpcClient rpc;
   private final Map<Integer, Integer> callCountsByCacheNode = new TreeMap<>();
   private final Set<QueuedRead> directReads = new LinkedHashSet<>();
   private boolean isCancelled;
 
-  StreamRequests(long streamId, FlowId flowId, RpcClient rpc) {
+  StreamRequests(long streamId, FlowId flowId, List<CachePush> pushes, RpcClient rpc) {
+    this.pushes = pushes;
     this.streamId = streamId;
     this.flowId = flowId;
     this.rpc = rpc;
@@ -44,6 +51,19 @@ final class StreamRequests {
 
   FlowId getFlowId() {
     return flowId;
+  }
+
+  /** Returns a push of some of {@code ranges} to {@code cacheNodeId}. */
+  Optional<CachePush> findPush(int cacheNodeId, long extentId, List<ByteRange> ranges) {
+    for (CachePush push : pushes) {
+      if (push.getCacheNodeId() == cacheNodeId
+          && push.getExtentId() == extentId
+          && push.getRange().getOffset() < getEndOffset(ranges.getLast())
+          && getEndOffset(push.getRange()) > ranges.getFirst().getOffset()) {
+        return Optional.of(push);
+      }
+    }
+    return Optional.empty();
   }
 
   boolean isCancelled() {

@@ -90,7 +90,7 @@ public final class ReadOperations {
             context.getKey(),
             context.getVersionName(),
             selection,
-            isHead ? ReadIntent.INFO_ONLY : ReadIntent.PREFETCH)
+            isHead ? ReadIntent.INFO_ONLY : selectIntent(context.getHeaders()))
         .thenCompose(
             reader -> {
               if (RangeHeader.isRange(selection)
@@ -108,6 +108,13 @@ public final class ReadOperations {
                         }
                       });
             });
+  }
+
+  private static ReadIntent selectIntent(HttpHeaders headers) {
+    return headers.contains(HttpHeaderNames.IF_NONE_MATCH)
+            || headers.contains(HttpHeaderNames.IF_MODIFIED_SINCE)
+        ? ReadIntent.REVALIDATE
+        : ReadIntent.PREFETCH;
   }
 
   /** Reads the first bytes before the status is sent, so that their absence is still a 503. */

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Adds extent locations and the first bytes to a lookup's result, which saves a distant reader two
- * round trips. Both are optional, so a slow catalog shard or disk delays the reply only briefly.
+ * round trips, and starts the push of the rest. All are optional, so a slow catalog shard or disk
+ * delays the reply only briefly.
  */
 final class LookupEnricher {
 
@@ -28,6 +29,7 @@ final class LookupEnricher {
 
   private final ReadLoops.LookupLoop loop;
   private final InlineHistory history;
+  private final PushCoordinator pushes;
   private final String homeRegion;
   private final LookupRequest request;
   private final LookupResult.Builder result;
@@ -36,11 +38,13 @@ final class LookupEnricher {
   LookupEnricher(
       ReadLoops.LookupLoop loop,
       InlineHistory history,
+      PushCoordinator pushes,
       String homeRegion,
       LookupRequest request,
       LookupResult result) {
     this.loop = loop;
     this.history = history;
+    this.pushes = pushes;
     this.homeRegion = homeRegion;
     this.request = request;
     this.result = result.toBuilder();
@@ -81,11 +85,22 @@ final class LookupEnricher {
   private List<Fragment> addLocations(List<ExtentLocation> locations) {
     result.addAllLocations(locations);
     List<Fragment> fragments = selectInlineFragments(locations);
-    return fragments.isEmpty()
-            || reply.isDone()
-            || countRequest(fragments.getFirst()) > MAX_INLINED_REQUEST_COUNT
+    if (reply.isDone()) {
+      return List.of();
+    }
+    startPushes(fragments.stream().mapToLong(Fragment::getLength).sum());
+    return fragments.isEmpty() || countRequest(fragments.getFirst()) > MAX_INLINED_REQUEST_COUNT
         ? List.of()
         : fragments;
+  }
+
+  private void startPushes(long inlineLength) {
+    String region = request.getReaderRegion();
+    if (!region.isEmpty()
+        && !region.equals(homeRegion)
+        && inlineLength < result.getRange().getLength()) {
+      result.addAllPushes(pushes.startPushes(request, result, inlineLength));
+    }
   }
 
   private CompletableFuture<Void> addBytes(

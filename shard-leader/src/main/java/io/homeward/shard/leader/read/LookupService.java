@@ -1,5 +1,6 @@
 package io.homeward.shard.leader.read;
 
+import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.LookupRequest;
@@ -40,8 +41,14 @@ public final class LookupService {
   private final List<ReadLoops.LookupLoop> loops;
   private final LocalCatalog localCatalog;
   private final InlineHistory history;
+  private final PushCoordinator pushes;
 
-  public LookupService(int nodeId, List<ReadLoops.LookupLoop> loops, LocalCatalog localCatalog) {
+  public LookupService(
+      int nodeId,
+      List<ReadLoops.LookupLoop> loops,
+      ClusterHealth health,
+      LocalCatalog localCatalog) {
+    pushes = new PushCoordinator(loops.getFirst().router(), health);
     this.nodeId = nodeId;
     this.loops = List.copyOf(loops);
     this.localCatalog = localCatalog;
@@ -91,7 +98,7 @@ public final class LookupService {
             .findShard(request.getShardId())
             .map(Shard::getHomeRegion)
             .orElse("");
-    var enricher = new LookupEnricher(loop, history, homeRegion, lookup, result);
+    var enricher = new LookupEnricher(loop, history, pushes, homeRegion, lookup, result);
     CompletableFuture<Envelope<LookupResult>> enrichment =
         queries.stream().allMatch(LocalQuery::isComplete)
             ? enricher.start(
