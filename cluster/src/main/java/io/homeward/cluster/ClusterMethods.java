@@ -4,6 +4,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.UInt32Value;
+import com.google.protobuf.UInt64Value;
 import io.homeward.cluster.map.UpgradeBarrier;
 import io.homeward.protocol.cluster.AnnouncementResponse;
 import io.homeward.protocol.cluster.BootstrapRequest;
@@ -125,6 +126,13 @@ public final class ClusterMethods {
           Callers.INDEX_NODES,
           BoolValue.parser(),
           BoolValue.parser());
+
+  /**
+   * Since feature version 4. Returns a voter's map version, or 0 while it may have forgotten one.
+   */
+  public static final RpcMethod<Empty, UInt64Value> GRANT_LEASE =
+      new RpcMethod<>(
+          241, "cluster.grantLease", Callers.INDEX_NODES, Empty.parser(), UInt64Value.parser());
 
   /** The methods with which a node finds its history, which are served across histories. */
   public static final Set<Integer> OPEN_METHOD_IDS =

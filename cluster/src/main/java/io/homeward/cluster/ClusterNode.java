@@ -21,6 +21,7 @@ import io.homeward.cluster.group.OrphanedLogEraser;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.health.Heartbeats;
 import io.homeward.cluster.map.FeatureUpgrade;
+import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapGossip;
@@ -94,6 +95,7 @@ public final class ClusterNode implements AutoCloseable {
   private final Bootstrap founding;
   private final MapSearch mapSearch;
   private final MapVersionCollector versionCollector;
+  private final LeaseProtocol leases;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<Cancellable> subscriptions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Supplier<DiskUsage> diskUsage;
@@ -128,6 +130,7 @@ public final class ClusterNode implements AutoCloseable {
     versionCollector = new MapVersionCollector(copy, view, trust, transfers, client);
 
     gossip = new MapGossip(self, copy, transfers, environment, health, client, server);
+    leases = new LeaseProtocol(self.getRegion(), view, gossip, versionCollector, client, server);
     topology = new Topology(view, updater, health);
     announcer =
         new NodeAnnouncer(self, environment.signer().getIdentity(), view, topology, client, server);
@@ -206,7 +209,7 @@ public final class ClusterNode implements AutoCloseable {
     var deleter = new BucketDeleter(view, updater, shardControl);
     var accessKeys = new AccessKeys(view, updater, enforcer, health, scheduler);
     var standbys = new StandbyService(view, updater, shardControl, random);
-    var failover = new StandbyFailover(view, updater, shardControl, scheduler);
+    var failover = new StandbyFailover(view, updater, leases, shardControl, scheduler);
     var maintenance =
         new MapMaintenance(
             settings, health, topology, deleter, accessKeys, enforcer, standbys, failover);
@@ -224,7 +227,7 @@ public final class ClusterNode implements AutoCloseable {
               if (self.getRolesList().contains(Role.ROLE_INDEX) && copy.isFounded()) {
                 tasks.startUnlessRunning(
                     "record the deletion of buckets", deletionRecorder::recordDeletions);
-                tasks.startUnlessRunning("renew the lease of buckets", view::renewLease);
+                tasks.startUnlessRunning("renew the lease of buckets", leases::renewLease);
                 tasks.startUnlessRunning("erase orphaned logs", orphanedLogEraser::eraseDueLogs);
               }
               groups.confirmNewShards();

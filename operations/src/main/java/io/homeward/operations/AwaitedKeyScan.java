@@ -13,6 +13,7 @@ import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.api.ExtentTails;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,13 +61,14 @@ record AwaitedKeyScan(OperationsContext context, Bucket bucket, int shardId) {
             .getStandby()
             .getAwaitedPage();
     Set<Long> locatedIds = Standbys.hasStandby(bucket) ? locateExtents(page) : Set.of();
+    ExtentTails lost = findLostBytes(locatedIds);
     var found = FoundKeys.newBuilder();
     page.getRowsList().stream()
         .filter(
             row ->
                 !row.getFragmentsList().stream()
-                    .map(Fragment::getExtentId)
-                    .allMatch(locatedIds::contains))
+                    .allMatch(
+                        each -> locatedIds.contains(each.getExtentId()) && !lost.overlaps(each)))
         .map(this::describeKey)
         .distinct()
         .forEach(found::addKeys);
@@ -93,6 +95,15 @@ record AwaitedKeyScan(OperationsContext context, Bucket bucket, int shardId) {
                     .join()
                     .forEach(location -> locatedIds.add(location.getExtentId())));
     return locatedIds;
+  }
+
+  /** Only a former primary that answers knows which of its extents are lost. */
+  private ExtentTails findLostBytes(Set<Long> extentIds) {
+    String region = bucket.getSettings().getStandby().getHomeRegion();
+    return context.getSnapshot().getShards(region).isEmpty()
+            || !context.cluster().getHealth().isRegionReachable(region)
+        ? ExtentTails.NONE
+        : context.startCall(() -> context.createCatalogClient().findLostBytes(extentIds)).join();
   }
 
   private FoundKey describeKey(AwaitedRow row) {

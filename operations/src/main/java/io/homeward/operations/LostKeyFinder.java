@@ -14,7 +14,6 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.FoundKeys;
-import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,30 +52,52 @@ public final class LostKeyFinder {
    * failover without bytes, and then the unfinished uploads in lost extents.
    */
   LostKeyPage listLostKeys(PageRequest page) {
-    ExtentTails tails = context.callReplication(ReplicationAdmin::findLostBytes).join();
+    List<Shard> shards = listShards(/* removedNodeIds= */ Set.of());
+    Set<String> skippedRegions =
+        shards.stream()
+            .map(Shard::getHomeRegion)
+            .distinct()
+            .filter(region -> StandbyCheck.isAbandonedAndAway(context, region))
+            .collect(Collectors.toSet());
+    Predicate<Shard> isChecked = shard -> !skippedRegions.contains(shard.getHomeRegion());
+    List<Shard> checkedShards = shards.stream().filter(isChecked).toList();
+    ExtentTails tails =
+        context.callReplication(admin -> admin.findLostBytes(checkedShards, _ -> true)).join();
     ExtentTails finalTails =
         context
-            .callReplication(admin -> admin.findLostBytes(row -> !ExtentRows.mayRecover(row)))
+            .callReplication(
+                admin -> admin.findLostBytes(checkedShards, row -> !ExtentRows.mayRecover(row)))
             .join();
-    List<Shard> shards = listShards(/* removedNodeIds= */ Set.of());
-    List<Scan> scans = createExtentScans(shards, tails, finalTails, /* scansUploads= */ false);
-    for (Shard shard : context.getSnapshot().getShards()) {
+    // A skipped shard keeps the indexes of its scans, since it may answer between two pages.
+    List<Scan> scans =
+        createExtentScans(shards, isChecked, tails, finalTails, /* scansUploads= */ false);
+    for (Shard shard : shards) {
       scans.add(
           (cursor, findings) ->
-              addObjects(
-                  context
-                      .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
-                      .join(),
-                  _ -> false,
-                  findings));
+              !isChecked.test(shard)
+                  ? ByteString.EMPTY
+                  : addObjects(
+                      context
+                          .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
+                          .join(),
+                      _ -> false,
+                      findings));
     }
     for (AwaitedKeyScan scan : AwaitedKeyScan.listScans(context)) {
       scans.add(
           (cursor, findings) ->
-              addObjects(scan.readNext(cursor), _ -> scan.mayRecover(), findings));
+              skippedRegions.contains(scan.bucket().getHomeRegion())
+                  ? ByteString.EMPTY
+                  : addObjects(scan.readNext(cursor), _ -> scan.mayRecover(), findings));
     }
-    scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
-    return readPage(scans, page.cursor());
+    scans.addAll(createExtentScans(shards, isChecked, tails, finalTails, /* scansUploads= */ true));
+    return readPage(
+        scans,
+        page.cursor(),
+        skippedRegions.stream()
+            .filter(region -> !context.getSnapshot().listBucketNames(region).isEmpty())
+            .sorted()
+            .toList());
   }
 
   /**
@@ -84,8 +106,10 @@ public final class LostKeyFinder {
    */
   public LostKeyPage listKeys(ExtentTails tails, Set<Integer> removedNodeIds, String cursor) {
     return readPage(
-        createExtentScans(listShards(removedNodeIds), tails, tails, /* scansUploads= */ false),
-        cursor);
+        createExtentScans(
+            listShards(removedNodeIds), _ -> true, tails, tails, /* scansUploads= */ false),
+        cursor,
+        /* uncheckedRegions= */ List.of());
   }
 
   private List<Shard> listShards(Set<Integer> removedNodeIds) {
@@ -94,11 +118,18 @@ public final class LostKeyFinder {
 
   /** An object in {@code tails} may recover unless it also has bytes in {@code finalTails}. */
   private List<Scan> createExtentScans(
-      List<Shard> shards, ExtentTails tails, ExtentTails finalTails, boolean scansUploads) {
+      List<Shard> shards,
+      Predicate<Shard> isChecked,
+      ExtentTails tails,
+      ExtentTails finalTails,
+      boolean scansUploads) {
     List<Scan> scans = new ArrayList<>();
     for (Shard shard : shards) {
       scans.add(
           (cursor, findings) -> {
+            if (!isChecked.test(shard)) {
+              return ByteString.EMPTY;
+            }
             FoundKeys found = findKeys(shard, tails, scansUploads, cursor);
             Set<FoundKey> finalKeys =
                 finalTails.equals(tails)
@@ -181,7 +212,7 @@ public final class LostKeyFinder {
         mayRecover);
   }
 
-  private LostKeyPage readPage(List<Scan> scans, String cursor) {
+  private LostKeyPage readPage(List<Scan> scans, String cursor, List<String> uncheckedRegions) {
     String[] cursorParts = (cursor.isEmpty() ? "0:" : cursor).split(":", 2);
     int scanIndex = Integer.parseInt(cursorParts[0]);
     checkArgument(cursorParts.length == 2 && scanIndex >= 0, "cursor=%s is invalid", cursor);
@@ -198,6 +229,7 @@ public final class LostKeyFinder {
         findings.uploads(),
         scanIndex < scans.size()
             ? scanIndex + ":" + HexFormat.of().formatHex(shardCursor.toByteArray())
-            : null);
+            : null,
+        uncheckedRegions);
   }
 }

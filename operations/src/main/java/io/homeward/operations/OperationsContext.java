@@ -8,8 +8,10 @@ import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.rpc.RpcClient;
+import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +34,11 @@ public record OperationsContext(
   /** Starts {@code call} on the clients' scheduler. */
   public <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
     return Futures.startOn(rpc.getScheduler(), call);
+  }
+
+  /** The client belongs to the scheduler of {@code rpc}. */
+  public ExtentCatalogClient createCatalogClient() {
+    return new ExtentCatalogClient(router, cluster.getView(), new SplittableRandom());
   }
 
   /** Starts {@code call} on the extent side of the operator's commands. */

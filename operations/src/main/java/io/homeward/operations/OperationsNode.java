@@ -83,7 +83,11 @@ public final class OperationsNode {
     router.addMethod(
         AdminMethods.CHECK_CONSISTENCY,
         request ->
-            new StandbyAdmin(context).addComparisons(checkConsistency(request.verifyBlocks())));
+            request.skipStandbys()
+                ? new StandbyCheck(context)
+                    .omitAbandonedHomes(checkConsistency(request.verifyBlocks()))
+                : new StandbyCheck(context)
+                    .addComparisons(checkConsistency(request.verifyBlocks())));
     router.requireClientHeader(AdminMethods.CHECK_CONSISTENCY);
     router.permitMonitoring(
         AdminMethods.GET_STATUS, AdminMethods.LOCATE_OBJECT, AdminMethods.LIST_BUCKETS);

@@ -1,11 +1,13 @@
 package io.homeward.operations;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
-import io.homeward.common.Futures;
+import io.homeward.objectapi.VersionNames;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMethods;
@@ -15,14 +17,14 @@ import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.status.StandbyStatuses;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.StandbyBucket;
-import io.homeward.relocation.FsckReport;
-import io.homeward.shard.client.standby.StandbyComparison;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.shard.client.standby.LostWrites;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletionException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
-/** The admin API's methods for standbys, and their part of {@code fsck}. Its calls block. */
+/** The admin API's methods for standbys. Its calls block. */
 record StandbyAdmin(OperationsContext context) {
 
   void registerRoutes(AdminRouter router) {
@@ -44,58 +46,77 @@ record StandbyAdmin(OperationsContext context) {
                 .join());
     router.addMethod(
         AdminMethods.GET_STANDBY_STATUS, name -> describeStandby(findPrimary(name.bucket())));
+    router.addMethod(
+        AdminMethods.LIST_LOST_WRITES, request -> readLostWrites(request, LostWrites::listWrites));
+    router.addMethod(
+        AdminMethods.RECOVER_LOST_WRITES,
+        request -> readLostWrites(request, LostWrites::recoverWrites));
     router.addMethod(AdminMethods.FAIL_OVER, this::failOver);
     router.addMethod(AdminMethods.MOVE_BUCKET, this::moveBucket);
     router.permitMonitoring(AdminMethods.GET_STANDBY_STATUS);
   }
 
-  /** Compares each standby with its primary, and adds the findings to {@code report}. */
-  FsckReport addComparisons(FsckReport report) {
-    long differenceCount = 0;
-    List<String> unchecked = new ArrayList<>();
-    List<String> problems = new ArrayList<>();
-    for (Bucket primary :
-        context.getSnapshot().getBuckets().stream().filter(Standbys::hasStandby).toList()) {
-      String name = "standby of " + primary.getName();
-      StandbyState state = StandbyStatuses.inspectStandby(context, primary).join().getState();
-      if (state == StandbyState.SEEDING) {
-        problems.add("%s: not compared while it is seeded".formatted(name));
-      } else if (state == StandbyState.UNREACHABLE || state == StandbyState.PRIMARY_UNREACHABLE) {
-        unchecked.add(name);
-      } else {
-        try {
-          StandbyComparison.Result result =
-              context
-                  .startCall(
-                      () ->
-                          new StandbyComparison(
-                                  context.router(), primary, state == StandbyState.FOLLOWING)
-                              .compareVersions())
-                  .join();
-          differenceCount += result.differenceCount();
-          problems.addAll(result.descriptions());
-        } catch (CompletionException e) {
-          unchecked.add(name);
-          problems.add("unchecked: %s: %s".formatted(name, Futures.unwrap(e).getMessage()));
-        }
-      }
-    }
-    for (AwaitedKeyScan scan : AwaitedKeyScan.listScans(context)) {
-      // With a standby, the comparison or its absence is reported already.
-      if (!Standbys.hasStandby(scan.bucket()) && scan.findsKeys()) {
-        differenceCount++;
-        problems.add(
-            "missing: objects of %s in shard %d lost their bytes in a failover; `homeward lost-keys` lists them"
-                .formatted(scan.bucket().getName(), scan.shardId()));
-      }
-    }
-    return report.withStandbyFindings(differenceCount, unchecked, problems);
+  private StandbyStatus.LostWritePage readLostWrites(
+      StandbyStatus.LostWriteRequest request,
+      BiFunction<LostWrites, String, CompletableFuture<LostWrites.Page>> readPage) {
+    Bucket primary = findPrimary(request.bucket());
+    StandbyBucket former = primary.getSettings().getStandby();
+    checkArgument(
+        former.hasAbandonment(),
+        "bucket=%s has no former primary that a forced failover has replaced",
+        primary.getName());
+    checkArgument(
+        !context.getSnapshot().isRegionLost(former.getHomeRegion()),
+        "The former primary of bucket=%s was lost with region=%s",
+        primary.getName(),
+        former.getHomeRegion());
+    var writes =
+        new LostWrites(context.router(), context.createCatalogClient(), primary, request.prefix());
+    LostWrites.Page page = context.startCall(() -> readPage.apply(writes, request.cursor())).join();
+    return new StandbyStatus.LostWritePage(
+        page.writes().stream().map(write -> describeWrite(primary, write)).toList(),
+        page.nextCursor());
+  }
+
+  private static StandbyStatus.LostWrite describeWrite(Bucket primary, LostWrites.LostWrite write) {
+    ObjectInfo info = write.info();
+    return new StandbyStatus.LostWrite(
+        write.key(),
+        info.getHasVersionId()
+            ? VersionNames.formatNumber(primary.getId(), write.key(), info.getVersion())
+            : VersionNames.NULL,
+        info.getIsDeleteMarker(),
+        info.getSize(),
+        Instant.ofEpochMilli(info.getLastModifiedMillis()).toString(),
+        write.kind().name());
+  }
+
+  /** Returns whether the failover that {@code step} asks for has happened already. */
+  private boolean isRepeated(StandbyStatus.FailoverStep step, Bucket primary) {
+    StandbyBucket standby = primary.getSettings().getStandby();
+    checkArgument(
+        Set.of("", primary.getHomeRegion()).contains(step.region())
+            || step.region().equals(standby.getHomeRegion()),
+        "region=%s has no copy of bucket=%s, whose standby is in %s",
+        step.region(),
+        primary.getName(),
+        standby.getHomeRegion());
+    return step.region().isEmpty()
+        ? step.acceptDataLoss()
+            && standby.hasAbandonment()
+            && !context.getSnapshot().isRegionLost(primary.getHomeRegion())
+        : step.region().equals(primary.getHomeRegion());
   }
 
   /** The checkpoint is the standby's id, so that a repeated step does not fail back. */
   private Progress failOver(StandbyStatus.FailoverStep step) {
     if (step.checkpoint() == 0) {
       Bucket primary = findPrimary(step.bucket());
+      if (isRepeated(step, primary)) {
+        return Progress.createRunning(
+            "Bucket %s is in %s already.".formatted(primary.getName(), primary.getHomeRegion()),
+            primary.getId());
+      }
       StandbyBucket standby = primary.getSettings().getStandby();
       return Progress.createRunning(
           "Failing over bucket %s from %s to %s."

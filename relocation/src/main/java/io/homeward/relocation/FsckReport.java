@@ -1,6 +1,7 @@
 package io.homeward.relocation;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -56,7 +57,7 @@ public record FsckReport(
     return withFindings(
         faults.size(),
         standbyDifferenceCount,
-        unchecked,
+        Stream.concat(unreachable.stream(), unchecked.stream()),
         Stream.of(faults, storageFaults, problems));
   }
 
@@ -64,13 +65,24 @@ public record FsckReport(
   public FsckReport withStandbyFindings(
       long differenceCount, List<String> unchecked, List<String> descriptions) {
     return withFindings(
-        damagedIndexReplicaCount, differenceCount, unchecked, Stream.of(problems, descriptions));
+        damagedIndexReplicaCount,
+        differenceCount,
+        Stream.concat(unreachable.stream(), unchecked.stream()),
+        Stream.of(problems, descriptions));
+  }
+
+  public FsckReport withoutUnreachable(Set<String> names) {
+    return withFindings(
+        damagedIndexReplicaCount,
+        standbyDifferenceCount,
+        unreachable.stream().filter(name -> !names.contains(name)),
+        Stream.of(problems));
   }
 
   private FsckReport withFindings(
       long indexFaultCount,
       long differenceCount,
-      List<String> unchecked,
+      Stream<String> allUnreachable,
       Stream<List<String>> allProblems) {
     return new FsckReport(
         checkedReplicaCount,
@@ -83,7 +95,7 @@ public record FsckReport(
         leakedBytes,
         indexFaultCount,
         differenceCount,
-        Stream.concat(unreachable.stream(), unchecked.stream()).toList(),
+        allUnreachable.toList(),
         allProblems.flatMap(List::stream).toList());
   }
 }

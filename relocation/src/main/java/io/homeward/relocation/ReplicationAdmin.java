@@ -97,14 +97,18 @@ public final class ReplicationAdmin {
    * its backlog is zero. It fails if a shard is unreachable.
    */
   public CompletableFuture<ExtentTails> findLostBytes() {
-    return findLostBytes(_ -> true);
+    return findLostBytes(view.getSnapshot().getShards(), _ -> true);
   }
 
-  /** Like {@link #findLostBytes()}, for the extents whose rows match {@code filter}. */
-  public CompletableFuture<ExtentTails> findLostBytes(Predicate<ExtentRow> filter) {
+  /**
+   * Like {@link #findLostBytes()}, for the extents of {@code shards} whose rows match {@code
+   * filter}.
+   */
+  public CompletableFuture<ExtentTails> findLostBytes(
+      List<Shard> shards, Predicate<ExtentRow> filter) {
     Map<Long, Long> offsets = new TreeMap<>();
     return callEach(
-            view.getSnapshot().getShards(),
+            shards,
             shard ->
                 ExtentPages.forEachRow(
                     router,

@@ -81,7 +81,7 @@ final class EventHistories {
   }
 
   boolean isSubscribed(long bucketId) {
-    return targetIdsByBucketId.containsKey(bucketId);
+    return targetIdsByBucketId.containsKey(KeyHistories.getOriginId(bucketId));
   }
 
   /** Call it once for each command, after {@code shard} has applied it. */
@@ -99,11 +99,13 @@ final class EventHistories {
             ? List.of(shardId, result.getCompletedObject().getVersion())
             : List.of(shardId, write.getSessionId(), write.getRequestSlot(), write.getSequence());
     if (!isSubscribed(write.getBucketId())
+        || write.getPutObject().getAwaitedNumber() != 0
         || result.getStatus() != IndexStatus.INDEX_STATUS_OK
         || !seenWriteIds.add(writeId)) {
       return;
     }
-    for (long targetId : targetIdsByBucketId.get(write.getBucketId())) {
+    long originId = KeyHistories.getOriginId(write.getBucketId());
+    for (long targetId : targetIdsByBucketId.get(originId)) {
       Subscription subscription = getSubscription(shard, write.getBucketId(), targetId);
       describeWrite(
           write,
@@ -111,8 +113,7 @@ final class EventHistories {
           (key, description) ->
               expectations
                   .computeIfAbsent(
-                      new Feed(targetId, new ObjectKey(write.getBucketId(), key)),
-                      _ -> new ArrayList<>())
+                      new Feed(targetId, new ObjectKey(originId, key)), _ -> new ArrayList<>())
                   .add(new Expectation(description, shardId, context.index(), subscription)));
     }
   }
@@ -125,7 +126,10 @@ final class EventHistories {
   }
 
   void recordDelivery(long targetId, Event event) {
-    var feed = new Feed(targetId, new ObjectKey(event.bucketId(), event.row().getKey()));
+    var feed =
+        new Feed(
+            targetId,
+            new ObjectKey(KeyHistories.getOriginId(event.bucketId()), event.row().getKey()));
     ChangeRow earlier =
         deliveries
             .computeIfAbsent(feed, _ -> new TreeMap<>())
@@ -211,7 +215,7 @@ final class EventHistories {
     expectations.forEach(
         (feed, expected) -> {
           if (feed.targetId() == subscription.getSubscriber().getId()
-              && feed.key().bucketId() == subscription.getBucketId()) {
+              && feed.key().bucketId() == KeyHistories.getOriginId(subscription.getBucketId())) {
             expected.stream()
                 .filter(
                     each ->

@@ -51,7 +51,10 @@ final class EventWorkload {
     if (!reattachment.isDone()) {
       return false;
     }
-    List<Subscription> subscriptions = cluster.invariants.listSubscriptions();
+    List<Subscription> subscriptions =
+        cluster.invariants.listSubscriptions().stream()
+            .filter(each -> each.getSubscriber().hasEvents())
+            .toList();
     subscriptions.stream()
         .filter(each -> !ChangeQueues.isAttached(each))
         .findFirst()

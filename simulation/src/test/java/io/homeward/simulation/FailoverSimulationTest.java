@@ -4,25 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.index.ChangeLogCommand;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ListedObject;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.storage.StorageMethods;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,13 +46,7 @@ class FailoverSimulationTest {
   private static final WriteCondition NO_CONDITION = WriteCondition.getDefaultInstance();
   private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          1,
-          RemovedFence.NONE,
-          /* hasMixedDeadlines= */ false,
-          FeatureVersion.LATEST,
-          SimulatedCluster.Layout.THREE_HOMES);
+  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
 
   @BeforeEach
@@ -48,7 +54,7 @@ class FailoverSimulationTest {
     cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
     cluster.invariants.keystreams.mayMoveUploads = true;
     await(operator.addStandby("fra"));
-    awaitCatchUp();
+    operator.waitForCatchUp();
   }
 
   @Test
@@ -65,8 +71,10 @@ class FailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(2));
     load.cancel();
 
-    assertThat(Collections.max(await(Futures.collectAll(requests)))).isLessThan(MAX_WAIT);
-    awaitCatchUp();
+    Duration longestWait = Collections.max(await(Futures.collectAll(requests)));
+    System.out.println("RESULT longestWait=" + longestWait);
+    assertThat(longestWait).isLessThan(MAX_WAIT);
+    operator.waitForCatchUp();
     assertThat(await(operator.compareVersions(false)).descriptions()).isEmpty();
     await(operator.readStandby());
   }
@@ -185,6 +193,137 @@ class FailoverSimulationTest {
     await(connect().readObject("key", new ByteSelection.All()));
   }
 
+  @Test
+  void swapsOnceForAPlannedAndAForcedCommand() {
+    long standbyId = getStandbyId();
+    putObject("key");
+    CompletableFuture<Bucket> planned = operator.failOver("sin");
+    operator.getProcess("fra").failover().forceFailover(TestMaps.BUCKET_NAME, standbyId);
+
+    assertThat(await(planned).getId()).isEqualTo(standbyId);
+    cluster.timeline.runFor(Duration.ofMinutes(1));
+    assertThat(operator.getPrimary().getId()).isEqualTo(standbyId);
+    operator.waitForEqualCopy();
+  }
+
+  @Test
+  void staysConsistentUnderCommandsInBothDirections() {
+    List<Long> ids = List.of(getStandbyId(), operator.getPrimary().getId());
+    Set<String> homes = new HashSet<>();
+    List<Cancellable> timers =
+        List.of(
+            cluster.timeline.scheduleRepeatedly(Duration.ofMillis(50), this::startRandomRequest),
+            cluster.timeline.scheduleRepeatedly(
+                Duration.ofMillis(300),
+                () -> {
+                  homes.add(operator.getPrimary().getHomeRegion());
+                  cluster
+                      .choose(cluster.listProcesses())
+                      .failover()
+                      .failOver(TestMaps.BUCKET_NAME, cluster.choose(ids), /* isMove= */ false);
+                }));
+    await(Futures.sleep(cluster.timeline, Duration.ofSeconds(20)));
+    timers.forEach(Cancellable::cancel);
+    await(Futures.sleep(cluster.timeline, Duration.ofSeconds(10)));
+
+    assertThat(homes).hasSize(2);
+    operator.waitForEqualCopy();
+    await(connect().listObjects());
+  }
+
+  @Test
+  void reportsAStandbyThatRefusesEveryBatchAndKeepsThePrimaryOpen() {
+    for (Shard shard : cluster.getNewestSnapshot().getShards("fra")) {
+      await(
+          operator
+              .getProcess("fra")
+              .router()
+              .getShardControl()
+              .closeBucket(shard.getId(), getStandbyId(), 1));
+    }
+    putObject("key");
+    CompletableFuture<?> comparison = operator.compareVersions(true);
+    cluster.timeline.runFor(Duration.ofSeconds(8));
+    long mapVersion = cluster.getNewestSnapshot().getVersion();
+
+    assertThat(await(operator.inspectStandby()).getState()).isEqualTo(StandbyState.STALLED);
+    assertThat(comparison).isCompletedExceptionally();
+    assertThatThrownBy(() -> await(failOver(false)))
+        .hasMessageContaining("takes no changes")
+        .hasMessageContaining("The standby is removed or promoted");
+    assertThat(cluster.getNewestSnapshot().getVersion()).isEqualTo(mapVersion);
+
+    for (Shard shard : cluster.getNewestSnapshot().getShards("fra")) {
+      await(
+          operator
+              .getProcess("fra")
+              .router()
+              .getShardControl()
+              .reopenBucket(shard.getId(), getStandbyId(), 1));
+    }
+    operator.waitForEqualCopy();
+  }
+
+  @Test
+  void servesNoReadFromAFormerPrimaryThatHasLostItsFence() {
+    putObject("key");
+    operator.waitForCatchUp();
+    Bucket former = operator.getPrimary();
+    Map<Integer, Integer> commitCounts = operator.countCommits("sin");
+    await(failOver(false));
+    putObject("key");
+    cluster.invariants.standbys.forgetStandbys();
+    cluster.invariants.isBucketMoving = true;
+    operator.resumeHome("sin", SimulatedNode.DiskState.CURRENT, commitCounts);
+
+    // It has a map from before the failover.
+    var reference = new BucketRef(former.getId(), "sin", Long.MAX_VALUE);
+    var index =
+        new ShardedIndexClient(operator.getProcess("usw").router(), new CompositeMeterRegistry());
+    List<CompletableFuture<?>> lookups = new ArrayList<>();
+    Cancellable load =
+        cluster.timeline.scheduleRepeatedly(
+            Duration.ofMillis(20),
+            () ->
+                lookups.add(
+                    index.lookUpObject(
+                        reference, LookupRequest.newBuilder().setKey("key").build())));
+    cluster.timeline.runFor(Duration.ofSeconds(15));
+    load.cancel();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    assertThat(lookups).allMatch(CompletableFuture::isCompletedExceptionally);
+    operator.waitForEqualCopy();
+  }
+
+  @Test
+  void reportsADetachedTargetInEitherHomeUntilItIsAttachedAgain() {
+    var events = new EventWorkload(cluster);
+    await(events.subscribe());
+    long targetId = NotificationTargets.computeId(SimulatedTargets.FLAKY_NAME);
+    var detachment =
+        ChangeLogCommand.newBuilder()
+            .setBucketId(TestMaps.BUCKET_ID)
+            .setSubscriberId(targetId)
+            .setDetachmentReason("test");
+    await(
+        operator
+            .getProcess("sin")
+            .router()
+            .runCommand(
+                cluster.getNewestSnapshot().getShards("sin").getFirst().getId(),
+                Command.newBuilder().setChangeLog(detachment)));
+
+    for (int count = 0; count < 3; count++) {
+      await(failOver(false));
+      cluster.timeline.runFor(Duration.ofSeconds(5));
+      assertThat(cluster.invariants.listSubscriptions())
+          .filteredOn(each -> each.getDetachmentReason().equals("test"))
+          .hasSize(1);
+    }
+    cluster.waitUntil("the attachment", events::reattachAndCheckDrained);
+  }
+
   private CompletableFuture<Duration> startRandomRequest() {
     long startNanos = cluster.timeline.getNanoTime();
     var client =
@@ -225,13 +364,6 @@ class FailoverSimulationTest {
         .getObjectsList();
   }
 
-  private void awaitCatchUp() {
-    for (int second = 0; !await(operator.hasCaughtUp()); second++) {
-      assertThat(second).as("seconds in %s", await(operator.inspectStandby())).isLessThan(120);
-      cluster.timeline.runFor(Duration.ofSeconds(1));
-    }
-  }
-
   private void putObject(String key) {
     await(connect().putObject(key, 5000, NO_CONDITION, Duration.ZERO));
   }
@@ -241,8 +373,6 @@ class FailoverSimulationTest {
   }
 
   private <T> T await(CompletableFuture<T> future) {
-    cluster.timeline.runUntil(
-        () -> cluster.violations.throwIfAny() || future.isDone(), Duration.ofMinutes(2));
-    return future.join();
+    return cluster.await(future);
   }
 }

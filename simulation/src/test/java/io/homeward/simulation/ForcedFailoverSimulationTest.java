@@ -4,42 +4,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.BucketLease;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.common.Cancellable;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
+import io.homeward.shard.state.ChangeQueues;
 import io.homeward.storage.StorageMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A standby takes over from a primary that is destroyed, or only cut off. */
 class ForcedFailoverSimulationTest {
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          1,
-          RemovedFence.NONE,
-          /* hasMixedDeadlines= */ false,
-          FeatureVersion.LATEST,
-          SimulatedCluster.Layout.THREE_HOMES);
+  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
 
   @BeforeEach
   void addStandby() {
     cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
-    await(putObject("sin", "copied"));
-    await(putObject("sin", "only at home"));
+    await(operator.putObject("sin", "copied"));
+    await(operator.putObject("sin", "only at home"));
     await(operator.addStandby("fra"));
-    awaitCatchUp();
+    operator.waitForCatchUp();
     cluster.invariants.standbys.forgetStandbys();
     cluster.invariants.isBucketMoving = true;
   }
@@ -47,7 +47,7 @@ class ForcedFailoverSimulationTest {
   @Test
   void recoversTheNearbyBytesOfADestroyedHome() {
     writeUnderBacklog();
-    long lossMillis = getProcess("fra").scheduler().getEpochMillis();
+    long lossMillis = operator.getProcess("fra").scheduler().getEpochMillis();
     cluster.invariants.recordRegionLoss("sin");
     cluster.nodes.stream()
         .filter(node -> node.self.getRegion().equals("sin"))
@@ -58,13 +58,13 @@ class ForcedFailoverSimulationTest {
 
     assertThat(bucket.getSettings().getStandby().getAbandonment().getCompleteMillis())
         .isBetween(lossMillis - 1000, lossMillis);
-    await(readObject("usw", "copied"));
-    await(readObject("fra", "nearby"));
-    assertThatThrownBy(() -> await(readObject("fra", "only at home")))
+    await(operator.readObject("usw", "copied"));
+    await(operator.readObject("fra", "nearby"));
+    assertThatThrownBy(() -> await(operator.readObject("fra", "only at home")))
         .matches(
             failure -> CheckedClient.hasReason(failure, ObjectStoreException.Reason.UNAVAILABLE));
-    await(putObject("usw", "copied"));
-    await(readObject("fra", "copied"));
+    await(operator.putObject("usw", "copied"));
+    await(operator.readObject("fra", "copied"));
     cluster.timeline.runFor(Duration.ofSeconds(10));
     assertThat(await(inspectStandby()).findPrimaryAwaitedByteCount()).contains(5000L);
   }
@@ -80,7 +80,7 @@ class ForcedFailoverSimulationTest {
             Duration.ofMillis(200),
             () -> {
               long startNanos = cluster.timeline.getNanoTime();
-              var client = new CheckedClient(cluster, getProcess("sin"), former);
+              var client = new CheckedClient(cluster, operator.getProcess("sin"), former);
               client
                   .putObject("cut off", 10, WriteCondition.getDefaultInstance(), Duration.ZERO)
                   .thenRun(() -> servedStartNanos.add(startNanos));
@@ -91,7 +91,7 @@ class ForcedFailoverSimulationTest {
 
     forceFailover();
     long promotionNanos = cluster.timeline.getNanoTime();
-    await(putObject("fra", "copied"));
+    await(operator.putObject("fra", "copied"));
     cluster.timeline.runFor(Duration.ofSeconds(10));
     load.cancel();
     cluster.timeline.runFor(Duration.ofSeconds(10));
@@ -99,8 +99,8 @@ class ForcedFailoverSimulationTest {
 
     cluster.dropRules.clear();
     cluster.timeline.runFor(Duration.ofSeconds(20));
-    await(readObject("sin", "only at home"));
-    await(readObject("sin", "copied"));
+    await(operator.readObject("sin", "only at home"));
+    await(operator.readObject("sin", "copied"));
     assertThat(await(inspectStandby()).getState()).isEqualTo(StandbyState.FROZEN);
     assertThat(await(operator.compareVersions(false)).descriptions())
         .anyMatch(line -> line.endsWith("clips/cut%20off exists only in region sin"));
@@ -114,8 +114,11 @@ class ForcedFailoverSimulationTest {
       cluster.timeline.runFor(Duration.ofSeconds(1));
     }
     await(
-        getProcess("fra").standbys().resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
-    awaitCatchUp();
+        operator
+            .getProcess("fra")
+            .standbys()
+            .resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
+    operator.waitForCatchUp();
     assertThat(await(operator.compareVersions(false)).descriptions()).isEmpty();
     await(operator.readStandby());
   }
@@ -123,7 +126,7 @@ class ForcedFailoverSimulationTest {
   @Test
   void losesNothingIfThePrimaryAnswers() {
     assertThat(forceFailover().getSettings().getStandby().hasAbandonment()).isFalse();
-    awaitCatchUp();
+    operator.waitForCatchUp();
   }
 
   @Test
@@ -139,10 +142,142 @@ class ForcedFailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(20));
 
     assertThatThrownBy(() -> await(requestFailover())).hasMessageContaining("is not fully seeded");
-    await(getProcess("fra").member().removeLostHome("sin"));
+    await(operator.getProcess("fra").member().removeLostHome("sin"));
     assertThat(forceFailover("usw").getSettings().getStandby().getAbandonment().getCompleteMillis())
         .isZero();
-    await(putObject("fra", "new"));
+    await(operator.putObject("fra", "new"));
+  }
+
+  @Test
+  void servesWhileTheMapHasNoLeader() {
+    cluster.consensus.setAvailable(ClusterSnapshot.MAP_GROUP_ID, false);
+    for (int second = 0; second < 90; second++) {
+      await(operator.readObject("sin", "copied"));
+      cluster.timeline.runFor(Duration.ofSeconds(1));
+    }
+    await(operator.putObject("usw", "copied"));
+  }
+
+  @Test
+  void getsNoLeaseFromAVoterThatHasForgottenTheFailover() {
+    List<SimulatedNode> voters =
+        cluster.getNewestSnapshot().getMap().getMapPlacement().getVoterNodeIdsList().stream()
+            .map(cluster::getNode)
+            .toList();
+    assertThat(voters).filteredOn(node -> node.self.getRegion().equals("sin")).hasSize(2);
+    SimulatedNode voter =
+        voters.stream()
+            .filter(node -> node.self.getRegion().equals("usw"))
+            .findFirst()
+            .orElseThrow();
+    Bucket former = operator.getPrimary();
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    cluster.timeline.runFor(Duration.ofSeconds(4));
+    await(requestFailover());
+    cluster.timeline.runFor(Duration.ofSeconds(4));
+
+    // It returns with an empty disk, on the side of sin and its two voters.
+    voter.crash();
+    IntPredicate isInside =
+        nodeId -> nodeId == voter.self.getId() || cluster.getRegion(nodeId).equals("sin");
+    cluster.dropRules.set(
+        0,
+        message -> isInside.test(message.sourceNodeId()) != isInside.test(message.targetNodeId()));
+    voter.start(SimulatedNode.DiskState.EMPTY);
+    cluster.timeline.runFor(BucketLease.EXPIRY_WAIT);
+
+    assertThat(cluster.listNodes("sin"))
+        .noneMatch(node -> BucketLease.isHeld(node.findProcess().view(), former.getId()));
+  }
+
+  @Test
+  void listsAndRecoversTheWritesOfAFormerPrimary() {
+    List.of("replaced", "deleted", "written in both", "deleted later")
+        .forEach(key -> await(operator.putObject("sin", key)));
+    writeUnderBacklog();
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    List.of("added", "replaced", "written in both", "only at home")
+        .forEach(key -> await(operator.putObject("sin", key)));
+    await(operator.connect("sin").deleteObject("deleted"));
+    forceFailover();
+    await(operator.putObject("fra", "written in both"));
+    await(operator.connect("fra").deleteObject("deleted later"));
+
+    // I7 covers the bytes of "only at home", which the former primary has replaced.
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(SimulatedNode.EXTENT_SETTINGS.eraseDeadline());
+    assertThat(await(operator.readLostWrites(operator.getProcess("usw"), /* recovers= */ false)))
+        .containsExactlyInAnyOrder(
+            "added RECOVERABLE",
+            "replaced RECOVERABLE",
+            "only at home RECOVERABLE",
+            "written in both SUPERSEDED",
+            "deleted DELETION");
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
+        .contains("added RECOVERED", "replaced RECOVERED");
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
+        .containsExactlyInAnyOrder("written in both SUPERSEDED", "deleted DELETION");
+
+    await(operator.connect("fra").deleteObject("deleted"));
+    cluster.waitUntil(
+        "the awaited bytes",
+        () -> await(inspectStandby()).findPrimaryAwaitedByteCount().equals(Optional.of(0L)));
+    await(
+        operator
+            .getProcess("fra")
+            .standbys()
+            .resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
+    operator.waitForEqualCopy();
+    List.of("added", "replaced", "written in both", "only at home")
+        .forEach(key -> await(operator.readObject("usw", key)));
+  }
+
+  @Test
+  void sendsTheEventsOfBothHomesInOrder() {
+    var events = new EventWorkload(cluster);
+    await(events.subscribe());
+    await(operator.putObject("sin", "key"));
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    await(operator.putObject("sin", "key"));
+    forceFailover();
+    await(operator.putObject("fra", "key"));
+    await(operator.connect("usw").deleteObject("copied"));
+
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+    cluster.waitUntil(
+        "the events",
+        () ->
+            cluster.invariants.listSubscriptions().stream()
+                .allMatch(each -> !each.getSubscriber().hasEvents() || each.getRowCount() == 0));
+    cluster.invariants.events.checkDeliveries(cluster::lookUp);
+    cluster.violations.throwIfAny();
+  }
+
+  @Test
+  void namesTheTimeAtWhichAStandbyWasDetached() {
+    long outageMillis = operator.getProcess("fra").scheduler().getEpochMillis();
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ShardRequest request
+                && cluster.getRegion(message.sourceNodeId()).equals("sin")
+                    != cluster.getHomeRegion(request.getShardId()).equals("sin"));
+    cluster.dropRules.add(
+        message -> message.body() instanceof MapRequest request && request.hasReplacement());
+    await(operator.putObject("sin", "missed"));
+    cluster.timeline.runFor(SimulatedNode.EXTENT_SETTINGS.eraseDeadline());
+    assertThat(cluster.invariants.listSubscriptions())
+        .anyMatch(each -> !ChangeQueues.isAttached(each));
+    cluster.dropRules.set(1, cluster.createIsolation("sin"));
+
+    assertThat(forceFailover().getSettings().getStandby().getAbandonment().getCompleteMillis())
+        .isBetween(outageMillis - 2000, outageMillis);
+
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
+        .containsExactly("missed RECOVERED");
+    await(operator.readObject("usw", "missed"));
   }
 
   /** No bytes cross a link, so the standby gets only rows. */
@@ -154,8 +289,8 @@ class ForcedFailoverSimulationTest {
                 && !cluster
                     .getRegion(message.sourceNodeId())
                     .equals(cluster.getRegion(message.targetNodeId())));
-    await(putObject("usw", "nearby"));
-    await(putObject("sin", "only at home"));
+    await(operator.putObject("usw", "nearby"));
+    await(operator.putObject("sin", "only at home"));
     cluster.timeline.runFor(Duration.ofSeconds(2));
   }
 
@@ -173,53 +308,29 @@ class ForcedFailoverSimulationTest {
     }
     Bucket bucket =
         await(
-            getProcess("fra")
+            operator
+                .getProcess("fra")
                 .failover()
                 .failOver(
                     TestMaps.BUCKET_NAME, operator.getPrimary().getId(), /* isMove= */ false));
-    await(getProcess("usw").view().refresh());
+    await(operator.getProcess("usw").view().refresh());
     return bucket;
   }
 
   private CompletableFuture<Bucket> requestFailover() {
-    return getProcess("fra")
+    return operator
+        .getProcess("fra")
         .failover()
         .forceFailover(
             TestMaps.BUCKET_NAME, operator.getPrimary().getSettings().getStandby().getId());
   }
 
   private CompletableFuture<StandbyReport> inspectStandby() {
-    return new StandbyInspector(getProcess("fra").router()).inspectStandby(operator.getPrimary());
-  }
-
-  private void awaitCatchUp() {
-    for (int second = 0; !await(operator.hasCaughtUp()); second++) {
-      assertThat(second).as("seconds in %s", await(inspectStandby())).isLessThan(120);
-      cluster.timeline.runFor(Duration.ofSeconds(1));
-    }
-  }
-
-  private CompletableFuture<Void> putObject(String region, String key) {
-    return new CheckedClient(cluster, getProcess(region), operator.getPrimary())
-        .putObject(key, 5000, WriteCondition.getDefaultInstance(), Duration.ZERO);
-  }
-
-  private CompletableFuture<Void> readObject(String region, String key) {
-    return new CheckedClient(cluster, getProcess(region), operator.getPrimary())
-        .readObject(key, new ByteSelection.All());
-  }
-
-  private SimulatedNode.NodeProcess getProcess(String region) {
-    return cluster.nodes.stream()
-        .filter(node -> node.self.getRegion().equals(region))
-        .findFirst()
-        .orElseThrow()
-        .findProcess();
+    return new StandbyInspector(operator.getProcess("fra").router())
+        .inspectStandby(operator.getPrimary());
   }
 
   private <T> T await(CompletableFuture<T> future) {
-    cluster.timeline.runUntil(
-        () -> cluster.violations.throwIfAny() || future.isDone(), Duration.ofMinutes(2));
-    return future.join();
+    return cluster.await(future);
   }
 }

@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.EntryContext;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.index.Command;
@@ -20,6 +21,7 @@ import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.state.StoredVersion;
 import io.homeward.simulation.KeyHistories.ObjectKey;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,10 @@ final class IndexInvariants {
   final StandbyInvariants standbys;
   final ExpiryChecker expiries;
 
-  /** A move frees the fragments with which versions were written. */
+  /**
+   * A move frees the fragments with which the first bucket's versions were written, so I7 follows
+   * its rows.
+   */
   boolean isBucketMoving;
 
   private final Violations violations;
@@ -88,7 +93,7 @@ final class IndexInvariants {
     ReferenceShard shard = getShard(shardId);
     if (!shard.hasApplied(context)) {
       commandListener.accept(command);
-      keystreams.observeWrite(command.getWrite());
+      keystreams.observeWrite(command.getWrite(), result);
       boolean isCopy = command.getWrite().getPutObject().getAwaitedNumber() != 0;
       long bucketId =
           command.hasExpireObjects()
@@ -113,10 +118,16 @@ final class IndexInvariants {
         applyWrite(shard, context, command);
       }
       events.recordCommand(shardId, shard, context, command);
+      long countedId =
+          isCopy
+              ? command.getWrite().getBucketId()
+              : command.hasStandby() && !command.getStandby().hasCheckpoint()
+                  ? command.getStandby().getBucketId()
+                  : bucketId;
       violations.check(
-          bucketId == 0 || shard.hasExactUsage(bucketId),
+          countedId == 0 || shard.hasExactUsage(countedId),
           "V3: the usage of bucketId=%d differs from the rows of shardId=%d",
-          bucketId,
+          countedId,
           shardId);
     }
     violations.check(
@@ -276,14 +287,31 @@ final class IndexInvariants {
     if (before.isPresent() && !unprotectedExtentIds.contains(relocatedExtentId)) {
       findExtent(relocatedExtentId).ifPresent(after -> checkSwap(before.get(), after));
     }
-    if (isBucketMoving) {
-      return;
+    if ((isBucketMoving || keystreams.mayMoveUploads) && !command.getStandby().hasCheckpoint()) {
+      checkRowFragments();
     }
     for (var live : histories.listLiveVersions()) {
-      checkFragmentsInShard(shard, live.getValue().write().tag, live.getValue().fragments());
+      if (!isBucketMoving || live.getKey().bucketId() != TestMaps.BUCKET_ID) {
+        checkFragmentsInShard(shard, live.getValue().write().tag, live.getValue().fragments());
+      }
     }
     for (VersionHistories.Version live : versions.listLiveVersions()) {
       checkFragmentsInShard(shard, live.getTag(), live.fragments);
+    }
+  }
+
+  /** Checks the fragments that any row has now, and those that a primary awaits. */
+  private void checkRowFragments() {
+    for (ReferenceShard shard : List.copyOf(shardsById.values())) {
+      List<Fragment> fragments = new ArrayList<>(shard.listAwaitedFragments());
+      shard.listVersions().forEach(version -> fragments.addAll(version.fragments()));
+      for (Fragment fragment : fragments) {
+        violations.check(
+            isLive(fragment) || unprotectedExtentIds.contains(fragment.getExtentId()),
+            "I7: a row refers to offset=%d of extentId=%x, which is released",
+            fragment.getOffset(),
+            fragment.getExtentId());
+      }
     }
   }
 

@@ -10,7 +10,11 @@ import io.homeward.protocol.encryption.KeystreamRange;
 import io.homeward.protocol.encryption.SecretRange;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.gateway.SourceBytes;
+import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.index.Write;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.Placements;
@@ -22,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import javax.crypto.Cipher;
@@ -29,17 +34,25 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * E1: no keystream encrypts two plaintexts. No two attempts share a secret, relays use each
- * position for one source, and stored bytes are one pass over the keystream. E2: an extent that is
- * marked as encrypted holds no plaintext.
+ * E1: no keystream encrypts two plaintexts. No two attempts share a secret, except those of one
+ * upload that a failover has refused, relays use each position for one source, and stored bytes are
+ * one pass over the keystream. E2: an extent that is marked as encrypted holds no plaintext.
  */
 final class KeystreamInvariants {
+  private static final Set<IndexStatus> REFUSALS =
+      Set.of(IndexStatus.INDEX_STATUS_BUCKET_CLOSED, IndexStatus.INDEX_STATUS_STALE_MAP);
+
+  /**
+   * The one upload that may have a secret, and whether each of its stored copies has been refused.
+   */
+  private record SecretUse(Object content, Map<List<Fragment>, Boolean> refusalsByFragments) {}
+
   /** A failover copies an upload's ciphertext into the extents of another home. */
   boolean mayMoveUploads;
 
   private final Violations violations;
   private final LongFunction<Optional<ExtentRow>> findExtent;
-  private final Map<ByteString, List<Fragment>> fragmentsBySecret = new HashMap<>();
+  private final Map<ByteString, SecretUse> usesBySecret = new HashMap<>();
   private final Map<ByteString, RangeMap<Long, List<Fragment>>> sourcesByKey = new HashMap<>();
 
   KeystreamInvariants(Violations violations, LongFunction<Optional<ExtentRow>> findExtent) {
@@ -47,16 +60,25 @@ final class KeystreamInvariants {
     this.findExtent = findExtent;
   }
 
-  void observeWrite(Write write) {
+  void observeWrite(Write write, CommandResult result) {
     if (write.getPutObject().getAwaitedNumber() != 0 && !write.getPutObject().hasSecret()) {
       // A standby's row has the secret already. Reading the standby checks these bytes.
       return;
     }
     if (write.hasPutObject()) {
+      PutObject put = write.getPutObject();
       observeAttempt(
-          write, write.getPutObject().getSecret(), write.getPutObject().getFragmentsList());
+          List.of(put.getKey(), put.getInfo(), put.getAwaitedNumber()),
+          put.getSecret(),
+          put.getFragmentsList(),
+          result);
     } else if (write.hasPutPart()) {
-      observeAttempt(write, write.getPutPart().getSecret(), write.getPutPart().getFragmentsList());
+      PutPart put = write.getPutPart();
+      observeAttempt(
+          List.of(put.getUploadId(), put.getPart()),
+          put.getSecret(),
+          put.getFragmentsList(),
+          result);
     }
   }
 
@@ -99,18 +121,21 @@ final class KeystreamInvariants {
                     lookup.getInfo().getVersion()));
   }
 
-  private void observeAttempt(Write write, ContentSecret secret, List<Fragment> fragments) {
+  /** {@code content} identifies the client's request, and with it the plaintext. */
+  private void observeAttempt(
+      Object content, ContentSecret secret, List<Fragment> fragments, CommandResult result) {
     if (!secret.getValue().isEmpty()) {
-      ByteString key =
-          mayMoveUploads
-              ? secret
-                  .getValue()
-                  .concat(
-                      ByteString.copyFromUtf8(write.getBucketId() + " " + write.getMapVersion()))
-              : secret.getValue();
+      SecretUse use =
+          usesBySecret.computeIfAbsent(
+              secret.getValue(), _ -> new SecretUse(content, new HashMap<>()));
+      Map<List<Fragment>, Boolean> refusals = use.refusalsByFragments();
       violations.check(
-          fragmentsBySecret.computeIfAbsent(key, _ -> fragments).equals(fragments),
+          use.content().equals(content)
+              && (refusals.isEmpty()
+                  || refusals.containsKey(fragments)
+                  || (mayMoveUploads && !refusals.containsValue(false))),
           "E1: two attempts share a secret");
+      refusals.merge(fragments, REFUSALS.contains(result.getStatus()), Boolean::logicalOr);
       return;
     }
     for (Fragment fragment : fragments) {

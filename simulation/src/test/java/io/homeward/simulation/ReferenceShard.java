@@ -6,7 +6,10 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.testing.InMemoryKeyValueStore;
+import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.index.AwaitedPageRequest;
+import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.BucketUsage;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -15,9 +18,11 @@ import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardUsage;
 import io.homeward.protocol.index.StandbyQuery;
+import io.homeward.protocol.index.StandbyQueryResult;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.UsageRequest;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.shard.state.BackfillPage;
 import io.homeward.shard.state.ChangeQueues;
 import io.homeward.shard.state.ObjectFragments;
 import io.homeward.shard.state.ShardQueries;
@@ -28,6 +33,7 @@ import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A replica that never fails or lags, from which the invariants read a shard's true state. */
 final class ReferenceShard {
@@ -121,12 +127,70 @@ final class ReferenceShard {
             .getStandbyState()
             .getAwaited()
             .getByteCount();
-    // A standby counts an object before all its parts have arrived.
-    return readSettings(bucketId).getIsStandby()
-        || shard.hasFirstUncountedBucketId()
+    // An object counts in full from the arrival of its row, and its parts may follow.
+    byteCount += countAbsentBytes(bucketId, rows);
+    return shard.hasFirstUncountedBucketId()
         || (usage.getObjectCount() == objectCount
             && usage.getVersionCount() + usage.getDeleteMarkerCount() == rows.size()
             && usage.getBytes() == byteCount);
+  }
+
+  /** Returns the fragments that the shard's primaries read from their former homes. */
+  List<Fragment> listAwaitedFragments() {
+    return listVersions().stream()
+        .map(version -> version.key().getBucketId())
+        .distinct()
+        .filter(bucketId -> !readSettings(bucketId).getIsStandby())
+        .flatMap(bucketId -> listAwaited(bucketId).stream())
+        .flatMap(row -> row.getFragmentsList().stream())
+        .toList();
+  }
+
+  /** Returns the size of the parts that later batches bring. */
+  private long countAbsentBytes(long bucketId, List<StoredVersion> versions) {
+    long byteCount = 0;
+    for (BackfillPage.Entry entry :
+        BackfillPage.readVersions(store, bucketId, ByteString.EMPTY, Integer.MAX_VALUE).entries()) {
+      long number = entry.row().getInfo().getVersion();
+      var search = StandbyQuery.newBuilder();
+      search.getFindDigestsBuilder().addVersionsBuilder().setKey(entry.key()).setVersion(number);
+      if (entry.row().getSegmentNumber() != 0
+          && !runQuery(bucketId, search).getDigests().getVersions(0).hasDigest()) {
+        byteCount +=
+            entry.row().getInfo().getSize()
+                - Stream.concat(
+                        versions.stream()
+                            .filter(
+                                each ->
+                                    each.number() == number
+                                        && each.key().getKey().equals(entry.key()))
+                            .map(StoredVersion::fragments),
+                        listAwaited(bucketId).stream()
+                            .filter(
+                                each ->
+                                    each.getVersion() == number
+                                        && each.getKey().equals(entry.key()))
+                            .map(AwaitedRow::getFragmentsList))
+                    .mapToLong(FragmentCursor::sumLengths)
+                    .sum();
+      }
+    }
+    return byteCount;
+  }
+
+  private List<AwaitedRow> listAwaited(long bucketId) {
+    return runQuery(
+            bucketId,
+            StandbyQuery.newBuilder()
+                .setAwaitedPage(AwaitedPageRequest.newBuilder().setMaxRowCount(Integer.MAX_VALUE)))
+        .getAwaitedPage()
+        .getRowsList();
+  }
+
+  private StandbyQueryResult runQuery(long bucketId, StandbyQuery.Builder query) {
+    return ShardQueries.runQuery(
+            store, Query.newBuilder().setStandby(query.setBucketId(bucketId)).build())
+        .getStandby();
   }
 
   KeyValueReader getStore() {

@@ -1,9 +1,12 @@
 package io.homeward.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
+import io.homeward.common.Futures;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -11,6 +14,7 @@ import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.gateway.RelayAppendRequest;
+import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
@@ -28,6 +32,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -75,6 +81,11 @@ final class SimulatedCluster {
   final ClusterMap initialMap;
   final boolean usesNearbyCoding;
   private ClusterSnapshot newestSnapshot;
+
+  static SimulatedCluster createThreeHomes(int featureVersion) {
+    return new SimulatedCluster(
+        1, RemovedFence.NONE, /* hasMixedDeadlines= */ false, featureVersion, Layout.THREE_HOMES);
+  }
 
   SimulatedCluster(long seed, RemovedFence removedFence) {
     this(
@@ -153,6 +164,33 @@ final class SimulatedCluster {
     return newestSnapshot.getBuckets().stream()
         .filter(bucket -> KeyHistories.getOriginId(bucket.getId()) == originId)
         .findAny();
+  }
+
+  /** Looks {@code key} up in its bucket's present home. */
+  LookupResult lookUp(KeyHistories.ObjectKey key) {
+    return invariants.lookUp(
+        new KeyHistories.ObjectKey(
+            findBucket(key.bucketId()).map(Bucket::getId).orElse(key.bucketId()), key.name()));
+  }
+
+  List<SimulatedNode> listNodes(String region) {
+    return nodes.stream().filter(node -> node.self.getRegion().equals(region)).toList();
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    timeline.runUntil(() -> violations.throwIfAny() || future.isDone(), Duration.ofMinutes(2));
+    return future.join();
+  }
+
+  /**
+   * Checks {@code condition}, which may itself advance the time, every half second for two minutes.
+   */
+  void waitUntil(String description, BooleanSupplier condition) {
+    long endNanos = timeline.getNanoTime() + Duration.ofMinutes(2).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(timeline.getNanoTime()).as("the wait for " + description).isLessThan(endNanos);
+      await(Futures.sleep(timeline, Duration.ofMillis(500)));
+    }
   }
 
   /** Returns whether the map's voters have settled where they survive the loss of any region. */

@@ -105,7 +105,8 @@ final class Simulation {
   /** Like {@link #runWithVersions}, with two notification targets for both kinds of bucket. */
   String runWithEvents() {
     events = new EventWorkload(cluster);
-    return runWithVersions() + " " + cluster.invariants.events;
+    usesVersions = mix != FaultInjector.Mix.FAILOVER;
+    return run() + " " + cluster.invariants.events;
   }
 
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
@@ -390,7 +391,7 @@ final class Simulation {
       awaitCondition(
           events::reattachAndCheckDrained,
           () -> "I10: events are not delivered: " + cluster.invariants.listSubscriptions());
-      cluster.invariants.events.checkDeliveries(cluster.invariants::lookUp);
+      cluster.invariants.events.checkDeliveries(cluster::lookUp);
       cluster.violations.throwIfAny();
     }
   }
@@ -400,12 +401,7 @@ final class Simulation {
     for (var live : cluster.histories.listLiveVersions()) {
       await(
           cluster.invariants.keystreams.checkStoredBytes(
-              process,
-              cluster.invariants.lookUp(
-                  new KeyHistories.ObjectKey(
-                      cluster.findBucket(live.getKey().bucketId()).orElseThrow().getId(),
-                      live.getKey().name())),
-              live.getValue().write().createContent()));
+              process, cluster.lookUp(live.getKey()), live.getValue().write().createContent()));
     }
   }
 

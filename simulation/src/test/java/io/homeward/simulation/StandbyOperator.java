@@ -1,10 +1,18 @@
 package io.homeward.simulation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
+import io.homeward.objectapi.ByteSelection;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.client.standby.LostWrites;
 import io.homeward.shard.client.standby.StandbyComparison;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
@@ -12,7 +20,10 @@ import io.homeward.shard.state.StoredVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Does what an operator does with the standby of one bucket, and reads that standby's bytes. */
 record StandbyOperator(SimulatedCluster cluster, String bucketName) {
@@ -78,6 +89,96 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
                     && report.findCompleteMillis().isPresent()
                     && report.findAwaitedByteCount().orElseThrow() == 0
                     && report.findPrimaryAwaitedByteCount().orElseThrow() == 0);
+  }
+
+  void waitForCatchUp() {
+    cluster.waitUntil("the standby to catch up", () -> cluster.await(hasCaughtUp()));
+  }
+
+  /** Waits for the standby, and checks its rows and bytes. */
+  void waitForEqualCopy() {
+    waitForCatchUp();
+    assertThat(cluster.await(compareVersions(false)).descriptions()).isEmpty();
+    cluster.await(readStandby());
+  }
+
+  /** Starts a planned failover on the first node of {@code region}. */
+  CompletableFuture<Bucket> failOver(String region) {
+    cluster.invariants.keystreams.mayMoveUploads = true;
+    return getProcess(region)
+        .failover()
+        .failOver(bucketName, getPrimary().getSettings().getStandby().getId(), /* isMove= */ false);
+  }
+
+  /** Lists or recovers the former primary's lost writes on {@code process}, as "key KIND". */
+  CompletableFuture<List<String>> readLostWrites(
+      SimulatedNode.NodeProcess process, boolean recovers) {
+    var writes =
+        new LostWrites(
+            process.router(), process.sources().catalog(), getPrimary(), /* prefix= */ "");
+    return readPages(recovers ? writes::recoverWrites : writes::listWrites, "", new ArrayList<>());
+  }
+
+  private static CompletableFuture<List<String>> readPages(
+      Function<String, CompletableFuture<LostWrites.Page>> readPage,
+      String cursor,
+      List<String> lines) {
+    return readPage
+        .apply(cursor)
+        .thenCompose(
+            page -> {
+              page.writes().forEach(write -> lines.add(write.key() + " " + write.kind()));
+              return page.nextCursor().isEmpty()
+                  ? completedFuture(lines)
+                  : readPages(readPage, page.nextCursor(), lines);
+            });
+  }
+
+  CheckedClient connect(String region) {
+    return new CheckedClient(cluster, getProcess(region), getPrimary());
+  }
+
+  CompletableFuture<Void> putObject(String region, String key) {
+    return connect(region).putObject(key, 5000, WriteCondition.getDefaultInstance(), Duration.ZERO);
+  }
+
+  CompletableFuture<Void> readObject(String region, String key) {
+    return connect(region).readObject(key, new ByteSelection.All());
+  }
+
+  /** Returns the first running process of {@code region}. */
+  SimulatedNode.NodeProcess getProcess(String region) {
+    return cluster.listNodes(region).stream()
+        .map(SimulatedNode::findProcess)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Cuts the power of {@code region}, and resumes its shards. Those in {@code commitCounts} keep
+   * only that many commits.
+   */
+  void resumeHome(
+      String region, SimulatedNode.DiskState diskState, Map<Integer, Integer> commitCounts) {
+    cluster.listNodes(region).forEach(SimulatedNode::crash);
+    countCommits(region)
+        .forEach(
+            (shardId, fullCount) -> {
+              int count = commitCounts.getOrDefault(shardId, fullCount);
+              boolean losesCommits = count < fullCount;
+              cluster.consensus.resumeGroup(shardId, count, /* isForced= */ losesCommits);
+              if (losesCommits) {
+                cluster.invariants.rollBackShard(shardId, count);
+              }
+            });
+    cluster.listNodes(region).forEach(node -> node.start(diskState));
+  }
+
+  Map<Integer, Integer> countCommits(String region) {
+    return Maps.toMap(
+        cluster.getNewestSnapshot().getShards(region).stream().map(Shard::getId).toList(),
+        cluster.consensus::getCommitCount);
   }
 
   CompletableFuture<StandbyComparison.Result> compareVersions(boolean isFollowing) {

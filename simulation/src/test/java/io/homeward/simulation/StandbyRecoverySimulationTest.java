@@ -2,13 +2,11 @@ package io.homeward.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
-import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.WriteCondition;
 import java.time.Duration;
@@ -24,13 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StandbyRecoverySimulationTest {
   private static final String STANDBY_REGION = SimulatedCluster.THIRD_REGION;
 
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          1,
-          RemovedFence.NONE,
-          /* hasMixedDeadlines= */ false,
-          FeatureVersion.LATEST,
-          SimulatedCluster.Layout.THREE_HOMES);
+  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
 
   @BeforeEach
@@ -38,7 +30,7 @@ class StandbyRecoverySimulationTest {
     cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
     putObjects("kept", "deleted", "replaced");
     await(operator.addStandby(STANDBY_REGION));
-    awaitEqualCopy();
+    operator.waitForEqualCopy();
   }
 
   @Test
@@ -66,7 +58,7 @@ class StandbyRecoverySimulationTest {
             "added is missing in region fra");
 
     cluster.dropRules.clear();
-    awaitEqualCopy();
+    operator.waitForEqualCopy();
     assertThat(getAttachment()).isGreaterThan(attachment);
   }
 
@@ -74,32 +66,32 @@ class StandbyRecoverySimulationTest {
   void continuesAfterAResumeThatLosesNothing() {
     long attachment = getAttachment();
     for (String region : List.of(SimulatedCluster.HOME_REGION, STANDBY_REGION)) {
-      resumeShards(countCommits(region));
+      resumeShards(operator.countCommits(region));
       putObjects("replaced", region);
-      awaitEqualCopy();
+      operator.waitForEqualCopy();
     }
     assertThat(getAttachment()).isEqualTo(attachment);
   }
 
   @Test
   void isSeededAgainAfterItHasLostCommits() {
-    Map<Integer, Integer> commitCounts = countCommits(STANDBY_REGION);
+    Map<Integer, Integer> commitCounts = operator.countCommits(STANDBY_REGION);
     putObjects("added");
-    awaitEqualCopy();
+    operator.waitForEqualCopy();
     long attachment = getAttachment();
 
     resumeShards(commitCounts);
 
-    awaitEqualCopy();
+    operator.waitForEqualCopy();
     assertThat(getAttachment()).isGreaterThan(attachment);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsWhatThePrimaryHasLostUntilConsent(boolean hasLaterWrite) {
-    Map<Integer, Integer> commitCounts = countCommits(SimulatedCluster.HOME_REGION);
+    Map<Integer, Integer> commitCounts = operator.countCommits(SimulatedCluster.HOME_REGION);
     putObjects("lost");
-    awaitEqualCopy();
+    operator.waitForEqualCopy();
 
     resumeShards(commitCounts);
     if (hasLaterWrite) {
@@ -122,7 +114,7 @@ class StandbyRecoverySimulationTest {
             .getFirst()
             .standbys()
             .resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
-    awaitEqualCopy();
+    operator.waitForEqualCopy();
   }
 
   @Test
@@ -142,21 +134,6 @@ class StandbyRecoverySimulationTest {
     assertThat(await(operator.compareVersions(false)).differenceCount()).isPositive();
     assertThat(await(operator.compareVersions(true)).descriptions()).isEmpty();
     load.cancel();
-  }
-
-  private void awaitEqualCopy() {
-    for (int second = 0; !await(operator.hasCaughtUp()); second++) {
-      assertThat(second).as("seconds in %s", await(operator.inspectStandby())).isLessThan(120);
-      cluster.timeline.runFor(Duration.ofSeconds(1));
-    }
-    assertThat(await(operator.compareVersions(false)).descriptions()).isEmpty();
-    await(operator.readStandby());
-  }
-
-  private Map<Integer, Integer> countCommits(String region) {
-    return Maps.toMap(
-        cluster.getNewestSnapshot().getShards(region).stream().map(Shard::getId).toList(),
-        cluster.consensus::getCommitCount);
   }
 
   private void resumeShards(Map<Integer, Integer> commitCounts) {
@@ -189,8 +166,6 @@ class StandbyRecoverySimulationTest {
   }
 
   private <T> T await(CompletableFuture<T> future) {
-    cluster.timeline.runUntil(
-        () -> cluster.violations.throwIfAny() || future.isDone(), Duration.ofMinutes(2));
-    return future.join();
+    return cluster.await(future);
   }
 }

@@ -28,6 +28,13 @@ class StandbySimulationTest {
   }
 
   @Test
+  void deliversEveryEventAcrossFailovers() {
+    System.out.println(
+        new Simulation(Long.getLong("simulation.firstSeed", 1), Mix.FAILOVER, RemovedFence.NONE)
+            .runWithEvents());
+  }
+
+  @Test
   void catchesABatchFromAnOlderSnapshot() {
     assertThatThrownBy(
             new Simulation(1, Mix.LATE_BATCHES, RemovedFence.SNAPSHOT_ORDER)::runWithVersions)

@@ -41,6 +41,15 @@ public interface ExtentReader {
     return openStream(fragments, knownLocations, resolver, flowId, List.of());
   }
 
+  /**
+   * Opens a stream for which no client waits. It uses no cache, yields to other traffic, and shares
+   * calls with the other background streams of its extents.
+   */
+  ExtentStream openBackgroundStream(
+      List<Fragment> fragments,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver);
+
   /** Opens a stream that belongs to no access key. */
   default ExtentStream openStream(
       List<Fragment> fragments,

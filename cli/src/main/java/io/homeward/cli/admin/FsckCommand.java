@@ -24,11 +24,11 @@ public final class FsckCommand extends QueryCommand<FsckReport> {
 
   @Override
   FsckReport fetchAnswer(AdminClient client) {
-    return fetchReport(client, verifiesBlocks);
+    return fetchReport(client, new FsckRequest(verifiesBlocks, /* skipStandbys= */ false));
   }
 
-  static FsckReport fetchReport(AdminClient client, boolean verifiesBlocks) {
-    return client.call(AdminMethods.CHECK_CONSISTENCY, new FsckRequest(verifiesBlocks), TIMEOUT);
+  static FsckReport fetchReport(AdminClient client, FsckRequest request) {
+    return client.call(AdminMethods.CHECK_CONSISTENCY, request, TIMEOUT);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminJson;
 import io.homeward.operations.api.AdminMessages.Empty;
+import io.homeward.operations.api.AdminMessages.FsckRequest;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostUpload;
@@ -17,6 +18,8 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -38,7 +41,7 @@ public final class LostKeysCommand extends AdminCommand {
   @Override
   void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
     FsckReport report = awaitRecordedLosses(client);
-    printLostKeys(client, output, this::printNotice);
+    Set<String> uncheckedRegions = printLostKeys(client, output, this::printNotice);
     client.call(AdminMethods.LIST_BUCKETS, new Empty()).buckets().stream()
         .filter(bucket -> Objects.equals(bucket.isLost(), true))
         .forEach(
@@ -55,6 +58,10 @@ public final class LostKeysCommand extends AdminCommand {
         report.unreachable().isEmpty(),
         "The list may be incomplete: %s could not be checked. Repeat the command once they answer or are removed.",
         report.unreachable());
+    checkState(
+        uncheckedRegions.isEmpty(),
+        "The list omits the buckets of regions=%s, which do not answer.",
+        uncheckedRegions);
   }
 
   /** A lost commit leaves no row, so only the resume that lost it can be named. */
@@ -82,7 +89,9 @@ public final class LostKeysCommand extends AdminCommand {
   private FsckReport awaitRecordedLosses(AdminClient client) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
-      FsckReport report = FsckCommand.fetchReport(client, /* verifiesBlocks= */ false);
+      FsckReport report =
+          FsckCommand.fetchReport(
+              client, new FsckRequest(/* verifyBlocks= */ false, /* skipStandbys= */ true));
       long count = report.unrecordedExtentCount();
       if (count > 0 && !OperationCommand.hasElapsed(startNanos, RECORDING_TIMEOUT)) {
         printNotice("Waiting for the index to record the loss of %d extents.".formatted(count));
@@ -96,9 +105,10 @@ public final class LostKeysCommand extends AdminCommand {
     }
   }
 
-  static void printLostKeys(AdminClient client, PrintWriter output, Consumer<String> printNotice)
-      throws IOException {
-    printKeys(
+  /** Returns the homes whose buckets could not be checked. */
+  static Set<String> printLostKeys(
+      AdminClient client, PrintWriter output, Consumer<String> printNotice) throws IOException {
+    return printKeys(
         cursor -> client.call(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor)),
         "",
         output,
@@ -107,15 +117,17 @@ public final class LostKeysCommand extends AdminCommand {
 
   /**
    * {@code fetchPage} receives a cursor. Each line starts with {@code prefix}. Uploads are notices,
-   * or a script that deletes the listed keys would delete intact objects.
+   * or a script that deletes the listed keys would delete intact objects. Returns the unchecked
+   * homes.
    */
-  static void printKeys(
+  static Set<String> printKeys(
       Function<String, LostKeyPage> fetchPage,
       String prefix,
       PrintWriter output,
       Consumer<String> printNotice)
       throws IOException {
     String cursor = "";
+    Set<String> uncheckedRegions = new TreeSet<>();
     while (cursor != null) {
       LostKeyPage page = fetchPage.apply(cursor);
       for (LostKey object : page.objects()) {
@@ -126,7 +138,9 @@ public final class LostKeysCommand extends AdminCommand {
             "Abort this unfinished upload, or repeat its lost or unreadable parts: "
                 + AdminJson.MAPPER.writeValueAsString(upload));
       }
+      uncheckedRegions.addAll(page.uncheckedRegions());
       cursor = page.nextCursor();
     }
+    return uncheckedRegions;
   }
 }

@@ -1,10 +1,15 @@
 package io.homeward.cli.admin;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminJson;
 import io.homeward.operations.api.AdminMessages.BucketName;
+import io.homeward.operations.api.AdminMethod;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
 import io.homeward.operations.api.StandbyStatus;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +25,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       StandbyCommands.AddStandby.class,
       StandbyCommands.ShowStatus.class,
+      StandbyCommands.ListLostWrites.class,
+      StandbyCommands.RecoverLostWrites.class,
       StandbyCommands.ResyncStandby.class,
       StandbyCommands.RemoveStandby.class
     })
@@ -50,6 +57,11 @@ final class StandbyCommands {
     }
     table.print(output);
     for (StandbyStatus status : standbys) {
+      if (status.deliveryError() != null) {
+        output.println(
+            "The last batch of bucket %s has failed: %s"
+                .formatted(status.bucket(), status.deliveryError()));
+      }
       Long byteCount = status.primaryAwaitedBytes();
       if (byteCount != null && byteCount > 0) {
         output.println(
@@ -97,6 +109,59 @@ final class StandbyCommands {
     }
   }
 
+  /** A command that prints the writes that only a former primary has, one JSON object per line. */
+  abstract static class LostWritesCommand extends AdminCommand {
+    @Parameters(paramLabel = "BUCKET", description = "The bucket.")
+    private String bucket;
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "PREFIX",
+        description = "Only the keys that start with this.")
+    private String prefix = "";
+
+    abstract AdminMethod<StandbyStatus.LostWriteRequest, StandbyStatus.LostWritePage> getMethod();
+
+    @Override
+    void run(AdminClient client, PrintWriter output) throws IOException {
+      long unreadableCount = 0;
+      String cursor = "";
+      do {
+        StandbyStatus.LostWritePage page =
+            client.call(getMethod(), new StandbyStatus.LostWriteRequest(bucket, prefix, cursor));
+        for (StandbyStatus.LostWrite write : page.writes()) {
+          output.println(AdminJson.MAPPER.writeValueAsString(write));
+          unreadableCount += write.state().equals("UNREADABLE") ? 1 : 0;
+        }
+        cursor = page.nextCursor();
+      } while (!cursor.isEmpty());
+      checkState(
+          unreadableCount == 0,
+          "The former primary has lost the bytes of versionCount=%s",
+          unreadableCount);
+    }
+  }
+
+  @Command(
+      name = "lost-writes",
+      description = "List the writes that only the former primary has after a forced failover.")
+  static final class ListLostWrites extends LostWritesCommand {
+    @Override
+    AdminMethod<StandbyStatus.LostWriteRequest, StandbyStatus.LostWritePage> getMethod() {
+      return AdminMethods.LIST_LOST_WRITES;
+    }
+  }
+
+  @Command(
+      name = "recover",
+      description = "Add the former primary's lost writes to the bucket, below any later write.")
+  static final class RecoverLostWrites extends LostWritesCommand {
+    @Override
+    AdminMethod<StandbyStatus.LostWriteRequest, StandbyStatus.LostWritePage> getMethod() {
+      return AdminMethods.RECOVER_LOST_WRITES;
+    }
+  }
+
   @Command(
       name = "resync",
       description =
@@ -127,11 +192,18 @@ final class StandbyCommands {
             "Take over even if the primary does not answer. Its latest writes may be lost.")
     private boolean acceptsDataLoss;
 
+    @Option(
+        names = "--region",
+        paramLabel = "REGION",
+        description =
+            "The region that must serve it, so that a repeated command does not fail back.")
+    private String region = "";
+
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
       return client.call(
           AdminMethods.FAIL_OVER,
-          new StandbyStatus.FailoverStep(bucket, /* region= */ "", acceptsDataLoss, checkpoint));
+          new StandbyStatus.FailoverStep(bucket, region, acceptsDataLoss, checkpoint));
     }
   }
 

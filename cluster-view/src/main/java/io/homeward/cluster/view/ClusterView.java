@@ -27,7 +27,10 @@ public interface ClusterView extends PeerDirectory {
    */
   CompletableFuture<ClusterSnapshot> refresh();
 
-  /** Returns whether a successful {@link #refresh} has begun within {@code age}. */
+  /**
+   * Returns whether the map's leader or a majority of its voters had no newer map within {@code
+   * age}.
+   */
   default boolean isConfirmedWithin(Duration age) {
     return false;
   }

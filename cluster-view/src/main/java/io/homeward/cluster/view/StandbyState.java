@@ -10,6 +10,8 @@ public enum StandbyState {
   FROZEN,
   /** A stream has a gap, which only another backfill closes. */
   DETACHED,
+  /** Both homes answer, but the standby has taken no batch of a source shard for some seconds. */
+  STALLED,
   /** A backfill runs, or the sweep that follows a repeated one. */
   SEEDING,
   FOLLOWING

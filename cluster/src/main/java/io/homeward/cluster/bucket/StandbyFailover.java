@@ -4,6 +4,7 @@ import static io.homeward.cluster.map.MapEntries.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterView;
@@ -24,6 +25,7 @@ import io.homeward.protocol.cluster.Subscriber;
 import io.homeward.protocol.index.StandbyCheckpoint;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,9 +40,10 @@ import java.util.function.Consumer;
  */
 public final class StandbyFailover {
   /** Clients wait meanwhile, and their deadline must leave time for the reopening. */
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration FENCE_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** About two batches, which a standby that keeps up takes within that timeout. */
   private static final long MAX_QUEUED_CHANGE_COUNT = 2048;
@@ -50,11 +53,17 @@ public final class StandbyFailover {
 
   private final ClusterView view;
   private final MapUpdater updater;
+  private final LeaseProtocol leases;
   private final ShardControl shardControl;
   private final Scheduler scheduler;
 
   public StandbyFailover(
-      ClusterView view, MapUpdater updater, ShardControl shardControl, Scheduler scheduler) {
+      ClusterView view,
+      MapUpdater updater,
+      LeaseProtocol leases,
+      ShardControl shardControl,
+      Scheduler scheduler) {
+    this.leases = leases;
     this.view = view;
     this.updater = updater;
     this.shardControl = shardControl;
@@ -120,15 +129,18 @@ public final class StandbyFailover {
     }
     boolean isForced = bucket.getSettings().getStandby().getIsFailoverForced();
     // An operator who has removed the primary's region has confirmed that it is stopped for good.
-    Duration timeout =
-        isForced && !view.getSnapshot().isRegionLost(bucket.getHomeRegion())
-            ? BucketLease.EXPIRY_WAIT
-            : HANDOVER_TIMEOUT;
+    boolean awaitsLeases = isForced && !view.getSnapshot().isRegionLost(bucket.getHomeRegion());
     var handover = new CompletableFuture<Optional<Handover>>();
     scheduler.execute(
         () -> {
-          scheduler.schedule(timeout, () -> handover.complete(Optional.empty()));
-          sendSettings(bucket).whenComplete((_, _) -> pollHandover(bucket, handover));
+          if (awaitsLeases) {
+            awaitLeaseExpiry(bucket, handover);
+          } else {
+            scheduler.schedule(HANDOVER_TIMEOUT, () -> handover.complete(Optional.empty()));
+          }
+          // The first inspection asks the standby's shards while these travel.
+          sendSettings(bucket);
+          pollHandover(bucket, handover);
         });
     return handover
         .thenCompose(
@@ -160,6 +172,13 @@ public final class StandbyFailover {
         .inspectStandby(bucket)
         .thenAccept(
             progress -> {
+              require(
+                  progress.deliveryError().isEmpty()
+                      || !Set.of(StandbyState.FOLLOWING, StandbyState.STALLED)
+                          .contains(progress.state()),
+                  Reason.UNAVAILABLE,
+                  "The standby of bucket=%s takes no changes: %s"
+                      .formatted(bucket.getName(), progress.deliveryError().orElse("")));
               require(
                   progress.state() == StandbyState.FOLLOWING,
                   progress.state() == StandbyState.FROZEN
@@ -194,7 +213,31 @@ public final class StandbyFailover {
         });
   }
 
+  /** No lease without the attempt begins once a quorum of the map's voters has saved it. */
+  private void awaitLeaseExpiry(Bucket bucket, CompletableFuture<Optional<Handover>> handover) {
+    if (!handover.isDone()) {
+      leases
+          .isSavedByQuorum(getAttempt(bucket))
+          .thenAccept(
+              isSaved -> {
+                if (isSaved) {
+                  scheduler.schedule(
+                      BucketLease.EXPIRY_WAIT, () -> handover.complete(Optional.empty()));
+                } else {
+                  scheduler.schedule(FENCE_POLL_INTERVAL, () -> awaitLeaseExpiry(bucket, handover));
+                }
+              });
+    }
+  }
+
   private void pollHandover(Bucket bucket, CompletableFuture<Optional<Handover>> handover) {
+    if (view.getSnapshot()
+        .findBucket(bucket.getId())
+        .filter(current -> getAttempt(current) == getAttempt(bucket))
+        .isEmpty()) {
+      // Another node has ended the attempt.
+      handover.complete(Optional.empty());
+    }
     if (!handover.isDone()) {
       Futures.completeOn(scheduler, shardControl.inspectStandby(bucket))
           .thenAccept(
@@ -239,7 +282,7 @@ public final class StandbyFailover {
 
   private CompletableFuture<Bucket> endAttempt(
       Bucket closed, BiConsumer<ClusterMap.Builder, Bucket.Builder> end) {
-    return updater.updateMap(
+    return updater.updateMapOptimistically(
         map -> {
           int index = BucketService.getBucketIndex(map, closed.getName());
           Bucket.Builder bucket = map.getBuckets(index).toBuilder();
@@ -266,10 +309,7 @@ public final class StandbyFailover {
     swapHomes(bucket, handover).setIsLeaving(isMove);
     StandbyService.attachStandby(bucket.getSettingsBuilder(), map);
     // Both homes have the same rows.
-    bucket
-        .getSettingsBuilder()
-        .getSubscribersBuilderList()
-        .forEach(Subscriber.Builder::clearRequestsBackfill);
+    bucket.getSettingsBuilder().getSubscribersBuilderList().getLast().clearRequestsBackfill();
   }
 
   private void abandonPrimary(Bucket.Builder bucket, StandbyProgress progress) {
@@ -279,6 +319,7 @@ public final class StandbyFailover {
     }
     var abandonment =
         Abandonment.newBuilder()
+            .putAllSequencesBySourceShardId(progress.sequencesBySourceShardId())
             .setCompleteMillis(
                 progress.checkpoint().map(StandbyCheckpoint::getTimeMillis).orElse(0L));
     bucket.getSettings().getSubscribersList().stream()
@@ -287,7 +328,10 @@ public final class StandbyFailover {
     long nextNumber =
         Math.max(progress.highestSequence(), bucket.getSettings().getMinimumNumber())
             + LOST_NUMBER_COUNT;
-    swapHomes(bucket, new Handover(nextNumber, scheduler.getEpochMillis()))
+    swapHomes(
+            bucket,
+            new Handover(
+                nextNumber, scheduler.getEpochMillis(), /* backfillingSubscriberIds= */ Set.of()))
         .setAbandonment(abandonment);
     StandbyService.removeSubscriber(bucket.getSettingsBuilder());
   }
@@ -300,8 +344,13 @@ public final class StandbyFailover {
         .setMinimumNumber(handover.nextNumber())
         .setStandby(
             StandbyBucket.newBuilder().setId(bucket.getId()).setHomeRegion(bucket.getHomeRegion()));
-    // The subscribers have had the events of the existing objects.
-    settings.getSubscribersBuilderList().forEach(Subscriber.Builder::clearRequestsBackfill);
+    // The other subscribers have had the events of the existing objects.
+    settings
+        .getSubscribersBuilderList()
+        .forEach(
+            each ->
+                each.setRequestsBackfill(
+                    handover.backfillingSubscriberIds().contains(each.getId())));
     // The standby has not seen the versions that were replaced between two batches.
     long maxDateMillis =
         scheduler.getEpochMillis() + BucketService.MAX_INHERITED_DATE_LEAD.toMillis();

@@ -168,7 +168,7 @@ public final class StandbyService {
     require(
         acceptsLoss,
         Reason.INVALID_ARGUMENT,
-        "The former primary of bucket=%s may have writes that the new one lacks; `homeward fsck` lists them. Confirm with --accept-data-loss"
+        "The former primary of bucket=%s may have writes that the new one lacks; `homeward bucket standby lost-writes` lists them. Confirm with --accept-data-loss"
             .formatted(primary.getName()));
     return shardControl
         .inspectStandby(primary)

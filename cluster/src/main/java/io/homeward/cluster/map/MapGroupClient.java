@@ -2,12 +2,10 @@ package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
-import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.MapSpread;
-import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -49,7 +47,7 @@ public final class MapGroupClient implements ClusterView {
   private int targetNodeId;
   private long nextRefreshNanos;
 
-  /** When the latest successful refresh began. */
+  /** When the latest successful confirmation began. */
   private volatile long confirmedNanos;
 
   private @Nullable CompletableFuture<ClusterSnapshot> unsentRefresh;
@@ -83,15 +81,6 @@ public final class MapGroupClient implements ClusterView {
   @Override
   public boolean isConfirmedWithin(Duration age) {
     return scheduler.getNanoTime() - confirmedNanos < age.toNanos();
-  }
-
-  /** Renews the {@link BucketLease}, before any bucket needs it, where a failover can be forced. */
-  public CompletableFuture<?> renewLease() {
-    return isConfirmedWithin(BucketLease.RENEWAL_INTERVAL)
-            || !(MapSpread.isEnabled(getSnapshot())
-                || getSnapshot().getBuckets().stream().anyMatch(Standbys::hasStandby))
-        ? CompletableFuture.completedFuture(null)
-        : refresh();
   }
 
   /** Returns the leader of the last successful request, or the voter that forwarded it. */
@@ -139,7 +128,8 @@ public final class MapGroupClient implements ClusterView {
     return unsentRefresh;
   }
 
-  private ClusterSnapshot confirmSnapshot(ClusterSnapshot snapshot, long startNanos) {
+  /** Records that no map was newer than {@code snapshot} at {@code startNanos}. */
+  ClusterSnapshot confirmSnapshot(ClusterSnapshot snapshot, long startNanos) {
     if (startNanos - confirmedNanos > 0) {
       confirmedNanos = startNanos;
     }

@@ -43,6 +43,19 @@ public final class MapUpdater {
    * change by throwing a {@link ClusterException}.
    */
   public <T> CompletableFuture<T> updateMap(Function<ClusterMap.Builder, T> function) {
+    return queueChange(new Change<>(function, /* needsRefresh= */ true));
+  }
+
+  /**
+   * Like {@link #updateMap}, but tries this node's copy first, which saves up to two round trips. A
+   * refusal by {@code function} may rest on an outdated map.
+   */
+  public <T> CompletableFuture<T> updateMapOptimistically(
+      Function<ClusterMap.Builder, T> function) {
+    return queueChange(new Change<>(function, /* needsRefresh= */ false));
+  }
+
+  private <T> CompletableFuture<T> queueChange(Change<T> change) {
     return Futures.startOn(
         scheduler,
         () -> {
@@ -51,7 +64,7 @@ public final class MapUpdater {
                 Reason.UNAVAILABLE,
                 "%d changes of the cluster map are waiting".formatted(queuedChanges.size()));
           }
-          var change = new Change<>(function);
+
           queuedChanges.add(change);
           startBatch();
           return change.result;
@@ -65,9 +78,11 @@ public final class MapUpdater {
     isBatchRunning = true;
     List<Change<?>> batch = queuedChanges;
     queuedChanges = new ArrayList<>();
-    groupClient
-        .refresh()
-        .thenCompose(snapshot -> proposeBatch(batch, snapshot.getMap(), 0))
+    CompletableFuture<ClusterSnapshot> base =
+        batch.stream().anyMatch(change -> change.needsRefresh)
+            ? groupClient.refresh()
+            : CompletableFuture.completedFuture(groupClient.getSnapshot());
+    base.thenCompose(snapshot -> proposeBatch(batch, snapshot.getMap(), 0))
         .whenComplete(
             (_, failure) -> {
               for (Change<?> change : batch) {
@@ -128,12 +143,14 @@ public final class MapUpdater {
   /** One caller's function, with the outcome of its latest run. */
   private static final class Change<T> {
     private final Function<ClusterMap.Builder, T> function;
+    private final boolean needsRefresh;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private Runnable completion = () -> {};
     private boolean isRefused;
 
-    Change(Function<ClusterMap.Builder, T> function) {
+    Change(Function<ClusterMap.Builder, T> function, boolean needsRefresh) {
       this.function = function;
+      this.needsRefresh = needsRefresh;
     }
 
     ClusterMap applyTo(ClusterMap map) {

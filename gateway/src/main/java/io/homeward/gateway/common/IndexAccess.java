@@ -36,12 +36,12 @@ public final class IndexAccess {
   /** The wait for a deletion attempt, which reopens a bucket that is not empty, to end. */
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  private static final Duration FAILOVER_RETRY_DELAY = Duration.ofMillis(50);
-
   private final GatewayContext context;
+  private final FailoverWaits failoverWaits;
 
   public IndexAccess(GatewayContext context) {
     this.context = context;
+    failoverWaits = new FailoverWaits(context);
   }
 
   public static ObjectStoreException createNoSuchBucket(String name) {
@@ -68,10 +68,10 @@ public final class IndexAccess {
       int attemptNumber,
       boolean isMapRefreshed) {
     CompletableFuture<T> response;
+    BucketRef bucket;
     try {
-      response =
-          request.apply(
-              authorizeAccess(access, context.clusterView().getSnapshot(), isMapRefreshed));
+      bucket = authorizeAccess(access, context.clusterView().getSnapshot(), isMapRefreshed);
+      response = request.apply(bucket);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -103,15 +103,24 @@ public final class IndexAccess {
                           .findBucket(access.bucket().getName())
                           .filter(Standbys::hasStandby)
                           .isPresent();
-              if (!needsNewMap || (attemptNumber == MAX_ATTEMPT_COUNT && !mayBeFailingOver)) {
+              if (mayBeFailingOver) {
+                return access
+                    .deadline()
+                    .limitRead(failoverWaits.awaitEnd(bucket.bucketId()))
+                    .thenCompose(
+                        _ ->
+                            attemptCall(
+                                access,
+                                request,
+                                repairDeadlineNanos,
+                                attemptNumber,
+                                isMapRefreshed));
+              }
+              if (!needsNewMap || attemptNumber == MAX_ATTEMPT_COUNT) {
                 return CompletableFuture.failedFuture(Failures.translate(failure));
               }
               CompletableFuture<ClusterSnapshot> refresh =
-                  Futures.sleep(
-                          context.getScheduler(),
-                          mayBeFailingOver
-                              ? FAILOVER_RETRY_DELAY
-                              : RETRY_DELAY.multipliedBy(attemptNumber - 1))
+                  Futures.sleep(context.getScheduler(), RETRY_DELAY.multipliedBy(attemptNumber - 1))
                       .thenCompose(_ -> refreshMap());
               return access
                   .deadline()
@@ -122,7 +131,7 @@ public final class IndexAccess {
                               access,
                               request,
                               repairDeadlineNanos,
-                              mayBeFailingOver ? attemptNumber : attemptNumber + 1,
+                              attemptNumber + 1,
                               /* isMapRefreshed= */ true));
             });
   }

@@ -35,6 +35,12 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
         lookup.getPushesList());
   }
 
+  /** See {@link ExtentReader#openBackgroundStream}. */
+  public ExtentStream openBackgroundStream(
+      List<Fragment> fragments, List<ExtentLocation> knownLocations) {
+    return reader.openBackgroundStream(fragments, knownLocations, this::resolveLocation);
+  }
+
   /** Passes all bytes of {@code fragments} to {@code consumer}, which does not own them. */
   public CompletableFuture<Void> consumeBytes(
       List<Fragment> fragments, List<ExtentLocation> knownLocations, Consumer<ByteBuf> consumer) {

@@ -2,7 +2,6 @@ package io.homeward.gateway.standby;
 
 import com.google.protobuf.ByteString;
 import io.homeward.common.Futures;
-import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.FragmentCursor;
@@ -73,6 +72,6 @@ record AwaitedTransfer(
     List<ExtentLocation> nearbyLocations =
         locations.stream().map(location -> location.toBuilder().clearHomePrefix().build()).toList();
     return upload.writeStream(
-        sources.openStream(row.getFragmentsList(), nearbyLocations, FlowId.INTERNAL));
+        sources.openBackgroundStream(row.getFragmentsList(), nearbyLocations));
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +33,15 @@ import org.slf4j.LoggerFactory;
 final class ShardCopier implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopier.class);
 
-  private static final int PAGE_ROW_COUNT = 512;
-  private static final int MAX_RUNNING_COUNT = 512;
-  private static final long MAX_RUNNING_BYTES = 16 << 20;
+  private static final int PAGE_ROW_COUNT = 1024;
+  private static final int MAX_RUNNING_COUNT = 1024;
+  private static final long MIN_WINDOW_BYTES = 16 << 20;
+
+  /**
+   * The window is what was copied in this long, so no read times out behind the others on a slow
+   * link.
+   */
+  private static final Duration WINDOW_PERIOD = Duration.ofSeconds(1);
 
   /** What a longer transfer counts as. Its stream and its upload have their own windows. */
   private static final long MAX_TRANSFER_WEIGHT = 8 << 20;
@@ -54,6 +61,7 @@ final class ShardCopier implements Cancellable {
   private final AwaitedTransfer transfer;
   private final Bucket standby;
   private final int shardId;
+  private final LongSupplier maxWindowBytes;
   private final Deque<Task> waitingTasks = new ArrayDeque<>();
 
   /** Of the waiting and the running tasks. */
@@ -62,6 +70,9 @@ final class ShardCopier implements Cancellable {
   private long lastNumber;
   private long nextRescanNanos;
   private long runningBytes;
+  private long windowBytes = MIN_WINDOW_BYTES;
+  private long periodStartNanos;
+  private long periodBytes;
   private boolean isReading;
   private boolean isCancelled;
 
@@ -71,7 +82,9 @@ final class ShardCopier implements Cancellable {
       ExtentCatalogClient catalog,
       AwaitedTransfer transfer,
       Bucket standby,
-      int shardId) {
+      int shardId,
+      LongSupplier maxWindowBytes) {
+    this.maxWindowBytes = maxWindowBytes;
     this.scheduler = scheduler;
     this.index = index;
     this.catalog = catalog;
@@ -79,6 +92,7 @@ final class ShardCopier implements Cancellable {
     this.standby = standby;
     this.shardId = shardId;
     nextRescanNanos = scheduler.getNanoTime();
+    periodStartNanos = nextRescanNanos;
   }
 
   static ShardCopier start(
@@ -87,8 +101,10 @@ final class ShardCopier implements Cancellable {
       ExtentCatalogClient catalog,
       AwaitedTransfer transfer,
       Bucket standby,
-      int shardId) {
-    var copier = new ShardCopier(scheduler, index, catalog, transfer, standby, shardId);
+      int shardId,
+      LongSupplier maxWindowBytes) {
+    var copier =
+        new ShardCopier(scheduler, index, catalog, transfer, standby, shardId, maxWindowBytes);
     copier.startWork();
     return copier;
   }
@@ -104,7 +120,7 @@ final class ShardCopier implements Cancellable {
       return;
     }
     while (!waitingTasks.isEmpty()
-        && runningBytes < MAX_RUNNING_BYTES
+        && runningBytes < windowBytes
         && activeNumbers.size() - waitingTasks.size() < MAX_RUNNING_COUNT) {
       startTask(waitingTasks.remove());
     }
@@ -206,10 +222,22 @@ final class ShardCopier implements Cancellable {
                   hasFailed ? FAILURE_DELAY : Duration.ZERO,
                   () -> {
                     runningBytes -= weight;
+                    resizeWindow(failure == null ? weight : 0);
                     activeNumbers.remove(row.getNumber());
                     startWork();
                   });
             });
+  }
+
+  private void resizeWindow(long copiedBytes) {
+    periodBytes += copiedBytes;
+    long elapsedNanos = scheduler.getNanoTime() - periodStartNanos;
+    if (elapsedNanos >= WINDOW_PERIOD.toNanos()) {
+      long rateBytes = (long) ((double) periodBytes * WINDOW_PERIOD.toNanos() / elapsedNanos);
+      windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(rateBytes, maxWindowBytes.getAsLong()));
+      periodStartNanos += elapsedNanos;
+      periodBytes = 0;
+    }
   }
 
   private static Stream<Long> streamExtentIds(AwaitedRow row) {

@@ -2,6 +2,7 @@ package io.homeward.gateway.standby;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.SourceReader;
@@ -32,6 +33,7 @@ public final class StandbyCopiers {
   private final ExtentCatalogClient catalog;
   private final AwaitedTransfer transfer;
   private final Map<Assignment, ShardCopier> copiers = new LinkedHashMap<>();
+  private int nodeCopierCount = 1;
 
   public StandbyCopiers(
       GatewayContext context,
@@ -63,13 +65,19 @@ public final class StandbyCopiers {
                   catalog,
                   transfer,
                   assignment.standby(),
-                  assignment.shardId()));
+                  assignment.shardId(),
+                  this::getMaxWindowBytes));
     }
   }
 
   public void stopCopiers() {
     copiers.values().forEach(ShardCopier::cancel);
     copiers.clear();
+  }
+
+  /** Leaves at least half of the node's read-ahead to its clients. */
+  private long getMaxWindowBytes() {
+    return DirectMemoryLimit.READ_AHEAD.getBytes() / 2 / nodeCopierCount;
   }
 
   /** The result is equal before and after a promotion, and no write to it follows a failover. */
@@ -114,6 +122,7 @@ public final class StandbyCopiers {
         turn++;
       }
     }
+    nodeCopierCount = Math.ceilDiv(Math.max(1, turn), Math.max(1, nodeIds.size()));
     return assignments;
   }
 }

@@ -27,6 +27,7 @@ import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.KeyHash;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -38,6 +39,11 @@ import java.util.function.Supplier;
 public final class UploadService {
   private final GatewayContext context;
   private final GatewayMetrics metrics;
+
+  /** Records nothing, since a transfer is no client's upload. */
+  private final GatewayMetrics transferMetrics =
+      GatewayMetrics.register(new CompositeMeterRegistry());
+
   private final IndexAccess indexAccess;
   private final RegionSelector regions;
   private final BufferBudget buffers;
@@ -83,7 +89,14 @@ public final class UploadService {
       boolean isLaterPart,
       Committer<T> committer) {
     return beginUpload(
-        access, key, destination, maxSize, isLaterPart, /* isCiphertext= */ false, committer);
+        access,
+        key,
+        destination,
+        maxSize,
+        isLaterPart,
+        /* isCiphertext= */ false,
+        metrics,
+        committer);
   }
 
   /** Like {@link #beginUpload}, for bytes of another home. It stores ciphertext unchanged. */
@@ -95,7 +108,14 @@ public final class UploadService {
       boolean isCiphertext,
       Committer<T> committer) {
     return beginUpload(
-        access, key, destination, size, /* isLaterPart= */ false, isCiphertext, committer);
+        access,
+        key,
+        destination,
+        size,
+        /* isLaterPart= */ false,
+        isCiphertext,
+        transferMetrics,
+        committer);
   }
 
   private <T> CompletableFuture<Upload<T>> beginUpload(
@@ -105,6 +125,7 @@ public final class UploadService {
       long maxSize,
       boolean isLaterPart,
       boolean isCiphertext,
+      GatewayMetrics uploadMetrics,
       Committer<T> committer) {
     if (!isInService) {
       return CompletableFuture.failedFuture(
@@ -122,7 +143,7 @@ public final class UploadService {
                     access.deadline()))
         .thenApply(
             writer -> {
-              metrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
+              uploadMetrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
               access.deadline().endAdmission();
               ContentKey contentKey = isCiphertext ? null : context.keys().createKey(access);
               FlowId flowId = FlowId.create(access.getAccessKeyId(), maxSize);
@@ -144,7 +165,7 @@ public final class UploadService {
               }
               return new Upload<>(
                   context,
-                  metrics,
+                  uploadMetrics,
                   indexAccess,
                   writer.getSession(),
                   access,

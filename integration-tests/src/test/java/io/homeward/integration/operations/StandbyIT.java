@@ -72,6 +72,10 @@ class StandbyIT {
                 .asUtf8String())
         .isEqualTo("second");
     CLUSTER.putObject("sin", "after the failover", content);
+    waitForStandby();
+    runStandby("remove").assertSuccess();
+    assertThat(CLUSTER.getStatus().required("standbys")).isEmpty();
+    assertThat(CLUSTER.getObject("fra", "during the outage")).hasSize(1000);
 
     CLUSTER.run("bucket", "move", TestCluster.BUCKET, "--region", "sin").assertSuccess();
     TestCluster.waitUntil(
@@ -89,6 +93,7 @@ class StandbyIT {
           JsonNode status = runStandby("status", "--json").assertSuccess().parseJson();
           assertThat(status.required("state").asText()).isEqualTo("FOLLOWING");
           assertThat(status.required("awaited_bytes").toString()).isEqualTo("0");
+          assertThat(status.required("primary_awaited_bytes").toString()).isEqualTo("0");
           assertThat(status.required("row_lag_s").asDouble()).isZero();
           assertThat(Instant.parse(status.required("rows_complete_until").asText())).isAfter(start);
         });

@@ -3,6 +3,7 @@ package io.homeward.operations.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The small requests and answers of the admin API. */
@@ -84,8 +85,16 @@ public final class AdminMessages {
   /** Asks for a page of the objects that the removal of a node or region may lose. */
   public record RiskRequest(String name, String cursor) {}
 
-  /** With {@code verifyBlocks}, every stored block is read and its checksum compared. */
-  public record FsckRequest(boolean verifyBlocks) {}
+  /**
+   * With {@code verifyBlocks}, every stored block is read and its checksum compared. With {@code
+   * skipStandbys}, none is compared, and a former primary's home that has no other bucket need not
+   * answer.
+   */
+  public record FsckRequest(boolean verifyBlocks, Boolean skipStandbys) {
+    public FsckRequest {
+      skipStandbys = Objects.requireNonNullElse(skipStandbys, false);
+    }
+  }
 
   /** {@code cursor} is empty for the first page. */
   public record PageRequest(String cursor) {}
@@ -110,9 +119,19 @@ public final class AdminMessages {
   public record LostUpload(
       String bucket, String key, String uploadId, @Nullable Boolean mayRecover) {}
 
-  /** Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}. */
+  /**
+   * Objects with lost bytes. A page may be empty; the last one has no {@code nextCursor}. {@code
+   * uncheckedRegions} are homes of buckets that do not answer.
+   */
   public record LostKeyPage(
-      List<LostKey> objects, List<LostUpload> uploads, @Nullable String nextCursor) {}
+      List<LostKey> objects,
+      List<LostUpload> uploads,
+      @Nullable String nextCursor,
+      List<String> uncheckedRegions) {
+    public LostKeyPage {
+      uncheckedRegions = Objects.requireNonNullElse(uncheckedRegions, List.of());
+    }
+  }
 
   /** Adds a region. With a positive {@code shardCount} it also becomes a home region. */
   public record NewRegion(String name, int shardCount) {}

@@ -74,6 +74,20 @@ public final class AdminMethods {
   public static final AdminMethod<StandbyStatus.FailoverStep, Progress> MOVE_BUCKET =
       new AdminMethod<>(
           "/api/buckets/move", CHANGE, StandbyStatus.FailoverStep.class, Progress.class);
+  public static final AdminMethod<StandbyStatus.LostWriteRequest, StandbyStatus.LostWritePage>
+      LIST_LOST_WRITES =
+          new AdminMethod<>(
+              "/api/buckets/standby/lost-writes",
+              QUERY,
+              StandbyStatus.LostWriteRequest.class,
+              StandbyStatus.LostWritePage.class);
+  public static final AdminMethod<StandbyStatus.LostWriteRequest, StandbyStatus.LostWritePage>
+      RECOVER_LOST_WRITES =
+          new AdminMethod<>(
+              "/api/buckets/standby/recover",
+              CHANGE,
+              StandbyStatus.LostWriteRequest.class,
+              StandbyStatus.LostWritePage.class);
   public static final AdminMethod<BucketName, StandbyStatus> GET_STANDBY_STATUS =
       new AdminMethod<>("/api/buckets/standby", QUERY, BucketName.class, StandbyStatus.class);
 

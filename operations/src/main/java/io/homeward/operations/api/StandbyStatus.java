@@ -1,6 +1,8 @@
 package io.homeward.operations.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,12 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param primary the bucket's home region
  * @param standby the standby's region
- * @param state FOLLOWING, SEEDING, DETACHED, FROZEN, UNREACHABLE or PRIMARY_UNREACHABLE
+ * @param state FOLLOWING, SEEDING, STALLED, DETACHED, FROZEN, UNREACHABLE or PRIMARY_UNREACHABLE
  * @param rowLagSeconds the age of the oldest change that the standby may lack
  * @param awaitedBytes the bytes of the standby's rows that it has yet to copy
  * @param primaryAwaitedBytes after a failover, the bytes that the primary has yet to copy
  * @param byteLagSeconds for how long the standby has awaited its oldest bytes
  * @param rowsCompleteUntil it has the row of every write acknowledged before this time, in ISO 8601
+ * @param deliveryError why the standby has not taken the primary's last batch
  */
 public record StandbyStatus(
     String bucket,
@@ -24,7 +27,8 @@ public record StandbyStatus(
     @Nullable Long awaitedBytes,
     @Nullable Long primaryAwaitedBytes,
     @JsonProperty("byte_lag_s") @Nullable Double byteLagSeconds,
-    @Nullable String rowsCompleteUntil) {
+    @Nullable String rowsCompleteUntil,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String deliveryError) {
 
   /** Asks for a standby of {@code bucket} in the home {@code region}. */
   public record NewStandby(String bucket, String region) {}
@@ -32,7 +36,32 @@ public record StandbyStatus(
   /** Resyncs or removes a standby. {@code acceptDataLoss} may discard what only it has. */
   public record StandbyChange(String bucket, boolean acceptDataLoss) {}
 
-  /** One step of a move to {@code region}, or without one of a failover. See {@link Progress}. */
+  /**
+   * Asks for a page of the writes that only a former primary has. The first {@code cursor} is
+   * empty.
+   */
+  public record LostWriteRequest(String bucket, String prefix, String cursor) {}
+
+  /**
+   * A write that only a former primary has.
+   *
+   * @param state RECOVERABLE, SUPERSEDED or DELETION, and after a recovery RECOVERED or UNREADABLE
+   */
+  public record LostWrite(
+      String key,
+      String versionId,
+      boolean isDeleteMarker,
+      long size,
+      String lastModified,
+      String state) {}
+
+  /** A page may be empty; the last one has an empty {@code nextCursor}. */
+  public record LostWritePage(List<LostWrite> writes, String nextCursor) {}
+
+  /**
+   * One step of a move or failover to {@code region}, which a failover may leave empty. See {@link
+   * Progress}.
+   */
   public record FailoverStep(
       String bucket, String region, boolean acceptDataLoss, long checkpoint) {}
 }

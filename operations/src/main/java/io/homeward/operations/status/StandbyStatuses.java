@@ -49,7 +49,8 @@ public final class StandbyStatuses {
                     report
                         .findCompleteMillis()
                         .map(millis -> Instant.ofEpochMilli(millis).toString())
-                        .orElse(null)));
+                        .orElse(null),
+                    report.findDeliveryError().orElse(null)));
   }
 
   static CompletableFuture<List<StandbyStatus>> describeAll(OperationsContext context) {
@@ -77,7 +78,7 @@ public final class StandbyStatuses {
   private static Optional<String> findProblem(ClusterSnapshot snapshot, StandbyStatus status) {
     if (snapshot.isRegionLost(status.standby())) {
       return Optional.of(
-          "was lost with its region. Run `homeward bucket standby remove %s`."
+          "was lost with its region. Run `homeward bucket standby remove %s --accept-data-loss`."
               .formatted(status.bucket()));
     }
     return switch (StandbyState.valueOf(status.state())) {
@@ -85,9 +86,19 @@ public final class StandbyStatuses {
       case PRIMARY_UNREACHABLE -> Optional.of("gets no answer from the primary.");
       case FROZEN ->
           Optional.of(
-              "may have writes that the primary lacks, and is frozen. `homeward fsck` lists them, and `homeward bucket standby resync %s --accept-data-loss` discards them."
-                  .formatted(status.bucket()));
+              "may have writes that the primary lacks, and is frozen. `homeward %s` lists them, and `homeward bucket standby resync %s --accept-data-loss` discards them."
+                  .formatted(
+                      snapshot
+                          .findBucket(status.bucket())
+                          .filter(bucket -> bucket.getSettings().getStandby().hasAbandonment())
+                          .map(_ -> "bucket standby lost-writes " + status.bucket())
+                          .orElse("fsck"),
+                      status.bucket()));
       case DETACHED -> Optional.of("has missed changes, and is about to be seeded again.");
+      case STALLED ->
+          Optional.of(
+              "takes no changes: %s. If that lasts, run `homeward bucket standby resync %s`, or remove it and add it again."
+                  .formatted(status.deliveryError(), status.bucket()));
       case SEEDING -> Optional.empty();
       case FOLLOWING ->
           Stream.of(status.rowLagSeconds(), status.byteLagSeconds())

@@ -102,7 +102,9 @@ final class Subscribers {
       for (SubscriptionStatus status : answer.statuses().get().getStatusesList()) {
         Subscription subscription = status.getSubscription();
         if (subscription.getSubscriber().hasEvents()
-            && (!subscription.getIsRemoved() || subscription.getRowCount() > 0)) {
+            && (!subscription.getIsRemoved()
+                || subscription.getRowCount() > 0
+                || !subscription.getDetachmentReason().isEmpty())) {
           statusesByKey
               .computeIfAbsent(
                   createKey(snapshot, subscription.getSubscriber(), answer.homeRegion()),

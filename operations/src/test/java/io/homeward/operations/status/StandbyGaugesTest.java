@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class StandbyGaugesTest {
   @Test
   void exportsEveryMetricThatTheAlertsUse() throws IOException {
-    var standby = new StandbyStatus("clips", "sin", "fra", "FROZEN", 0.1, 5L, 0L, 2.0, null);
+    var standby = new StandbyStatus("clips", "sin", "fra", "FROZEN", 0.1, 5L, 0L, 2.0, null, null);
     var status =
         new ClusterStatus(
             "id",

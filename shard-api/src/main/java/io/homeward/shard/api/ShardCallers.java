@@ -45,7 +45,8 @@ final class ShardCallers {
       case OWNED_RANGES, FIND_KEYS, DANGLING_KEYS_CURSOR, USAGE -> Callers.MEMBERS;
       case ERASURE -> Callers.INDEX_NODES;
       case SUBSCRIPTIONS -> Callers.MEMBERS;
-      case STANDBY -> Callers.MEMBERS;
+      case STANDBY ->
+          query.getStandby().hasExportVersions() ? Callers.INDEX_NODES : Callers.MEMBERS;
       case LIST, LIST_PARTS, EMPTY_BUCKET_ID -> Callers.GATEWAYS;
       case SCAN, RESUME_STATE, KIND_NOT_SET -> Callers.INDEX_NODES;
     };

@@ -31,6 +31,7 @@ import io.homeward.shard.leader.read.PartLister;
 import io.homeward.shard.leader.recovery.ResumeRecovery;
 import io.homeward.shard.leader.session.SessionVerifier;
 import io.homeward.shard.leader.standby.CheckpointLogger;
+import io.homeward.shard.leader.standby.StandbyRepair;
 import io.homeward.shard.leader.standby.StandbySweep;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.ReleaseDelivery;
@@ -60,6 +61,7 @@ final class LeaderService implements AutoCloseable {
   private final ResumeRecovery recovery;
   private final SessionVerifier sessions;
   private final WriteProposer writes;
+  private final NewKeyMarker newKeys;
   private final CatalogLeader catalog;
   private final ReleaseDelivery releases;
   private final ChangeDelivery changes;
@@ -67,6 +69,7 @@ final class LeaderService implements AutoCloseable {
   private final Cancellable settingsFollower;
   private final Cancellable usageBackfill;
   private final Cancellable standbySweep;
+  private final Cancellable standbyRepair;
   private final Cancellable checkpointLogger;
   private final Cancellable expiryTask;
   private boolean isClosed;
@@ -79,6 +82,7 @@ final class LeaderService implements AutoCloseable {
       IndexSettings settings) {
     this.loop = loop;
     this.group = group;
+    this.newKeys = newKeys;
     homeRegion = shard.getHomeRegion();
     recovery = new ResumeRecovery(shard, loop, group);
     sessions =
@@ -97,6 +101,7 @@ final class LeaderService implements AutoCloseable {
     settingsFollower = SettingsFollower.start(homeRegion, loop.router(), group);
     usageBackfill = UsageBackfill.start(loop.router(), group);
     standbySweep = StandbySweep.start(homeRegion, loop.router(), group);
+    standbyRepair = StandbyRepair.start(homeRegion, loop, group);
     checkpointLogger = CheckpointLogger.start(shard, loop.router(), group);
     expiryTask = ExpiryTask.start(homeRegion, loop, group, recovery::isRunning);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
@@ -143,6 +148,9 @@ final class LeaderService implements AutoCloseable {
                   isClosed || isAheadOfRegion(command)
                       ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()))
                       : serveRequest(request));
+    }
+    if (command.hasStandby()) {
+      return newKeys.logStandbyCommand(command).thenApply(LeaderService::createResponse);
     }
     return group
         .propose(command)
@@ -197,6 +205,7 @@ final class LeaderService implements AutoCloseable {
     settingsFollower.cancel();
     usageBackfill.cancel();
     standbySweep.cancel();
+    standbyRepair.cancel();
     checkpointLogger.cancel();
     expiryTask.cancel();
   }
@@ -204,6 +213,16 @@ final class LeaderService implements AutoCloseable {
   private CompletableFuture<QueryResult> serveQuery(Query query) {
     if (query.getErasure().hasStartUploadNumber()) {
       return uploadExpiry.eraseRecords(query.getErasure().getStartUploadNumber());
+    }
+    if (query.getStandby().hasSourceState()) {
+      return group
+          .readInBackground(
+              ReadSize.MANY_ROWS, store -> ShardQueries.runQuery(store, query).toBuilder())
+          .thenApply(
+              result -> {
+                changes.describeFailure(result.getStandbyBuilder().getSourceStateBuilder());
+                return result.build();
+              });
     }
     return switch (query.getKindCase()) {
       case CATALOG ->

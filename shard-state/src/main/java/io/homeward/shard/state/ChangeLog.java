@@ -69,7 +69,14 @@ final class ChangeLog {
    */
   void followSettings(KeyValueBatch batch, long bucketId, BucketSettings previous) {
     List<Subscriber> subscribers = settings.getSettings(batch, bucketId).getSubscribersList();
-    subscribers.forEach(subscriber -> attachSubscriber(batch, bucketId, subscriber));
+    for (Subscriber subscriber : subscribers) {
+      Subscription.Builder retained = subscriptions.get(bucketId, subscriber.getId());
+      if (previous.getIsStandby() && retained != null && hasMissedEvents(retained)) {
+        // A bucket that returns to this home has the same gap.
+        retained.clearIsRemoved();
+      }
+      attachSubscriber(batch, bucketId, subscriber);
+    }
     for (Subscriber old : previous.getSubscribersList()) {
       if (subscribers.stream().noneMatch(subscriber -> subscriber.getId() == old.getId())) {
         removeSubscriber(batch, new SubscriptionId(bucketId, old.getId()));
@@ -163,6 +170,11 @@ final class ChangeLog {
       case IS_BUCKET_DELETED -> {
         if (Fences.isStoredBucketClosed(batch, command.getBucketId())) {
           markRemoved(subscription);
+        }
+      }
+      case IS_DETACHMENT_OBSOLETE -> {
+        if (subscription.getIsRemoved() && subscription.getSubscriber().hasEvents()) {
+          subscription.clearDetachmentReason();
         }
       }
       case KIND_NOT_SET -> {}
@@ -311,10 +323,16 @@ final class ChangeLog {
         .setByteCount(subscription.getByteCount() + rowKey.length + value.length);
   }
 
+  private static boolean hasMissedEvents(Subscription.Builder subscription) {
+    return subscription.getSubscriber().hasEvents() && !ChangeQueues.isAttached(subscription);
+  }
+
   private void saveSubscription(KeyValueBatch batch, Subscription.Builder subscription) {
     SubscriptionId id = SubscriptionId.of(subscription);
     if (subscription.getIsRemoved()
-        && subscription.getTrimmedSequence() == subscription.getLastSequence()) {
+        && subscription.getTrimmedSequence() == subscription.getLastSequence()
+        && !(hasMissedEvents(subscription)
+            && settings.getSettings(batch, id.bucketId()).getIsStandby())) {
       subscriptions.remove(id.bucketId(), id.subscriberId());
       batch.delete(id.createRowKey());
     } else {

@@ -178,6 +178,7 @@ final class Fences {
     BucketRow row =
         stored.toBuilder()
             .setIsFenced(isFenced)
+            .setMinimumNumber(settings.getMinimumNumber())
             .setNeedsLease(!isFenced && settings.getStandby().getLeaseAttachment() != 0)
             .build();
     if (!row.equals(stored)) {
@@ -242,6 +243,10 @@ final class Fences {
 
   static boolean isStoredBucketClosed(KeyValueReader store, long bucketId) {
     return readBucketRow(store, bucketId).getIsClosed();
+  }
+
+  static long readMinimumNumber(KeyValueReader store, long bucketId) {
+    return readBucketRow(store, bucketId).getMinimumNumber();
   }
 
   private static BucketRow readBucketRow(KeyValueReader store, long bucketId) {

@@ -113,6 +113,11 @@ final class KeyRows {
     return row != null && row.getInfo().getHasVersionId() ? row : null;
   }
 
+  boolean hasNullVersionAbove(long version) {
+    ObjectRow row = findById(VersionId.getDefaultInstance());
+    return row != null && row.getInfo().getVersion() > version;
+  }
+
   @Nullable ObjectRow findNoncurrentNullVersion() {
     long version = getHead().getNoncurrentNullVersion();
     return version == 0 ? null : findByNumber(version);

@@ -36,8 +36,15 @@ final class KeyScanner {
     var result = ScanResult.newBuilder();
     byte[] prefix = encodePrefix(query.getPrefix());
     byte[] startKey = query.getStartAfter().isEmpty() ? prefix : getStartKey();
+    long minimumNumber = listsUploads ? Fences.readMinimumNumber(store, bucketId) : 0;
     try (var cursor = Rows.openPrefixCursor(store, prefix, startKey)) {
       while (cursor.isValid() && result.getEntriesCount() < query.getMaxEntryCount()) {
+        if (minimumNumber != 0
+            && UploadTable.hasEndedInFailover(
+                Rows.parseRow(UploadInfo.parser(), cursor.getValue()), minimumNumber)) {
+          cursor.next();
+          continue;
+        }
         result.addEntries(readEntry(cursor));
       }
       return result.setHasMore(cursor.isValid()).build();

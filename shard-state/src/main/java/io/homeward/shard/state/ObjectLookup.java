@@ -101,9 +101,7 @@ final class ObjectLookup {
   }
 
   private LookupResult createResult(LookupRequest request) {
-    if (row.getSegmentNumber() != 0
-        && VersionCopies.countParts(row) > 0
-        && !ObjectTable.getSegment(store, row, row.getSegmentCount() - 1).hasPart()) {
+    if (VersionCopies.lacksParts(store, row)) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_UNAVAILABLE,
           "A forced failover has lost some of the object's parts");

@@ -37,6 +37,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final ObjectTable objects;
   private final UploadTable uploads;
   private final StandbyVersions standbyVersions;
+  private final VersionImports imports;
   private final StandbyStreams standbyStreams;
   private final Expiries expiries;
   private @Nullable EntryContext lastEntry;
@@ -66,7 +67,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
             onSubscriptionChanged);
     objects = new ObjectTable(numbers, ownership, dates, settings, usage, changeLog);
     standbyVersions = new StandbyVersions(numbers, ownership, objects.getChanges());
-    standbyStreams = new StandbyStreams(standbyVersions);
+    imports = new VersionImports(standbyVersions, ownership);
+    standbyStreams = new StandbyStreams(standbyVersions, imports);
     uploads = new UploadTable(numbers, ownership, objects);
     expiries = new Expiries(fences, settings, objects, uploads);
   }
@@ -174,7 +176,9 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       case CHANGE_LOG ->
           changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
       case STANDBY -> {
-        return applyToStandby(batch, context.epochMillis(), command.getStandby());
+        return command.getStandby().hasRecovery()
+            ? recoverVersions(batch, context.epochMillis(), command.getStandby())
+            : applyToStandby(batch, context.epochMillis(), command.getStandby());
       }
       case COUNT_USAGE_ROWS -> usage.countRows(batch, command.getCountUsageRows());
       case EXPIRE_OBJECTS -> {
@@ -217,6 +221,21 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
             new IndexException(
                 IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The standby is removed or promoted"))
         : standbyStreams.applyCommand(batch, nowMillis, command);
+  }
+
+  private CommandResult recoverVersions(
+      KeyValueBatch batch, long nowMillis, StandbyCommand command) {
+    long bucketId = command.getBucketId();
+    if (fences.isBucketFenced(bucketId)
+        || !settings.getSettings(batch, bucketId).getStandby().hasAbandonment()) {
+      return createRefusal(
+          new IndexException(
+              IndexStatus.INDEX_STATUS_BUCKET_CLOSED,
+              "The bucket has no former primary to recover from"));
+    }
+    imports.recoverVersions(
+        batch, new WriteTime(nowMillis, /* tracksDates= */ true), bucketId, command.getRecovery());
+    return CommandResult.getDefaultInstance();
   }
 
   /** The first copy of a write or of its abort decides the result, and later copies repeat it. */

@@ -1,15 +1,18 @@
 package io.homeward.shard.state;
 
-import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.ExportedVersions;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.SourceStateRequest;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.StandbyQueryResult;
+import io.homeward.protocol.index.VersionCopy;
 import io.homeward.protocol.index.VersionDigest;
 import io.homeward.protocol.index.VersionDigests;
+import io.homeward.protocol.index.VersionRange;
+import io.homeward.protocol.index.VersionRanges;
 
 /** The queries of a standby's shards and of their source shards. */
 final class StandbyQueries {
@@ -30,8 +33,10 @@ final class StandbyQueries {
           result.setSourceState(readSourceState(store, bucketId, query.getSourceState()));
       case AWAITED_PAGE ->
           result.setAwaitedPage(AwaitedBytes.readPage(store, bucketId, query.getAwaitedPage()));
-      case SCAN_CURSOR -> result.setDigests(scanDigests(store, bucketId, query.getScanCursor()));
-      case FIND_DIGESTS -> result.setDigests(findDigests(store, bucketId, query.getFindDigests()));
+      case SCAN_CURSOR -> result.setDigests(scanDigests(store, query));
+      case FIND_DIGESTS -> result.setDigests(findDigests(store, query));
+      case EXPORT_VERSIONS ->
+          result.setExported(exportVersions(store, bucketId, query.getExportVersions()));
       case KIND_NOT_SET -> throw new IllegalArgumentException("The query needs a newer release");
     }
     return result.build();
@@ -47,6 +52,15 @@ final class StandbyQueries {
             .setNextNumber(NumberAllocator.readNextNumber(store))
             .setDeletedDateMillis(ModificationDates.readBucketMillis(store, bucketId))
             .setIsDiverged(standby.hasAbandonment());
+    if (standby.getFailoverAttempt() != 0) {
+      ChangeQueues.listSubscriptions(store).stream()
+          .filter(
+              each ->
+                  each.getBucketId() == bucketId
+                      && each.getSubscriber().hasEvents()
+                      && !each.getBackfillCursor().isEmpty())
+          .forEach(each -> state.addBackfillingSubscriberIds(each.getSubscriber().getId()));
+    }
     ChangeQueues.findSubscription(store, new SubscriptionId(bucketId, request.getSubscriberId()))
         .ifPresent(
             subscription ->
@@ -62,30 +76,69 @@ final class StandbyQueries {
     return state.build();
   }
 
-  private static VersionDigests scanDigests(
-      KeyValueReader store, long bucketId, ByteString cursor) {
-    BackfillPage page = BackfillPage.readVersions(store, bucketId, cursor, SCAN_PAGE_ROW_COUNT);
+  private static VersionDigests scanDigests(KeyValueReader store, StandbyQuery query) {
+    BackfillPage page =
+        BackfillPage.readVersions(
+            store, query.getBucketId(), query.getScanCursor(), SCAN_PAGE_ROW_COUNT);
     var digests = VersionDigests.newBuilder().setNextCursor(page.nextCursor());
     for (BackfillPage.Entry entry : page.entries()) {
-      digests
-          .addVersionsBuilder()
-          .setKey(entry.key())
-          .setVersion(entry.row().getInfo().getVersion())
-          .setDigest(VersionCopies.computeDigest(store, entry.row()));
+      VersionDigest.Builder version =
+          digests
+              .addVersionsBuilder()
+              .setKey(entry.key())
+              .setVersion(entry.row().getInfo().getVersion())
+              .setDigest(VersionCopies.computeDigest(store, entry.row()));
+      if (query.getDescribesVersions()) {
+        version.setInfo(entry.row().getInfo().toBuilder().clearMetadata());
+      }
     }
     return digests.build();
   }
 
-  private static VersionDigests findDigests(
-      KeyValueReader store, long bucketId, VersionDigests request) {
+  private static VersionDigests findDigests(KeyValueReader store, StandbyQuery query) {
     var digests = VersionDigests.newBuilder();
-    for (VersionDigest version : request.getVersionsList()) {
-      VersionDigest.Builder found = version.toBuilder().clearDigest();
-      ObjectRow row =
-          KeyRows.read(store, bucketId, version.getKey()).findByNumber(version.getVersion());
-      digests.addVersions(
-          row == null ? found : found.setDigest(VersionCopies.computeDigest(store, row)));
+    for (VersionDigest version : query.getFindDigests().getVersionsList()) {
+      VersionDigest.Builder found =
+          digests.addVersionsBuilder().setKey(version.getKey()).setVersion(version.getVersion());
+      KeyRows key = KeyRows.read(store, query.getBucketId(), version.getKey());
+      ObjectRow row = key.findByNumber(version.getVersion());
+      if (row != null && !VersionCopies.lacksParts(store, row)) {
+        found.setDigest(VersionCopies.computeDigest(store, row));
+      } else if (query.getDescribesVersions()) {
+        found.setHasNewerNullVersion(key.hasNullVersionAbove(version.getVersion()));
+      }
     }
     return digests.build();
+  }
+
+  private static ExportedVersions exportVersions(
+      KeyValueReader store, long bucketId, VersionRanges request) {
+    var exported = ExportedVersions.newBuilder();
+    int remainingBytes = VersionCopies.MAX_PAGE_BYTES;
+    for (VersionRange range : request.getRangesList()) {
+      if (remainingBytes <= 0) {
+        exported.addRemaining(range);
+        continue;
+      }
+      ObjectRow row =
+          KeyRows.read(store, bucketId, range.getKey()).findByNumber(range.getVersion());
+      if (row == null || VersionCopies.lacksParts(store, row)) {
+        continue;
+      }
+      VersionCopy.Builder copy =
+          exported
+              .addUpdatesBuilder()
+              .setKey(range.getKey())
+              .addVersionsBuilder()
+              .setRow(VersionCopies.exportRow(store, bucketId, row).toByteString())
+              .setFirstPartIndex(range.getFirstPartIndex());
+      remainingBytes -= range.getSerializedSize() + copy.getRow().size();
+      remainingBytes -= VersionCopies.addParts(store, bucketId, row, copy, remainingBytes);
+      if (VersionCopies.getEndPartIndex(copy) < VersionCopies.countParts(row)) {
+        exported.addRemaining(
+            range.toBuilder().setFirstPartIndex(VersionCopies.getEndPartIndex(copy)));
+      }
+    }
+    return exported.build();
   }
 }

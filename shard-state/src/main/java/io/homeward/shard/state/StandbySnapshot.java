@@ -28,8 +28,6 @@ import java.util.stream.Stream;
 
 /** Reads what a source shard sends to its standby. {@code store} must be one linearizable read. */
 public final class StandbySnapshot {
-  /** Once a page has this size, it takes no further version or part. */
-  private static final int MAX_PAGE_BYTES = 512 << 10;
 
   /** A version that a change has written or destroyed. The parts before the index are sent. */
   public record ChangedVersion(String key, long version, int firstPartIndex) {}
@@ -106,7 +104,7 @@ public final class StandbySnapshot {
     Map<String, UpdateBuilder> buildersByKey = new LinkedHashMap<>();
     Deque<ChangedVersion> remaining = new ArrayDeque<>(changedVersions);
     int pageBytes = 0;
-    while (!remaining.isEmpty() && pageBytes < MAX_PAGE_BYTES) {
+    while (!remaining.isEmpty() && pageBytes < VersionCopies.MAX_PAGE_BYTES) {
       ChangedVersion changed = remaining.remove();
       UpdateBuilder update = buildersByKey.computeIfAbsent(changed.key(), UpdateBuilder::new);
       ObjectRow newest = update.rows.findNewest();
@@ -120,7 +118,9 @@ public final class StandbySnapshot {
         }
       }
       pageBytes -= update.countedBytes;
-      update.addVersion(changed, MAX_PAGE_BYTES - pageBytes).ifPresent(remaining::addFirst);
+      update
+          .addVersion(changed, VersionCopies.MAX_PAGE_BYTES - pageBytes)
+          .ifPresent(remaining::addFirst);
       update.countedBytes = update.byteCount;
       pageBytes += update.countedBytes;
     }
@@ -161,16 +161,12 @@ public final class StandbySnapshot {
         return Optional.empty();
       }
       VersionCopy.Builder copy = addRow(row).setFirstPartIndex(changed.firstPartIndex());
-      for (int index = changed.firstPartIndex(); index < VersionCopies.countParts(row); index++) {
-        if (byteCount >= maxBytes && copy.getPartsCount() > 0) {
-          return Optional.of(new ChangedVersion(changed.key(), changed.version(), index));
-        }
-        ByteString part =
-            VersionCopies.exportPart(store, rows.getBucketId(), row, index).toByteString();
-        copy.addParts(part);
-        byteCount += part.size();
-      }
-      return Optional.empty();
+      byteCount +=
+          VersionCopies.addParts(store, rows.getBucketId(), row, copy, maxBytes - byteCount);
+      int endIndex = VersionCopies.getEndPartIndex(copy);
+      return endIndex < VersionCopies.countParts(row)
+          ? Optional.of(new ChangedVersion(changed.key(), changed.version(), endIndex))
+          : Optional.empty();
     }
 
     KeyUpdate build() {

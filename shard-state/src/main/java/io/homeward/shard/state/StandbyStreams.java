@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class StandbyStreams {
 
   private final StandbyVersions versions;
+  private final VersionImports imports;
 
-  StandbyStreams(StandbyVersions versions) {
+  StandbyStreams(StandbyVersions versions, VersionImports imports) {
+    this.imports = imports;
 
     this.versions = versions;
   }
@@ -62,7 +64,16 @@ public final class StandbyStreams {
       }
       case SWEEP_ROW_COUNT -> sweepRows(batch, time, bucketId, row, command.getSweepRowCount());
       case CHECKPOINT -> row.setCheckpoint(command.getCheckpoint());
-      case KIND_NOT_SET -> {}
+      case REPAIR -> {
+        if (command.getRepair().getAttachment() != row.getAttachment()) {
+          return CommandResult.newBuilder()
+              .setStatus(IndexStatus.INDEX_STATUS_PRECONDITION_FAILED)
+              .setMessage("The standby has attachment=" + row.getAttachment())
+              .build();
+        }
+        imports.repairVersions(batch, time, bucketId, command.getRepair());
+      }
+      case RECOVERY, KIND_NOT_SET -> {}
     }
     batch.put(createRowKey(bucketId), row.build().toByteArray());
     return CommandResult.getDefaultInstance();

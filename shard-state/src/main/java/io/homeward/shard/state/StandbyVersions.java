@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the versions of a standby's keys equal to the source's, and gives them their own bytes. */
 final class StandbyVersions {
   /** Stands for a part that a later batch brings. */
-  private static final byte[] ABSENT_PART =
+  static final byte[] ABSENT_PART =
       SegmentRow.newBuilder().setOffset(Long.MAX_VALUE).build().toByteArray();
 
   private final NumberAllocator numbers;
@@ -122,7 +122,7 @@ final class StandbyVersions {
   }
 
   /** Returns {@code copy} as it is stored. */
-  private ObjectRow putVersion(KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow copy) {
+  ObjectRow putVersion(KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow copy) {
     ObjectRow local = key.findByNumber(getVersion(copy));
     if (local != null) {
       ObjectRow row = VersionCopies.keepLocalBytes(copy, local).build();
@@ -148,7 +148,7 @@ final class StandbyVersions {
     return row;
   }
 
-  private ObjectRow awaitBytes(KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow copy) {
+  ObjectRow awaitBytes(KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow copy) {
     ObjectRow.Builder row = copy.toBuilder().clearFragments();
     if (copy.getSegmentCount() > 0) {
       // Versions are counters of the source's shards, so two of them may be equal here.
@@ -167,7 +167,7 @@ final class StandbyVersions {
     return row.setAwaitedNumber(queueBytes(batch, time, key.getBucketId(), awaited)).build();
   }
 
-  private void addParts(
+  void addParts(
       KeyValueBatch batch,
       WriteTime time,
       long bucketId,
@@ -212,7 +212,7 @@ final class StandbyVersions {
     return awaited.getNumber();
   }
 
-  private void replaceVersion(
+  void replaceVersion(
       KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow before, ObjectRow after) {
     changes.applyObjectChange(batch, time, key, createState(key, before), createState(key, after));
   }
@@ -254,12 +254,12 @@ final class StandbyVersions {
   }
 
   /** A key's head row has its newest marker without the attachment. */
-  private static @Nullable ObjectRow findNewest(KeyRows key) {
+  static @Nullable ObjectRow findNewest(KeyRows key) {
     ObjectRow newest = key.findNewest();
     return newest == null ? null : key.findByNumber(getVersion(newest));
   }
 
-  private static long getVersion(ObjectRow row) {
+  static long getVersion(ObjectRow row) {
     return row.getInfo().getVersion();
   }
 }

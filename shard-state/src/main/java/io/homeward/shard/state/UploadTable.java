@@ -233,6 +233,11 @@ public final class UploadTable {
     }
   }
 
+  /** A bucket may return to its former home before the rows of its uploads there have expired. */
+  public static boolean hasEndedInFailover(UploadInfo upload, long minimumNumber) {
+    return parseUploadId(upload.getUploadId()) < minimumNumber;
+  }
+
   public static long getNumber(UploadRow upload) {
     return parseUploadId(upload.getInfo().getUploadId());
   }
@@ -283,7 +288,8 @@ public final class UploadTable {
     if (upload == null
         || upload.getBucketId() != bucketId
         || !upload.getInfo().getKey().equals(key)
-        || !upload.getInfo().getUploadId().equals(uploadId)) {
+        || !upload.getInfo().getUploadId().equals(uploadId)
+        || hasEndedInFailover(upload.getInfo(), Fences.readMinimumNumber(store, bucketId))) {
       throw createNoSuchUpload();
     }
     return upload;

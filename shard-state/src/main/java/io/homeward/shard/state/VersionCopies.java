@@ -2,15 +2,20 @@ package io.homeward.shard.state;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SegmentRow;
+import io.homeward.protocol.index.VersionCopy;
 
 /**
  * Converts a version's rows to the form that is equal in both homes, apart from its fragments. It
  * clears only the fields that belong to one shard, so any other field reaches the standby.
  */
 final class VersionCopies {
+  /** Once a message has this size, it takes no further version or part. */
+  static final int MAX_PAGE_BYTES = 512 << 10;
+
   private VersionCopies() {}
 
   /** Returns {@code row} with all fragments of a put. A multipart object's are in its parts. */
@@ -23,7 +28,8 @@ final class VersionCopies {
     return copy.build();
   }
 
-  static SegmentRow exportPart(KeyValueReader store, long bucketId, ObjectRow row, int index) {
+  private static SegmentRow exportPart(
+      KeyValueReader store, long bucketId, ObjectRow row, int index) {
     SegmentRow part = ObjectTable.getSegment(store, row, index);
     return part.toBuilder()
         .clearAwaitedNumber()
@@ -61,6 +67,33 @@ final class VersionCopies {
       hasher.putBytes(part.build().toByteArray());
     }
     return hasher.hash().asLong();
+  }
+
+  /** Returns whether later batches have yet to bring some parts of {@code row}. */
+  static boolean lacksParts(KeyValueReader store, ObjectRow row) {
+    return row.getSegmentNumber() != 0
+        && countParts(row) > 0
+        && !ObjectTable.getSegment(store, row, row.getSegmentCount() - 1).hasPart();
+  }
+
+  /**
+   * Adds the parts that {@code copy} starts at until they have {@code maxBytes}, and at least one.
+   * Returns their size.
+   */
+  static int addParts(
+      KeyValueReader store, long bucketId, ObjectRow row, VersionCopy.Builder copy, int maxBytes) {
+    int byteCount = 0;
+    while (getEndPartIndex(copy) < countParts(row)
+        && (byteCount < maxBytes || copy.getPartsCount() == 0)) {
+      ByteString part = exportPart(store, bucketId, row, getEndPartIndex(copy)).toByteString();
+      copy.addParts(part);
+      byteCount += part.size();
+    }
+    return byteCount;
+  }
+
+  static int getEndPartIndex(VersionCopy.Builder copy) {
+    return copy.getFirstPartIndex() + copy.getPartsCount();
   }
 
   /** Returns the number of segment rows that are parts. */

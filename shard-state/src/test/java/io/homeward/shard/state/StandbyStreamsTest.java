@@ -10,9 +10,15 @@ import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.RowBatch;
+import io.homeward.protocol.index.ScanRequest;
 import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.protocol.index.SourceStateRequest;
+import io.homeward.protocol.index.StandbyQuery;
+import io.homeward.protocol.object.ListQuery;
+import io.homeward.protocol.object.UploadInfo;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +35,62 @@ class StandbyStreamsTest {
   void attachStandby() {
     stream.attach(1);
     stream.catchUp();
+  }
+
+  @Test
+  void namesTheUnfinishedBackfillsOfEventsAtAFailover() {
+    var shard = new TestShard();
+    shard.changeSettings(
+        settings -> {
+          settings.getStandbyBuilder().setFailoverAttempt(1);
+          settings.addSubscribersBuilder().setId(1).setRequestsBackfill(true).getEventsBuilder();
+          settings.addSubscribersBuilder().setId(2).getEventsBuilder();
+        });
+
+    var query =
+        StandbyQuery.newBuilder()
+            .setBucketId(TestShard.BUCKET_ID)
+            .setSourceState(SourceStateRequest.getDefaultInstance());
+    assertThat(
+            StandbyQueries.runQuery(shard.store, query.build())
+                .getSourceState()
+                .getBackfillingSubscriberIdsList())
+        .containsExactly(1L);
+  }
+
+  @Test
+  void keepsAMultipartUploadEndedAfterAFailback() {
+    var shard = new TestShard();
+    UploadInfo upload = UploadInfo.newBuilder().setKey("key").build();
+    String endedId =
+        shard
+            .applyWrite(shard.createWrite(TestShard.BUCKET_ID).setCreateUpload(upload))
+            .getUploadId();
+    shard.changeSettings(settings -> settings.setMinimumNumber(1000));
+    String openId =
+        shard
+            .applyWrite(shard.createWrite(TestShard.BUCKET_ID).setCreateUpload(upload))
+            .getUploadId();
+
+    var scan =
+        ScanRequest.newBuilder()
+            .setListsUploads(true)
+            .setQuery(ListQuery.newBuilder().setMaxEntryCount(10));
+    assertThat(
+            shard
+                .runQuery(Query.newBuilder().setBucketId(TestShard.BUCKET_ID).setScan(scan))
+                .getScan()
+                .getEntriesList())
+        .map(entry -> entry.getUpload().getUploadId())
+        .containsExactly(openId);
+    assertThat(
+            shard
+                .applyWrite(
+                    shard
+                        .createWrite(TestShard.BUCKET_ID)
+                        .setPutPart(PutPart.newBuilder().setKey("key").setUploadId(endedId)))
+                .getStatus())
+        .isEqualTo(IndexStatus.INDEX_STATUS_NO_SUCH_UPLOAD);
   }
 
   @Test

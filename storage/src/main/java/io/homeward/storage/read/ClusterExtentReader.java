@@ -45,6 +45,7 @@ public final class ClusterExtentReader implements ExtentReader {
   private final PlacementReader placementReader;
   private final SharedReadState sharedState;
   private final RemoteReadQueue remoteReads;
+  private final BackgroundReads backgroundReads;
 
   /** The reader belongs to the scheduler of {@code rpc}. */
   public ClusterExtentReader(RpcClient rpc, StorageTopology topology) {
@@ -58,6 +59,7 @@ public final class ClusterExtentReader implements ExtentReader {
     this.topology = topology;
     health = new SourceHealth(rpc, topology);
     placementReader = new PlacementReader(rpc, topology, health);
+    backgroundReads = new BackgroundReads(placementReader, rpc.getScheduler());
     remoteReads = new RemoteReadQueue(placementReader, sharedState.linkQueues, rpc.getScheduler());
   }
 
@@ -68,9 +70,35 @@ public final class ClusterExtentReader implements ExtentReader {
       LocationResolver resolver,
       FlowId flowId,
       List<CachePush> pushes) {
+    return createStream(
+        fragments, knownLocations, resolver, flowId, pushes, /* background= */ null);
+  }
+
+  @Override
+  public ExtentStream openBackgroundStream(
+      List<Fragment> fragments,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver) {
+    return createStream(
+        fragments,
+        knownLocations,
+        resolver,
+        FlowId.INTERNAL,
+        /* pushes= */ List.of(),
+        backgroundReads);
+  }
+
+  private ExtentStream createStream(
+      List<Fragment> fragments,
+      Collection<ExtentLocation> knownLocations,
+      LocationResolver resolver,
+      FlowId flowId,
+      List<CachePush> pushes,
+      @Nullable BackgroundReads background) {
     var requests = new StreamRequests(sharedState.createStreamId(), flowId, pushes, rpc);
     var reads =
-        new RelocatingReads(this, requests, health.getScheduler(), knownLocations, resolver);
+        new RelocatingReads(
+            this, requests, background, health.getScheduler(), knownLocations, resolver);
     return new FragmentStream(fragments, reads, health.getScheduler(), sharedState.readAheadBudget);
   }
 

@@ -38,6 +38,10 @@ final class RelocatingReads {
 
   private final ClusterExtentReader reader;
   private final StreamRequests requests;
+
+  /** Null if a client waits for the stream. */
+  private final @Nullable BackgroundReads background;
+
   private final Scheduler scheduler;
   private final LocationResolver resolver;
   private final Map<Long, CompletableFuture<ExtentLocation>> locations = new HashMap<>();
@@ -46,11 +50,13 @@ final class RelocatingReads {
   RelocatingReads(
       ClusterExtentReader reader,
       StreamRequests requests,
+      @Nullable BackgroundReads background,
       Scheduler scheduler,
       Collection<ExtentLocation> knownLocations,
       LocationResolver resolver) {
     this.reader = reader;
     this.requests = requests;
+    this.background = background;
     this.scheduler = scheduler;
     this.resolver = resolver;
     knownLocations.forEach(known -> locations.put(known.getExtentId(), completedFuture(known)));
@@ -98,7 +104,9 @@ final class RelocatingReads {
     return tryRead(lookup, fragment, range, 1, startNanos)
         .thenApply(
             bytes -> {
-              hotChunks.recordRead(fragment, range, bytes, startNanos);
+              if (background == null) {
+                hotChunks.recordRead(fragment, range, bytes, startNanos);
+              }
               return bytes;
             });
   }
@@ -137,7 +145,11 @@ final class RelocatingReads {
     var result = new CompletableFuture<ByteBuf>();
     failWhenCutOff(result, extent, range, getCutOffDelay(startNanos));
     Buffers.forwardOutcome(
-        reader.readRanges(extent, List.of(range), ReadPriority.FOREGROUND, requests), result);
+        background != null
+            ? background.readRange(
+                reader.selectLocation(extent, Placements.getEndOffset(range)), range)
+            : reader.readRanges(extent, List.of(range), ReadPriority.FOREGROUND, requests),
+        result);
     return result;
   }
 

@@ -48,7 +48,9 @@ enum RequestClass {
       case SCAN -> query.getScan().getQuery().getDelimiter().isEmpty() ? COMPOUND : SCANNING;
       case FIND_KEYS, DANGLING_KEYS_CURSOR -> SCANNING;
       case STANDBY ->
-          query.getStandby().hasScanCursor() || query.getStandby().hasFindDigests()
+          query.getStandby().hasScanCursor()
+                  || query.getStandby().hasFindDigests()
+                  || query.getStandby().hasExportVersions()
               ? SCANNING
               : COMPOUND;
       default -> COMPOUND;

@@ -4,29 +4,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.net.UrlEscapers;
 import com.google.protobuf.ByteString;
-import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.IndexStatus;
-import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.StandbyCheckpoint;
-import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.VersionDigest;
-import io.homeward.protocol.index.VersionDigests;
-import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexException;
-import io.homeward.shard.api.KeyHash;
 import io.homeward.shard.client.routing.IndexRouter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +44,7 @@ public final class StandbyComparison {
 
   private final IndexRouter router;
   private final StandbyInspector inspector;
+  private final VersionQueries queries;
   private final Bucket primary;
   private final Bucket standby;
   private final boolean isFollowing;
@@ -67,6 +59,7 @@ public final class StandbyComparison {
     this.isFollowing = isFollowing;
     standby = Standbys.getStandby(primary);
     inspector = new StandbyInspector(router);
+    queries = new VersionQueries(router, /* describesVersions= */ false);
   }
 
   /** Fails if a shard does not answer, or a following standby does not catch up. */
@@ -90,7 +83,8 @@ public final class StandbyComparison {
       ByteString cursor,
       List<Difference> suspects,
       CompletableFuture<Void> done) {
-    runQuery(shardId, StandbyQuery.newBuilder().setBucketId(bucket.getId()).setScanCursor(cursor))
+    queries
+        .scanDigests(bucket, shardId, cursor)
         .thenCompose(
             page ->
                 addSuspects(bucket, page.getVersionsList(), suspects)
@@ -118,7 +112,8 @@ public final class StandbyComparison {
       Bucket scanned, List<VersionDigest> versions, List<Difference> suspects) {
     boolean isPrimary = scanned.getId() == primary.getId();
     comparedVersionCount += isPrimary ? versions.size() : 0;
-    return findDigests(isPrimary ? standby : primary, versions)
+    return queries
+        .findDigests(isPrimary ? standby : primary, versions)
         .thenAccept(
             others -> {
               for (int index = 0; index < versions.size(); index++) {
@@ -149,10 +144,11 @@ public final class StandbyComparison {
     }
     List<VersionDigest> earlier = suspects.stream().map(Difference::inPrimary).toList();
     return awaitCatchUp(null, router.getScheduler().getNanoTime() + CATCH_UP_TIMEOUT.toNanos())
-        .thenCompose(_ -> findDigests(standby, earlier))
+        .thenCompose(_ -> queries.findDigests(standby, earlier))
         .thenCompose(
             inStandby ->
-                findDigests(primary, earlier)
+                queries
+                    .findDigests(primary, earlier)
                     .thenApply(
                         later ->
                             IntStream.range(0, earlier.size())
@@ -175,6 +171,11 @@ public final class StandbyComparison {
                       : target;
               if (checkpoint != null && report.hasReached(checkpoint)) {
                 return completedFuture(null);
+              }
+              if (report.getState() == StandbyState.STALLED) {
+                throw new IndexException(
+                    IndexStatus.INDEX_STATUS_UNAVAILABLE,
+                    "The standby takes no changes: " + report.findDeliveryError().orElse(""));
               }
               if (router.getScheduler().getNanoTime() - deadlineNanos >= 0) {
                 throw new IndexException(
@@ -203,46 +204,5 @@ public final class StandbyComparison {
                   finding,
                   standby.getHomeRegion()));
     }
-  }
-
-  /** Returns {@code versions}, in order, with the digests that they have in {@code bucket}. */
-  private CompletableFuture<List<VersionDigest>> findDigests(
-      Bucket bucket, List<VersionDigest> versions) {
-    ClusterSnapshot snapshot = router.getClusterView().getSnapshot();
-    var reference = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
-    Map<Integer, List<Integer>> indexesByShardId =
-        IntStream.range(0, versions.size())
-            .boxed()
-            .collect(
-                Collectors.groupingBy(
-                    index -> KeyHash.getShardId(snapshot, reference, versions.get(index).getKey()),
-                    TreeMap::new,
-                    Collectors.toList()));
-    List<VersionDigest> found = new ArrayList<>(versions);
-    List<CompletableFuture<Void>> reads = new ArrayList<>();
-    indexesByShardId.forEach(
-        (shardId, indexes) -> {
-          var query = StandbyQuery.newBuilder().setBucketId(bucket.getId());
-          indexes.forEach(
-              index ->
-                  query
-                      .getFindDigestsBuilder()
-                      .addVersions(versions.get(index).toBuilder().clearDigest()));
-          reads.add(
-              runQuery(shardId, query)
-                  .thenAccept(
-                      digests -> {
-                        for (int i = 0; i < indexes.size(); i++) {
-                          found.set(indexes.get(i), digests.getVersions(i));
-                        }
-                      }));
-        });
-    return Futures.collectAll(reads).thenApply(_ -> found);
-  }
-
-  private CompletableFuture<VersionDigests> runQuery(int shardId, StandbyQuery.Builder query) {
-    return router
-        .runQuery(shardId, Query.newBuilder().setStandby(query))
-        .thenApply(result -> result.getStandby().getDigests());
   }
 }

@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,9 @@ public record StandbyReport(
     long startMillis,
     Map<Integer, SourceShardState> sourcesByShardId,
     List<StandbyShardState> standbyShards) {
+
+  /** Exceeds the election of a standby shard's leader. */
+  private static final long STALL_MILLIS = 5000;
 
   public StandbyState getState() {
     if (standbyShards.isEmpty()) {
@@ -43,10 +48,21 @@ public record StandbyReport(
     if (sourcesByShardId.keySet().stream().anyMatch(this::hasGap)) {
       return StandbyState.DETACHED;
     }
+    if (findMaximum(SourceShardState::getFailingMillis) >= STALL_MILLIS) {
+      return StandbyState.STALLED;
+    }
     return hasReached(
             StandbyCheckpoint.newBuilder().setAttachment(findAttachment().getAsLong()).build())
         ? StandbyState.FOLLOWING
         : StandbyState.SEEDING;
+  }
+
+  /** Returns why a source shard's last delivery has failed, if it has. */
+  public Optional<String> findDeliveryError() {
+    return sourcesByShardId.values().stream()
+        .map(SourceShardState::getDeliveryError)
+        .filter(error -> !error.isEmpty())
+        .findFirst();
   }
 
   /** Returns the attachment that all source shards have logged. */
@@ -98,7 +114,7 @@ public record StandbyReport(
     StandbyState state = getState();
     boolean isQueueComplete =
         state == StandbyState.FOLLOWING
-            || (state == StandbyState.UNREACHABLE
+            || ((state == StandbyState.UNREACHABLE || state == StandbyState.STALLED)
                 && findAttachment().isPresent()
                 && streamSubscriptions()
                     .allMatch(
@@ -156,14 +172,34 @@ public record StandbyReport(
             ? Optional.of(
                 new StandbyProgress.Handover(
                     findMaximum(SourceShardState::getNextNumber),
-                    findMaximum(SourceShardState::getDeletedDateMillis)))
+                    findMaximum(SourceShardState::getDeletedDateMillis),
+                    sourcesByShardId.values().stream()
+                        .flatMap(source -> source.getBackfillingSubscriberIdsList().stream())
+                        .collect(Collectors.toSet())))
             : Optional.empty(),
         standbyShards.stream()
             .flatMap(shard -> shard.getRow().getPositionsBySourceShardIdMap().values().stream())
             .mapToLong(StreamPosition::getSnapshotSequence)
             .max()
             .orElse(0),
-        findCheckpoint());
+        findCheckpoint(),
+        collectSequences(),
+        findDeliveryError());
+  }
+
+  /** Returns the lowest position in each stream. A backfill has versions of any number. */
+  private Map<Integer, Long> collectSequences() {
+    Map<Integer, Long> sequences = new TreeMap<>();
+    if (standbyShards.stream().allMatch(shard -> StandbyPositions.isSeeded(shard.getRow()))) {
+      for (StandbyShardState shard : standbyShards) {
+        shard
+            .getRow()
+            .getPositionsBySourceShardIdMap()
+            .forEach(
+                (shardId, position) -> sequences.merge(shardId, position.getSequence(), Math::min));
+      }
+    }
+    return sequences;
   }
 
   private long findMaximum(ToLongFunction<SourceShardState> getValue) {

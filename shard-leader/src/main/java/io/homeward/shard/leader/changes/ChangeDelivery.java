@@ -6,6 +6,7 @@ import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.SubscriptionStatus;
 import io.homeward.protocol.index.SubscriptionStatuses;
@@ -34,7 +35,9 @@ public final class ChangeDelivery implements Cancellable {
 
   private record Delivery(long attachment, OutboxDelivery<?> outbox) {}
 
-  private record Failure(String message, long epochMillis) {}
+  /** All deliveries have failed since {@code firstNanos}, at {@code acknowledgedSequence}. */
+  private record Failure(
+      String message, long epochMillis, long acknowledgedSequence, long firstNanos) {}
 
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
@@ -93,6 +96,22 @@ public final class ChangeDelivery implements Cancellable {
         });
   }
 
+  /**
+   * Adds the last failure to {@code state}, unless its subscriber has acknowledged a change since.
+   */
+  public void describeFailure(SourceShardState.Builder state) {
+    Subscription subscription = state.getSubscription();
+    Failure failure = lastFailures.get(SubscriptionId.of(subscription));
+    if (failure != null
+        && subscription.getRowCount() > 0
+        && failure.acknowledgedSequence() == subscription.getAcknowledgedSequence()) {
+      state
+          .setDeliveryError(failure.message())
+          .setFailingMillis(
+              Duration.ofNanos(scheduler.getNanoTime() - failure.firstNanos()).toMillis());
+    }
+  }
+
   @Override
   public void cancel() {
     isCancelled = true;
@@ -149,7 +168,16 @@ public final class ChangeDelivery implements Cancellable {
   private void handleFailure(SubscriptionId id, long attachment, Throwable failure) {
     if (!isCancelled && isDelivering(id, attachment)) {
       String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-      lastFailures.put(id, new Failure(message, scheduler.getEpochMillis()));
+      long sequence =
+          ChangeQueues.findSubscription(group.getLocalState(), id)
+              .map(Subscription::getAcknowledgedSequence)
+              .orElse(0L);
+      Failure previous = lastFailures.get(id);
+      long firstNanos =
+          previous != null && previous.acknowledgedSequence() == sequence
+              ? previous.firstNanos()
+              : scheduler.getNanoTime();
+      lastFailures.put(id, new Failure(message, scheduler.getEpochMillis(), sequence, firstNanos));
       if (failure instanceof DetachmentException) {
         var _ = maintenance.detach(id, message);
       }

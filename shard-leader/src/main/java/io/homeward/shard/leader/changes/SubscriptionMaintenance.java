@@ -2,14 +2,18 @@ package io.homeward.shard.leader.changes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.common.Units;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.ChangeLogCommand;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -17,6 +21,7 @@ import io.homeward.protocol.index.Subscription;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.state.BackfillPage;
 import io.homeward.shard.state.ChangeQueues;
+import io.homeward.shard.state.ShardQueries;
 import io.homeward.shard.state.SubscriptionId;
 import java.time.Duration;
 import java.util.Collections;
@@ -121,11 +126,28 @@ final class SubscriptionMaintenance implements Cancellable {
       isChecking = false;
       return;
     }
+    List<Subscription> detachable =
+        subscriptions.stream().filter(each -> !mayBeAbandoned(each)).toList();
     CompletableFuture.allOf(
-            detachLargest(subscriptions),
-            detachOverdue(subscriptions),
-            removeOrphans(subscriptions))
+            detachLargest(detachable), detachOverdue(detachable), removeOrphans(subscriptions))
         .whenComplete((_, _) -> scheduler.schedule(CHECK_INTERVAL, this::checkSubscriptions));
+  }
+
+  /**
+   * Returns whether a forced failover has, or may have, promoted the subscriber. The queue no
+   * longer grows then, and a detachment would release ranges that the new primary awaits.
+   */
+  private boolean mayBeAbandoned(Subscription subscription) {
+    if (!subscription.getSubscriber().hasStandbyBucketId()) {
+      return false;
+    }
+    BucketSettings settings =
+        ShardQueries.readBucketSettings(group.getLocalState(), subscription.getBucketId());
+    boolean isRenewingLease =
+        view.isConfirmedWithin(BucketLease.RENEWAL_INTERVAL.multipliedBy(2))
+            && BucketLease.isHeld(view, subscription.getBucketId());
+    return settings.getIsStandby()
+        || (settings.getStandby().getLeaseAttachment() != 0 && !isRenewingLease);
   }
 
   private CompletableFuture<?> detachLargest(List<Subscription> subscriptions) {
@@ -180,8 +202,17 @@ final class SubscriptionMaintenance implements Cancellable {
   private static Optional<ChangeLogCommand.Builder> findRemoval(
       ClusterSnapshot snapshot, Subscription subscription) {
     ChangeLogCommand.Builder command = SubscriptionId.of(subscription).createCommand();
-    if (!subscription.getIsRemoved() && snapshot.findBucket(subscription.getBucketId()).isEmpty()) {
+    if (!subscription.getIsRemoved()
+        && snapshot.findBucket(subscription.getBucketId()).isEmpty()
+        && Standbys.findPrimary(snapshot, subscription.getBucketId()).isEmpty()) {
       return Optional.of(command.setIsBucketDeleted(true));
+    }
+    if (subscription.getIsRemoved()
+        && subscription.getSubscriber().hasEvents()
+        && !ChangeQueues.isAttached(subscription)
+        && snapshot.getBuckets().stream()
+            .noneMatch(bucket -> hasAttachment(bucket, subscription))) {
+      return Optional.of(command.setIsDetachmentObsolete(true));
     }
     if (subscription.getSubscriber().hasEvents()
         && subscription.getRowCount() > 0
@@ -189,6 +220,16 @@ final class SubscriptionMaintenance implements Cancellable {
       return Optional.of(command.setDetachmentReason("its notification target was removed"));
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@code bucket}, in any home, has the subscriber without a later attachment. */
+  private static boolean hasAttachment(Bucket bucket, Subscription subscription) {
+    return Standbys.isSameBucket(bucket.getId(), subscription.getBucketId())
+        && bucket.getSettings().getSubscribersList().stream()
+            .anyMatch(
+                each ->
+                    each.getId() == subscription.getSubscriber().getId()
+                        && each.getAttachment() == subscription.getSubscriber().getAttachment());
   }
 
   CompletableFuture<CommandResult> detach(SubscriptionId id, String reason) {

@@ -127,6 +127,8 @@ public final class ResumeRecovery implements Cancellable {
   private CompletableFuture<Boolean> fenceOldMaps() {
     return Futures.completeOn(loop.router().getScheduler(), view.refresh())
         .exceptionally(_ -> view.getSnapshot())
+        // The lost commits may include the fence of a failover.
+        .thenCompose(map -> SettingsFollower.logMissingSettings(shard.getHomeRegion(), group, map))
         .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
         .thenApply(_ -> true);
   }

@@ -8,10 +8,14 @@ import io.homeward.consensus.Leadership;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.KeyUpdate;
+import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.Write;
 import io.homeward.shard.state.ShardQueries;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Logs a replica's writes, and marks each put whose key has no object, so that the leader's read
@@ -51,11 +55,32 @@ public final class NewKeyMarker {
             && isOnlyPendingWrite
             && mayMark(term)
             && isAbsent(write.getBucketId(), key));
+    return proposeWithKeys(command.build(), List.of(key), term);
+  }
+
+  /**
+   * Logs {@code command}, whose versions may create keys just as the bucket takes client writes.
+   */
+  public CompletableFuture<CommandResult> logStandbyCommand(Command command) {
+    StandbyCommand standby = command.getStandby();
+    List<String> keys =
+        Stream.concat(
+                standby.getBatch().getUpdatesList().stream(),
+                standby.getRecovery().getUpdatesList().stream())
+            .map(KeyUpdate::getKey)
+            .toList();
+    pendingKeys.addAll(keys);
+    return proposeWithKeys(command, keys, group.getLeadership().term());
+  }
+
+  /** Removes {@code keys} from the pending ones once {@code command} has an outcome. */
+  private CompletableFuture<CommandResult> proposeWithKeys(
+      Command command, List<String> keys, long term) {
     return group
-        .propose(command.build())
+        .propose(command)
         .whenComplete(
             (_, failure) -> {
-              pendingKeys.remove(key);
+              keys.forEach(pendingKeys::remove);
               if (failure != null && mayBeApplied(failure)) {
                 uncertainTerm = Math.max(uncertainTerm, term);
               }

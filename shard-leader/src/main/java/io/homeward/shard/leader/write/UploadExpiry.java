@@ -151,7 +151,13 @@ public final class UploadExpiry implements Cancellable {
       if (changedMillis < oldestMillis
           || ((isErasing || changedMillis < oldestCompletionMillis)
               && ShardQueries.isObjectGone(group.getLocalState(), upload))
-          || snapshot.findBucket(upload.getBucketId()).isEmpty()) {
+          || snapshot
+              .findBucket(upload.getBucketId())
+              .filter(
+                  bucket ->
+                      !UploadTable.hasEndedInFailover(
+                          upload.getInfo(), bucket.getSettings().getMinimumNumber()))
+              .isEmpty()) {
         var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));
         removals.add(group.propose(command.build()));
       }

@@ -1,0 +1,172 @@
+package io.homeward.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.protocol.cluster.Abandonment;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.index.AwaitedRow;
+import io.homeward.protocol.index.Command;
+import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.ExportedVersions;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.KeyUpdate;
+import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.protocol.index.StandbyCommand;
+import io.homeward.protocol.index.StandbyQuery;
+import io.homeward.protocol.index.VersionRange;
+import io.homeward.protocol.index.VersionRanges;
+import io.homeward.protocol.index.VersionRecovery;
+import io.homeward.protocol.index.VersionRepair;
+import io.homeward.shard.api.ExtentIds;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Repairs of a standby and recoveries from a former primary, with multipart objects and versions.
+ */
+class VersionImportsTest {
+  private final TestShard standby = new TestShard();
+  private final TestStream stream = new TestStream(standby, 1, 1);
+
+  @Test
+  void awaitsOnlyTheDamagedPartsAgain() {
+    stream.uploadInParts("parts", 3, 2);
+    stream.source.putObject("segments", 20);
+    stream.attach(1);
+    stream.catchUp();
+    // Each copy gets an extent of its own.
+    List<Long> extentIds = new ArrayList<>();
+    for (AwaitedRow row : TestStream.listAwaited(standby)) {
+      PutObject.Builder put = TestStream.createCopy(standby, row);
+      extentIds.add(ExtentIds.create(1, 100 + extentIds.size()));
+      put.getFragmentsBuilderList().forEach(each -> each.setExtentId(extentIds.getLast()));
+      TestStream.commitCopy(standby, put);
+    }
+    var repair =
+        VersionRepair.newBuilder()
+            .setAttachment(1)
+            .addAllUpdates(exportVersions())
+            .addDamagedExtentIds(extentIds.get(1))
+            .addDamagedExtentIds(extentIds.get(3));
+
+    assertThat(applyCommand(StandbyCommand.newBuilder().setRepair(repair.clone().setAttachment(2))))
+        .isEqualTo(IndexStatus.INDEX_STATUS_PRECONDITION_FAILED);
+    applyCommand(StandbyCommand.newBuilder().setRepair(repair));
+    applyCommand(StandbyCommand.newBuilder().setRepair(repair));
+
+    assertThat(TestStream.listAwaited(standby))
+        .map(row -> row.getKey() + " " + row.getPartIndex())
+        .containsExactly("parts 1", "segments 0");
+    assertThat(standby.countRows(RowKeys.OWNER)).isEqualTo(4);
+    TestStream.listAwaited(standby)
+        .forEach(row -> TestStream.commitCopy(standby, TestStream.createCopy(standby, row)));
+    assertThat(standby.countRows(RowKeys.OWNER)).isEqualTo(26);
+    assertThat(standby.countRows(RowKeys.SEGMENT)).isEqualTo(4);
+    assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID))
+        .isEqualTo(TestStream.listDigests(stream.source, TestShard.BUCKET_ID));
+  }
+
+  @Test
+  void recoversVersionsBelowTheLaterOnes() {
+    stream.changeSettings(
+        settings -> settings.setVersioning(VersioningState.VERSIONING_STATE_ENABLED));
+    List.of("hidden", "idle", "written").forEach(key -> stream.source.putObject(key, 1));
+    stream.attach(1);
+    stream.catchUp();
+    stream.source.deleteObject(DeleteObject.newBuilder().setKey("hidden"));
+    stream.uploadInParts("idle", 2, 1);
+    long lostVersion = stream.source.putObject("written", 2).getVersion();
+    var recovery =
+        StandbyCommand.newBuilder()
+            .setRecovery(VersionRecovery.newBuilder().addAllUpdates(exportVersions()));
+    assertThat(applyCommand(recovery)).isEqualTo(IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
+    promoteStandby();
+    standby.applyWrite(
+        standby.createWrite(TestStream.STANDBY_ID).setPutObject(standby.createPut("written", 3)));
+
+    applyCommand(recovery);
+    applyCommand(recovery);
+
+    assertThat(readKey("hidden").findCurrent()).isNull();
+    ObjectRow multipart = readKey("idle").findCurrent();
+    assertThat(multipart.getInfo().getPartCount()).isEqualTo(2);
+    assertThat(VersionCopies.lacksParts(standby.store, multipart)).isFalse();
+    assertThat(readKey("idle").findPredecessor(multipart).getInfo().getSupersededMillis())
+        .isEqualTo(multipart.getInfo().getLastModifiedMillis());
+    assertThat(readKey("written").findCurrent().getInfo().getSize()).isEqualTo(3);
+    assertThat(readKey("written").findByNumber(lostVersion).getInfo().getSize()).isEqualTo(2);
+    assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID)).hasSize(7);
+  }
+
+  @Test
+  void exportsTheLargestObjectsInPages() {
+    stream.uploadInParts("key", 400, 200);
+
+    List<KeyUpdate> updates = exportVersions();
+
+    assertThat(updates).hasSizeGreaterThan(1);
+    promoteStandby();
+    updates.forEach(
+        update ->
+            applyCommand(
+                StandbyCommand.newBuilder()
+                    .setRecovery(VersionRecovery.newBuilder().addUpdates(update))));
+    assertThat(AwaitedBytes.readTotals(standby.store, TestStream.STANDBY_ID).getByteCount())
+        .isEqualTo(400L * 200 * (5 << 20));
+  }
+
+  private void promoteStandby() {
+    var settings =
+        BucketSettings.newBuilder()
+            .setGeneration(100)
+            .setMinimumNumber(1L << 51)
+            .setVersioning(VersioningState.VERSIONING_STATE_ENABLED);
+    settings.getStandbyBuilder().setAbandonment(Abandonment.getDefaultInstance());
+    standby.applyCommand(
+        Command.newBuilder()
+            .setSetBucketSettings(
+                SetBucketSettings.newBuilder()
+                    .setBucketId(TestStream.STANDBY_ID)
+                    .setSettings(settings)));
+  }
+
+  private List<KeyUpdate> exportVersions() {
+    List<KeyUpdate> updates = new ArrayList<>();
+    List<VersionRange> ranges =
+        TestStream.listDigests(stream.source, TestShard.BUCKET_ID).stream()
+            .map(
+                each ->
+                    VersionRange.newBuilder()
+                        .setKey(each.getKey())
+                        .setVersion(each.getVersion())
+                        .build())
+            .toList();
+    while (!ranges.isEmpty()) {
+      ExportedVersions page =
+          StandbyQueries.runQuery(
+                  stream.source.store,
+                  StandbyQuery.newBuilder()
+                      .setBucketId(TestShard.BUCKET_ID)
+                      .setExportVersions(VersionRanges.newBuilder().addAllRanges(ranges))
+                      .build())
+              .getExported();
+      updates.addAll(page.getUpdatesList());
+      ranges = page.getRemainingList();
+    }
+    return updates;
+  }
+
+  private KeyRows readKey(String key) {
+    return KeyRows.read(standby.store, TestStream.STANDBY_ID, key);
+  }
+
+  private IndexStatus applyCommand(StandbyCommand.Builder command) {
+    return standby
+        .applyCommand(Command.newBuilder().setStandby(command.setBucketId(TestStream.STANDBY_ID)))
+        .getStatus();
+  }
+}

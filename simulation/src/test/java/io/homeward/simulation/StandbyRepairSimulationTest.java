@@ -1,0 +1,110 @@
+package io.homeward.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.api.ExtentRows;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A standby that has lost its disks gets the bytes again, also those that release 0.3.0 wrote as
+ * plaintext.
+ */
+class StandbyRepairSimulationTest {
+  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.V3);
+  private final HeldUpgrade upgrade = new HeldUpgrade(cluster);
+  private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
+
+  @BeforeEach
+  void addStandby() {
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+    cluster.await(operator.putObject("usw", "plaintext"));
+    assertThat(getPlaintext().getSecretRangesList()).isEmpty();
+    upgrade.release();
+    cluster.waitUntil("the spread of the map", cluster::isMapSpread);
+    cluster.await(operator.putObject("usw", "ciphertext"));
+    cluster.await(
+        operator
+            .connect("sin")
+            .putObject("large", 3 << 20, WriteCondition.getDefaultInstance(), Duration.ZERO));
+    cluster.await(operator.addStandby("fra"));
+    operator.waitForCatchUp();
+  }
+
+  @Test
+  void copiesLostBytesAgainInBothDirections() {
+    cluster.invariants.isBucketMoving = true;
+    for (String region : List.of("fra", "sin")) {
+      emptyDisks(region);
+      waitForRepair(region);
+      assertThat(cluster.await(operator.compareVersions(false)).descriptions()).isEmpty();
+
+      cluster.await(operator.failOver(region));
+      // The second repair has taken over the secret that fra gave to the plaintext.
+      assertThat(getPlaintext().getSecretRangesList()).hasSize(1);
+      readObjects();
+      operator.waitForCatchUp();
+    }
+  }
+
+  @Test
+  void keepsItsRowsWhileThePrimaryLacksTheBytesToo() {
+    emptyDisks("sin");
+    cluster.waitUntil("the loss", () -> countLostExtents("sin") > 0);
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+    emptyDisks("fra");
+    cluster.waitUntil("the loss", () -> countLostExtents("fra") > 0);
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.await(operator.inspectStandby()).findAwaitedByteCount()).contains(0L);
+  }
+
+  @Test
+  void restoresWhatThePrimaryHasLostByAFailover() {
+    cluster.invariants.isBucketMoving = true;
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+    emptyDisks("sin");
+    cluster.await(operator.failOver("fra"));
+    readObjects();
+
+    waitForRepair("sin");
+    cluster.await(operator.failOver("sin"));
+    readObjects();
+  }
+
+  private void emptyDisks(String region) {
+    cluster.listNodes(region).forEach(node -> cluster.damagedNodeIds.add(node.self.getId()));
+    operator.resumeHome(region, SimulatedNode.DiskState.EMPTY, Map.of());
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+  }
+
+  private void waitForRepair(String region) {
+    cluster.waitUntil(
+        "a clean fsck",
+        () -> cluster.await(operator.getProcess(region).admin().checkConsistency(true)).isClean());
+    operator.waitForCatchUp();
+  }
+
+  private long countLostExtents(String region) {
+    return cluster.invariants.listExtents().stream()
+        .filter(row -> ExtentRows.isLost(row) && ExtentRows.getRegion(row).equals(region))
+        .count();
+  }
+
+  private LookupResult getPlaintext() {
+    cluster.getNewestSnapshot();
+    return cluster.lookUp(new KeyHistories.ObjectKey(TestMaps.BUCKET_ID, "plaintext"));
+  }
+
+  private void readObjects() {
+    List.of("plaintext", "ciphertext", "large")
+        .forEach(key -> cluster.await(operator.readObject("usw", key)));
+  }
+}
