@@ -1,12 +1,19 @@
-# Compactions can stall in a home whose headroom a repair has filled
+# Compactions stalled in a home whose headroom a repair had filled
 
-Open. The cause is not known.
+**Symptom.** Eight nodes, two of them lost, and repairs had filled the whole headroom, as release 0.2.0 let them. Deletes then freed nothing,
+in 900 virtual seconds either. An unrelated change of the scrubber's timing exposed it. With several seeds, 6 of 20 stalled without that change.
 
-**Symptom.** `FullHomeRepairTest.compactsAfterRepairAtFeatureVersion2HasFilledTheHeadroom` failed for eight nodes, two of them lost. In that
-test, repairs fill the whole headroom, as release 0.2.0 let them. Extents with released bytes were then not compacted, in 900 virtual seconds either.
-The test ends at that assertion, so it did not read their bytes.
+**Cause.** A trace of the leases showed the same 18 extents every 2 s, and never one of the other 90. They were under-replicated, so they
+had priority, and their sixth target held no replica and could never fit. Their other five replicas took the little space that
+was left, until they were deleted 2 s later. So every node failed a write, and was excluded for the same 2 s. Even among compactions that
+could fit, six at once divided space that sufficed for two.
 
-**Trigger.** Commit 0d299620 changed only when the scrubber reads, and so the run's schedule. With that one file reverted, the test passes. That is
-no fix: the test passes with its present schedule, and the stall probably remains possible under others.
+**Fix.** `HeadroomWindow` limits how many of a shard's compactions on full disks run at once, like a congestion window, with a random pause
+between shards. For 20 s after a failure, only compactions run that free space on each of their full targets.
 
-**To reproduce,** take `Scrubber.java` from that commit. The test should then get several seeds.
+**Tried.** A window that fell to one and paused at every failure never stalled, but needed over 90 s in 4 of 20 seeds. It now halves while there is
+progress: 28 to 70 s after the deletes, of which 20 s are the grace period. A backoff per extent was rejected, since a real home has thousands of extents that cannot fit.
+
+**Test.** `FullHomeRepairTest.compactsAfterRepairAtFeatureVersion2HasFilledTheHeadroom`. Without the fix, seeds 7, 8, 11 and 13 failed.
+
+**Cost.** After a failure, an under-replicated extent may get a narrower code on its remaining nodes. Homes with free space are not affected.

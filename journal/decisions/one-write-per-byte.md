@@ -79,8 +79,9 @@ Disk threads are now woken last in, first out. No gain was measurable: 245 µs p
 
 With single writes, 250 uploads/s of 750 KB still saturated a quiet machine's disk at 0.9 GB/s, and syncs took
 395 ms. A third of that traffic is the copy home. Its sources now slow their reads in proportion to the delay
-of their uploads' syncs, which slows the targets' writes too. Repairs are not slowed. The scrubber pauses for
-three times as long as each read took. The gain of both was not measured by itself. I/O priorities and smaller bulk writes had failed
+of their uploads' syncs, which slows the targets' writes too. Repairs are not slowed. The gain was not measured by itself.
+Scrubber pauses of three times each read's duration were reverted unmeasured, after they had exposed
+[a stall of compactions](../bugs/compactions-stall-in-a-filled-headroom.md). I/O priorities and smaller bulk writes had failed
 [before](large-uploads.md).
 
 ## A latent fault

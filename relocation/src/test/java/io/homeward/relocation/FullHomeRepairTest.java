@@ -19,8 +19,8 @@ class FullHomeRepairTest {
   private static final int EXTENT_BYTES = 100_000;
   private static final int KEPT_BYTES = 40_000;
 
-  private final SimulatedCluster cluster = new SimulatedCluster();
-  private final SimulatedWriter writer = new SimulatedWriter(cluster, 20);
+  private SimulatedCluster cluster = new SimulatedCluster();
+  private SimulatedWriter writer = new SimulatedWriter(cluster, 20);
 
   @Test
   void deletesFreeFullHomeAfterNodeLoss() {
@@ -54,9 +54,19 @@ class FullHomeRepairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 2, 30000", "8, 2, 70000"})
+  @CsvSource({
+    "1, 5, 2, 30000",
+    "2, 5, 2, 30000",
+    "1, 8, 2, 70000",
+    "7, 8, 2, 70000",
+    "8, 8, 2, 70000",
+    "11, 8, 2, 70000",
+    "13, 8, 2, 70000"
+  })
   void compactsAfterRepairAtFeatureVersion2HasFilledTheHeadroom(
-      int nodeCount, int lostCount, int keptBytes) {
+      long seed, int nodeCount, int lostCount, int keptBytes) {
+    cluster = new SimulatedCluster(seed);
+    writer = new SimulatedWriter(cluster, 20);
     cluster.setCommandRewriter(FullHomeRepairTest::useRepairPurposeOfVersion2);
 
     assertCompactionsFinish(nodeCount, lostCount, keptBytes, /* extentStride= */ 1);

@@ -91,8 +91,8 @@ final class SimulatedCluster {
   }
 
   final SimulatedScheduler scheduler = new SimulatedScheduler();
-  final Random random = new Random(1);
-  final SimulatedNetwork network = new SimulatedNetwork(scheduler, random);
+  final Random random;
+  final SimulatedNetwork network;
   final InMemoryClusterView view =
       new InMemoryClusterView(TestMaps.createMap(NODES_PER_REGION, SHARD_COUNT, HOME, NEARBY));
   final InMemoryClusterHealth health = new InMemoryClusterHealth();
@@ -108,6 +108,12 @@ final class SimulatedCluster {
   private Predicate<SimulatedNetwork.Message> dropFilter = _ -> false;
 
   SimulatedCluster() {
+    this(1);
+  }
+
+  SimulatedCluster(long seed) {
+    random = new Random(seed);
+    network = new SimulatedNetwork(scheduler, random);
     network.setDelay((from, to) -> Duration.ofMillis(isHome(from) == isHome(to) ? 1 : 90));
     network.setDropFilter(
         message -> {

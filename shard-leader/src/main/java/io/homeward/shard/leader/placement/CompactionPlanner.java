@@ -20,8 +20,10 @@ import java.util.Optional;
 public final class CompactionPlanner {
   private final PlacementPolicy policy;
   private final NodeStates nodes;
+  private final HeadroomWindow window;
 
-  CompactionPlanner(PlacementPolicy policy, NodeStates nodes) {
+  CompactionPlanner(PlacementPolicy policy, NodeStates nodes, HeadroomWindow window) {
+    this.window = window;
     this.policy = policy;
     this.nodes = nodes;
   }
@@ -36,11 +38,56 @@ public final class CompactionPlanner {
     return HeadroomShare.of(lease.getPurpose(), isReplacement);
   }
 
-  /**
-   * Completes {@code template}, or returns no lease if too few nodes have room. It first includes
-   * the nodes that have only failed writes with a smaller share, as full ones keep doing.
-   */
+  /** Completes {@code template}, or returns no lease if too few nodes have room now. */
   Optional<TaskLease> planLease(ExtentRow row, TaskLease template) {
+    Optional<TaskLease> lease = planOnWorkingNodes(row, template);
+    if (lease.isEmpty() || listFullTargets(row, lease.get()).isEmpty()) {
+      return lease;
+    }
+    if (!window.isOpen()) {
+      return Optional.empty();
+    }
+    if (window.isRecovering()) {
+      lease = planReplacement(row, template);
+    }
+    lease.ifPresent(_ -> window.recordAttempt(row));
+    return lease;
+  }
+
+  /**
+   * Plans a lease that leaves every full target with more space. Other leases may never fit, and
+   * would keep those that do from running, since the under-replicated extents have priority.
+   */
+  private Optional<TaskLease> planReplacement(ExtentRow row, TaskLease template) {
+    List<Integer> holderNodeIds = listHolderNodeIds(row);
+    long replicaLength = ExtentRows.getReplicaLength(row);
+    List<Node> candidates =
+        nodes.listWorkingNodes(template.getTargetRegion()).stream()
+            .filter(
+                node ->
+                    holderNodeIds.contains(node.getId())
+                        || policy.hasRoom(node.getId(), replicaLength))
+            .filter(node -> !policy.hasJustFailed(node.getId(), HeadroomShare.OVERCOMMITTED))
+            .toList();
+    return planOnNodes(row, template, candidates)
+        .filter(
+            lease ->
+                listFullTargets(row, lease).stream()
+                    .allMatch(id -> getShare(row, lease, id) == HeadroomShare.OVERCOMMITTED));
+  }
+
+  private List<Integer> listFullTargets(ExtentRow row, TaskLease lease) {
+    long replicaLength = Placements.getReplicaLength(lease.getLayout(), getRewrittenBytes(row));
+    return lease.getTargetsList().stream()
+        .map(Replica::getNodeId)
+        .filter(id -> !policy.hasRoom(id, replicaLength))
+        .toList();
+  }
+
+  /**
+   * First includes the nodes that have only failed writes with a smaller share, as full ones do.
+   */
+  private Optional<TaskLease> planOnWorkingNodes(ExtentRow row, TaskLease template) {
     String region = template.getTargetRegion();
     List<Integer> holderNodeIds = listHolderNodeIds(row);
     List<Node> candidates =

@@ -40,7 +40,7 @@ public final class LeasePlanner {
     this.log = log;
     this.policy = policy;
     this.nodes = nodes;
-    compactions = new CompactionPlanner(policy, nodes);
+    compactions = new CompactionPlanner(policy, nodes, policy.createHeadroomWindow(log));
   }
 
   /** Returns whether the extent's region has a node for each of {@code replaced}. */

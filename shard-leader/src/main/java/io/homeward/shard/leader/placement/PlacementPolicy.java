@@ -12,6 +12,7 @@ import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.storage.Layout;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.shard.api.ReplicaSpread;
+import io.homeward.shard.leader.catalog.CatalogLog;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
 import io.homeward.shard.leader.catalog.NodeStates;
 import io.homeward.storage.HeadroomShare;
@@ -159,8 +160,16 @@ public final class PlacementPolicy {
   /** Returns whether {@code bytes} in {@code layout} fit on {@code candidates} without headroom. */
   boolean hasRoom(List<Node> candidates, Layout layout, long bytes) {
     long requiredBytes = Placements.getReplicaLength(layout, bytes);
-    return candidates.stream().filter(node -> getDisk(node).freeBytes() >= requiredBytes).count()
+    return candidates.stream().filter(node -> hasRoom(node.getId(), requiredBytes)).count()
         >= getReplicaCount(layout);
+  }
+
+  boolean hasRoom(int nodeId, long requiredBytes) {
+    return environment.health().getHealth(nodeId).disk().freeBytes() >= requiredBytes;
+  }
+
+  HeadroomWindow createHeadroomWindow(CatalogLog log) {
+    return new HeadroomWindow(environment, log);
   }
 
   /**
