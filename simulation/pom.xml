@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-operations</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-relocation</artifactId>
       <scope>test</scope>
     </dependency>

@@ -76,7 +76,7 @@ in every command was rejected: it would still need that scan when a copy appears
 rebuild's quarantine would rewrite the whole home once.
 
 A node removed as lost was to erase its rows. It does not, because `shard import` restores a cold copy from exactly those rows
-(`cold-copy-unusable-after-voter-moves.md`). The receipt lists such nodes.
+(`cold-copy-unusable-after-voter-moves.md`).
 
 ## `erase --wait`
 
@@ -84,10 +84,26 @@ Every step is an idempotent call, and the coordinator keeps nothing durable. A r
 JRaft drops the log only up to the snapshot before the last, and takes no snapshot without a new entry. A requested cycle therefore waits for an
 entry after its compaction, takes two snapshots, and checks the log's first index.
 
-Journals and reused files are not forced to drop plaintext; the command waits out their two minutes. The catalog records whether it has
-ever had an unmarked extent, so a cluster founded with encryption skips the wait and the scan.
+The catalog records whether it has ever had an unmarked extent, so a cluster founded with encryption skips the plaintext steps.
 
-A cluster of ten nodes without plaintext took 4 to 5 s. One upgraded from 0.3.0 took 128 s, after which `grep` found no deleted plaintext.
+The first version waited two minutes for journals and reused files. That was slow, and by reading also unsound: a busy journal reuses a segment
+without overwriting its end, and a replica in a reused file can stay open for longer. Now each node deletes the segments and pooled files that existed when the
+replicas were deleted, and reports the reused files until they are overwritten or sealed. The caches also drop the reads that were running.
+
+A cluster of ten nodes without plaintext took 4 to 5 s. With the wait, one upgraded from 0.3.0 took 128 s.
+
+The coordinator ran on a thread of its own, and now runs on a scheduler, so that `ErasureSimulationTest` can run it under faults.
 
 The first disk search failed its own control: a live row's name was in no file, because the lowest level is compressed with ZSTD. A raw
 search would have passed whatever the erasure did. `DiskSearch` now reads each table's rows, and its raw blocks for the tombstones.
+
+## Removed nodes
+
+The receipt only listed removed index nodes, and the command exited with 0. Now each counts as not reached, and so does a removed storage node once
+the cluster has had plaintext. Only the operator knows what became of a disk, so `node confirm-wiped` records that in the map. A flag of `erase`
+was rejected: every later run would have to repeat it, and scripts would pass it blindly. A decommission asks the node whether its index files are gone.
+
+## Master keys in `status`
+
+Gateways report the ids of their keys, the ids that reads have needed in vain, and whether their file still has every loaded key. A list of used keys in
+the map would also find a key that all gateways have lost before the first read fails. But nothing knows when a key's last object is gone, so it could never shrink.

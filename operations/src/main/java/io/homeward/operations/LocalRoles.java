@@ -1,7 +1,9 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.view.DiskUsage;
+import io.homeward.protocol.operations.MasterKeyState;
 import io.homeward.shard.client.witness.LossDetector;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -14,4 +16,6 @@ public record LocalRoles(
     Supplier<DiskUsage> diskUsage,
     Predicate<String> isReadyForUploads,
     Predicate<String> isReadyForReads,
-    LossDetector lossDetector) {}
+    LossDetector lossDetector,
+    Supplier<CompletableFuture<MasterKeyState>> masterKeys,
+    Runnable clearMemoryCaches) {}

@@ -1,5 +1,7 @@
 package io.homeward.operations;
 
+import io.homeward.protocol.erasure.ClearMemoryCachesRequest;
+import io.homeward.protocol.erasure.ClearMemoryCachesResponse;
 import io.homeward.protocol.operations.CheckIndexFilesRequest;
 import io.homeward.protocol.operations.CheckIndexFilesResponse;
 import io.homeward.protocol.operations.ForceResumeRequest;
@@ -42,6 +44,16 @@ public final class OperationsMethods {
           Callers.MEMBERS,
           CheckIndexFilesRequest.parser(),
           CheckIndexFilesResponse.parser());
+
+  /** Since feature version 4. */
+  public static final RpcMethod<ClearMemoryCachesRequest, ClearMemoryCachesResponse>
+      CLEAR_MEMORY_CACHES =
+          new RpcMethod<>(
+              260,
+              "operations.clearMemoryCaches",
+              Callers.INDEX_NODES,
+              ClearMemoryCachesRequest.parser(),
+              ClearMemoryCachesResponse.parser());
 
   private OperationsMethods() {}
 }

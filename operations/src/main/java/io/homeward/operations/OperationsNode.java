@@ -8,6 +8,7 @@ import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.console.Console;
 import io.homeward.operations.erase.Erasures;
+import io.homeward.operations.erase.NodeErasure;
 import io.homeward.operations.http.AdminForwarder;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.operations.http.AdminServer;
@@ -58,6 +59,7 @@ public final class OperationsNode {
             forwarder);
     var localState = new LocalState(context.cluster(), roles, meters);
     registerRpcMethods(rpcServer, localState, roles.lossDetector());
+    NodeErasure.registerMethod(rpcServer, context.rpc().getScheduler(), roles.clearMemoryCaches());
     new IndexFileCheck(context).registerMethod(rpcServer);
     router.addHealthCheck(
         "/live",

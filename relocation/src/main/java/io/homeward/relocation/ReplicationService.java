@@ -120,16 +120,25 @@ public final class ReplicationService implements AutoCloseable {
   }
 
   private CompletableFuture<EraseReplicasResponse> eraseReplicas(EraseReplicasRequest request) {
-    EraseReplicasResponse.Builder response =
-        inventory
-            .requestComparisons(Duration.ofMillis(request.getAgeMillis()))
-            .addAllFaults(storage.getDiskUsage().faults());
-    if (storage.hasUnreadableJournalFiles()) {
-      response.addFaults("it keeps journal files that it cannot read");
-    }
-    return request.getClearsCache()
-        ? storage.clearCache().thenApply(_ -> response.build())
-        : CompletableFuture.completedFuture(response.build());
+    Duration age = Duration.ofMillis(request.getAgeMillis());
+    CompletableFuture<EraseReplicasResponse.Builder> progress =
+        request.getErasesCopies()
+            ? storage
+                .eraseCopies(age)
+                .thenApplyAsync(
+                    stale ->
+                        EraseReplicasResponse.newBuilder()
+                            .setStaleFileCount(stale.fileCount())
+                            .setProgress(stale.byteCount()),
+                    scheduler)
+            : CompletableFuture.completedFuture(inventory.requestComparisons(age));
+    return progress.thenApply(
+        response -> {
+          if (storage.hasUnreadableJournalFiles()) {
+            response.addFaults("it keeps journal files that it cannot read");
+          }
+          return response.addAllFaults(storage.getDiskUsage().faults()).build();
+        });
   }
 
   @Override

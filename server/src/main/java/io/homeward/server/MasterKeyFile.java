@@ -1,6 +1,7 @@
 package io.homeward.server;
 
 import io.homeward.gateway.encryption.MasterKeys;
+import io.homeward.protocol.operations.MasterKeyState;
 import io.homeward.server.config.ConfigurationException;
 import io.homeward.server.config.NodeConfig;
 import java.io.IOException;
@@ -8,19 +9,62 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads a gateway's {@code encryption.master_key_file}. */
+/** Loads a gateway's {@code encryption.master_key_file}, and notices if it loses a key later. */
 final class MasterKeyFile {
   private static final Logger LOG = LoggerFactory.getLogger(MasterKeyFile.class);
   private static final String SETTING = "encryption.master_key_file";
 
-  private MasterKeyFile() {}
+  private final Optional<Path> path;
+  private final MasterKeys keys;
 
-  static MasterKeys loadKeys(NodeConfig config) {
+  MasterKeyFile(NodeConfig config) {
+    path = config.encryption().masterKeyFile();
+    keys = loadKeys(config);
+  }
+
+  MasterKeys getKeys() {
+    return keys;
+  }
+
+  /** Reads the file again, on another thread. A hanging read counts as a fault. */
+  CompletableFuture<MasterKeyState> describeKeys() {
+    return path.map(
+            file ->
+                CompletableFuture.supplyAsync(() -> findFault(file), Thread::startVirtualThread)
+                    .completeOnTimeout(
+                        "reading %s takes over 2 s".formatted(file), 2, TimeUnit.SECONDS))
+        .orElseGet(() -> CompletableFuture.completedFuture(""))
+        .thenApply(
+            fault ->
+                MasterKeyState.newBuilder()
+                    .addAllLoadedIds(keys.listIds())
+                    .addAllMissingIds(keys.listMissingIds())
+                    .setFileFault(fault)
+                    .build());
+  }
+
+  /** Returns an empty string if {@code file} still has every loaded key. */
+  private String findFault(Path file) {
+    try {
+      List<String> lostIds = new ArrayList<>(keys.listIds());
+      lostIds.removeAll(MasterKeys.read(file).listIds());
+      return lostIds.isEmpty() ? "" : "%s no longer has the keys %s".formatted(file, lostIds);
+    } catch (IOException e) {
+      return "cannot read %s (%s)".formatted(file, e);
+    } catch (IllegalArgumentException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private static MasterKeys loadKeys(NodeConfig config) {
     if (config.encryption().masterKeyFile().isEmpty()) {
-      return MasterKeys.NONE;
+      return new MasterKeys(List.of());
     }
     Path file = config.encryption().masterKeyFile().get();
     try {

@@ -12,6 +12,7 @@ import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.encryption.ContentKeys;
+import io.homeward.gateway.encryption.MasterKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.relay.Relay;
 import io.homeward.gateway.upload.IntrinsicsWarmUp;
@@ -134,9 +135,8 @@ final class NodeRoles {
     shutdown.addAsync("index", index::shutDown);
   }
 
-  List<Gateway> startGateway(BucketClient buckets) throws IOException {
-    var keys =
-        new ContentKeys(view, config.encryption().byDefault(), MasterKeyFile.loadKeys(config));
+  List<Gateway> startGateway(BucketClient buckets, MasterKeys masterKeys) throws IOException {
+    var keys = new ContentKeys(view, config.encryption().byDefault(), masterKeys);
     IntrinsicsWarmUp.start();
     NodeLoop relayLoop = services.getControlLoop();
     Relay.register(services.rpcServer(), relayLoop.rpc(), relayLoop.reader(), relayLoop.catalog());

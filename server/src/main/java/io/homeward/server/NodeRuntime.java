@@ -22,6 +22,7 @@ import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.operations.MasterKeyState;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
@@ -57,6 +58,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -117,9 +119,13 @@ public final class NodeRuntime implements AutoCloseable {
         services
             .cluster()
             .startServices(services.getControlLoop().router().getShardControl(), diskUsage);
-    List<Gateway> gateways =
+    Optional<MasterKeyFile> keyFile =
         config.hasRole(NodeRole.GATEWAY)
-            ? roles.startGateway(clusterServices.buckets())
+            ? Optional.of(new MasterKeyFile(config))
+            : Optional.empty();
+    List<Gateway> gateways =
+        keyFile.isPresent()
+            ? roles.startGateway(clusterServices.buckets(), keyFile.get().getKeys())
             : List.of();
     startAdminServer(
         services,
@@ -128,7 +134,15 @@ public final class NodeRuntime implements AutoCloseable {
             diskUsage,
             home -> areAllReady(services, gateways, gateway -> gateway.isReadyForUploads(home)),
             home -> areAllReady(services, gateways, gateway -> gateway.isReadyForReads(home)),
-            witness.getLossDetector()));
+            witness.getLossDetector(),
+            () ->
+                keyFile
+                    .map(MasterKeyFile::describeKeys)
+                    .orElseGet(
+                        () ->
+                            CompletableFuture.completedFuture(MasterKeyState.getDefaultInstance())),
+            () ->
+                sharedReadState.clearCaches(services.getControlLoop().scheduler().getNanoTime())));
     LOG.info(
         "Started node {} in region {} with roles {}",
         config.node().name(),

@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Bytes;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.consensus.EntryContext;
 import io.homeward.protocol.extents.ExtentRow;
@@ -215,6 +216,20 @@ final class IndexInvariants {
         .flatMap(shard -> shard.getCatalog().listExtents(0, Integer.MAX_VALUE).stream())
         .filter(row -> !unprotectedExtentIds.contains(ExtentRows.getId(row)))
         .toList();
+  }
+
+  /** Returns whether the key or the value of any shard's row holds {@code sample}. */
+  boolean hasRowContaining(byte[] sample) {
+    for (ReferenceShard shard : shardsById.values()) {
+      try (var cursor = shard.getStore().openPrefixCursor(new byte[0])) {
+        for (; cursor.isValid(); cursor.next()) {
+          if (Bytes.indexOf(Bytes.concat(cursor.getKey(), cursor.getValue()), sample) >= 0) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the subscriptions of all shards. */

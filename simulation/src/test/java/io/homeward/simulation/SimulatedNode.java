@@ -24,11 +24,13 @@ import io.homeward.gateway.encryption.MasterKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.relay.Relay;
+import io.homeward.operations.erase.NodeErasure;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.relocation.ReplicationService;
 import io.homeward.relocation.testing.InMemoryPlacementStore;
+import io.homeward.rpc.RpcClient;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
@@ -75,7 +77,8 @@ final class SimulatedNode {
       AccessKeys accessKeys,
       StandbyService standbys,
       StandbyFailover failover,
-      IndexRouter router) {}
+      IndexRouter router,
+      RpcClient rpc) {}
 
   // Short timeouts, so that faults of a few seconds trigger recovery, repair and compaction.
   static final ExtentSettings EXTENT_SETTINGS =
@@ -234,6 +237,7 @@ final class SimulatedNode {
         .start();
     var services = member.startServices(router.getShardControl(), storage::getDiskUsage);
     var catalog = new ExtentCatalogClient(router, view, cluster.random);
+    NodeErasure.registerMethod(rpc, scheduler, () -> {});
     PartDirectory.register(rpc, rpc, member.getHealth());
     Relay.register(rpc, rpc, storage.getReader(), catalog);
     var gateway =
@@ -272,7 +276,8 @@ final class SimulatedNode {
             services.accessKeys(),
             services.standbys(),
             services.failover(),
-            router);
+            router,
+            rpc);
   }
 
   private void startIndex(

@@ -54,6 +54,7 @@ final class Simulation {
   private final List<StandbyOperator> standbys = new ArrayList<>();
   private boolean usesVersions;
   private @Nullable EventWorkload events;
+  private @Nullable ErasureWorkload erasures;
 
   /** Null unless the versioned bucket has lifecycle rules. */
   private ExpiryWorkload expiryWorkload;
@@ -104,9 +105,19 @@ final class Simulation {
 
   /** Like {@link #runWithVersions}, with two notification targets for both kinds of bucket. */
   String runWithEvents() {
+    return withEvents().run() + " " + cluster.invariants.events;
+  }
+
+  Simulation withEvents() {
     events = new EventWorkload(cluster);
     usesVersions = mix != FaultInjector.Mix.FAILOVER;
-    return run() + " " + cluster.invariants.events;
+    return this;
+  }
+
+  /** Like {@link #run}, with erasures. After each healing, one must be complete. */
+  String runWithErasure() {
+    erasures = new ErasureWorkload(cluster, workloads.getFirst());
+    return run() + " erasedCount=" + erasures.checkedObjectCount;
   }
 
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
@@ -172,6 +183,9 @@ final class Simulation {
     }
     if (expiryWorkload != null) {
       expiryWorkload.startRandomRequest();
+    }
+    if (erasures != null) {
+      erasures.startRandomRequest();
     }
   }
 
@@ -392,6 +406,11 @@ final class Simulation {
           events::reattachAndCheckDrained,
           () -> "I10: events are not delivered: " + cluster.invariants.listSubscriptions());
       cluster.invariants.events.checkDeliveries(cluster::lookUp);
+      cluster.violations.throwIfAny();
+    }
+    if (erasures != null) {
+      await(erasures.writeAndDeleteObject());
+      assertThat(await(erasures.runErasure()).unreached()).as("not erased").isEmpty();
       cluster.violations.throwIfAny();
     }
   }

@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       NodeCommands.AddNode.class,
       NodeCommands.DecommissionNode.class,
-      NodeCommands.RemoveLostNode.class
+      NodeCommands.RemoveLostNode.class,
+      NodeCommands.ConfirmWipedNode.class
     })
 public final class NodeCommands {
   private NodeCommands() {}
@@ -73,6 +74,20 @@ public final class NodeCommands {
     @Override
     String getName() {
       return name;
+    }
+  }
+
+  @Command(
+      name = "confirm-wiped",
+      description =
+          "Declare that a removed node's disks are wiped or destroyed, so that `erase` can be complete.")
+  static final class ConfirmWipedNode extends OperationCommand {
+    @Parameters(paramLabel = "NODE", description = "The removed node's name.")
+    private String name;
+
+    @Override
+    Progress runStep(AdminClient client, long checkpoint) {
+      return client.call(AdminMethods.CONFIRM_WIPED_NODE, new Step(name, checkpoint));
     }
   }
 }

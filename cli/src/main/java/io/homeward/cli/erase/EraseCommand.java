@@ -172,11 +172,6 @@ public final class EraseCommand implements Callable<Integer> {
     erasure
         .unreached()
         .forEach(each -> output.printf("Not reached:       %s (%s)%n", each.name(), each.reason()));
-    if (!erasure.removedNodes().isEmpty()) {
-      output.println(
-          "Not covered:       the disks of the removed nodes "
-              + String.join(", ", erasure.removedNodes()));
-    }
     output.println("Result:            " + (erasure.isComplete() ? "complete" : "INCOMPLETE"));
   }
 

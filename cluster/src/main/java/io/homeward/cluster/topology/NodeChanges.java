@@ -90,6 +90,20 @@ final class NodeChanges {
     setNodeState(map, nodeId, NodeState.NODE_STATE_REMOVED);
   }
 
+  static void markNodeWiped(ClusterMap.Builder map, String name) {
+    List<Node.Builder> removed =
+        map.getNodesBuilderList().stream()
+            .filter(node -> node.getName().equals(name))
+            .filter(node -> node.getState() == NodeState.NODE_STATE_REMOVED)
+            .toList();
+    require(
+        !removed.isEmpty(),
+        Reason.INVALID_ARGUMENT,
+        "node=%s is not removed; run `node decommission` or `node remove-lost` first"
+            .formatted(name));
+    removed.forEach(node -> node.setIsWiped(true));
+  }
+
   static void removeNode(ClusterMap.Builder map, HealthTable health, int nodeId) {
     var snapshot = new ClusterSnapshot(map.build());
     if (!snapshot.isRemoved(nodeId)) {

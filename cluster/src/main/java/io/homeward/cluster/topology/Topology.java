@@ -52,7 +52,24 @@ public final class Topology {
 
   /** Removes a node that the caller has found empty, unless its decommission was cancelled. */
   public CompletableFuture<ClusterSnapshot> finishDecommission(int nodeId) {
-    return update(map -> NodeChanges.finishDecommission(map, nodeId));
+    return finishDecommission(nodeId, /* hasDeletedIndex= */ false);
+  }
+
+  /** {@code hasDeletedIndex} needs feature version 4. */
+  public CompletableFuture<ClusterSnapshot> finishDecommission(
+      int nodeId, boolean hasDeletedIndex) {
+    return update(
+        map -> {
+          NodeChanges.finishDecommission(map, nodeId);
+          if (hasDeletedIndex) {
+            NodeChanges.changeNode(map, nodeId, node -> node.setHasDeletedIndex(true));
+          }
+        });
+  }
+
+  /** Records that the disks of the removed nodes called {@code name} hold nothing any more. */
+  public CompletableFuture<ClusterSnapshot> markNodeWiped(String name) {
+    return update(map -> NodeChanges.markNodeWiped(map, name));
   }
 
   /**

@@ -14,18 +14,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The master keys of a gateway. The first encrypts new objects. Immutable. */
+/** The master keys of a gateway. The first encrypts new objects. Thread-safe. */
 public final class MasterKeys {
   public static final MasterKeys NONE = new MasterKeys(List.of());
+
+  private static final int MAX_MISSING_ID_COUNT = 16;
 
   private static final Pattern HEXADECIMAL_KEY = Pattern.compile("\\p{XDigit}{64}");
   private static final Pattern BASE64_KEY = Pattern.compile("[A-Za-z0-9+/]{43}=?");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final SequencedMap<Long, DerivationKey> keysById = new LinkedHashMap<>();
+  private final Set<Long> missingIds = new ConcurrentSkipListSet<>();
 
   public MasterKeys(List<ByteString> keys) {
     keys.stream().map(DerivationKey::new).forEach(key -> keysById.put(key.computeId(), key));
@@ -59,6 +64,11 @@ public final class MasterKeys {
     return keysById.keySet().stream().map(MasterKeys::formatId).toList();
   }
 
+  /** Returns the ids of the keys that reads have needed, but that are not loaded. */
+  public List<String> listMissingIds() {
+    return missingIds.stream().map(MasterKeys::formatId).toList();
+  }
+
   static String formatId(long id) {
     return HexFormat.of().toHexDigits(id);
   }
@@ -68,6 +78,10 @@ public final class MasterKeys {
   }
 
   @Nullable DerivationKey findKey(long id) {
-    return keysById.get(id);
+    DerivationKey key = keysById.get(id);
+    if (key == null && missingIds.size() < MAX_MISSING_ID_COUNT) {
+      missingIds.add(id);
+    }
+    return key;
   }
 }

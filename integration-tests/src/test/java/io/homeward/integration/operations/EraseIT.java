@@ -156,7 +156,7 @@ class EraseIT {
     assertThat(listFilesWithSamples()).isEmpty();
   }
 
-  /** It comes last, since each erasure of a cluster that has had plaintext waits two minutes. */
+  /** It comes last, since the others expect a cluster that has never had plaintext. */
   @Test
   @Order(Integer.MAX_VALUE)
   void rewritesTheExtentOfDeletedPlaintext() throws IOException {
@@ -168,10 +168,15 @@ class EraseIT {
     assertThat(listFilesWithSamples()).isNotEmpty();
     client.deleteObject(each -> each.bucket(BUCKET).key("plaintext"));
 
-    CLUSTER.run("erase").assertSuccess();
+    CLUSTER.run("erase", "--wait").assertSuccess();
 
-    waitUntil("the erasure", () -> assertThat(listFilesWithSamples()).isEmpty());
+    assertThat(listFilesWithSamples()).isEmpty();
     assertThat(CLUSTER.getObject("usw-1", "kept")).isEqualTo(kept);
+
+    CLUSTER.putObject("usw-2", "plaintext", createSample().getBytes(UTF_8));
+    client.deleteObject(each -> each.bucket(BUCKET).key("plaintext"));
+    CLUSTER.run("erase").assertSuccess();
+    waitUntil("the erasure", () -> assertThat(listFilesWithSamples()).isEmpty());
   }
 
   private String putObject(String bucket, String key) throws IOException {

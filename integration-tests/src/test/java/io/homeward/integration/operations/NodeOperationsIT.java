@@ -205,6 +205,8 @@ class NodeOperationsIT {
     assertThat(operator.getStatus().nodes()).map(NodeStatus::name).doesNotContain("sin-1");
     operator.waitForHealthyGroupsWithout("sin-1");
     CLUSTER.waitForCleanFsck();
+    // The decommission has verified that the node deleted its rows.
+    CLUSTER.run("erase", "--wait").assertSuccess();
   }
 
   private void moveAVoterInTwoRuns() {
@@ -244,5 +246,18 @@ class NodeOperationsIT {
         });
 
     CLUSTER.waitForCleanFsck();
+    assertErasureNeedsWipedDisksOf("sin-2");
+  }
+
+  private static void assertErasureNeedsWipedDisksOf(String nodeName) {
+    var result = CLUSTER.run("erase", "--wait", "--json");
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.parseJson().required("unreached").findValuesAsText("name"))
+        .containsExactly(nodeName);
+    assertThat(CLUSTER.run("node", "confirm-wiped", "sin-3").errors()).contains("is not removed");
+
+    CLUSTER.run("node", "confirm-wiped", nodeName).assertSuccess();
+
+    CLUSTER.run("erase", "--wait").assertSuccess();
   }
 }

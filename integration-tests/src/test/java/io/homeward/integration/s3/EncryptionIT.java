@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static software.amazon.awssdk.services.s3.model.ServerSideEncryption.AES256;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.objectapi.Digests;
 import java.io.IOException;
@@ -249,6 +250,33 @@ class EncryptionIT {
                     .getObjectAsBytes(each -> each.bucket(BUCKET).key("new")))
         .withMessageContaining("encryption.master_key_file lacks");
     assertThat(listFilesContaining(getDataDirectories(), oldKey)).isEmpty();
+
+    waitForKeyWarning(".* is missing on .*usw-1.*");
+    assertThat(listKeyWarnings()).noneMatch(warning -> warning.contains(gateway));
+    String keys = Files.readString(file);
+    Files.writeString(file, HexFormat.of().formatHex(oldKey));
+    waitForKeyWarning(".*usw-4.* no longer has the keys .*");
+    // Then no gateway has the new key, and only the failed read shows that it exists.
+    CLUSTER.restart(gateway);
+    waitForKeyWarning(".* is missing on .*usw-4.*");
+    Files.delete(file);
+    waitForKeyWarning(".*usw-4.* cannot read .*master.keys.*");
+    Files.writeString(file, keys);
+  }
+
+  private static void waitForKeyWarning(String pattern) {
+    TestCluster.waitUntil(
+        "a warning", () -> assertThat(listKeyWarnings()).anyMatch(each -> each.matches(pattern)));
+  }
+
+  private static List<String> listKeyWarnings() {
+    return CLUSTER
+        .getStatus()
+        .required("warnings")
+        .valueStream()
+        .map(JsonNode::asText)
+        .filter(warning -> warning.contains("master_key_file"))
+        .toList();
   }
 
   private CompleteMultipartUploadResponse uploadInParts(

@@ -110,6 +110,8 @@ public final class AdminMethods {
       defineStep("nodes/decommission");
   public static final AdminMethod<Step, Progress> CANCEL_DECOMMISSION =
       defineStep("nodes/cancel-decommission");
+  public static final AdminMethod<Step, Progress> CONFIRM_WIPED_NODE =
+      defineStep("nodes/confirm-wiped");
   public static final AdminMethod<LostRemoval, Progress> REMOVE_LOST_NODE =
       new AdminMethod<>("/api/nodes/remove-lost", CHANGE, LostRemoval.class, Progress.class);
   public static final AdminMethod<RiskRequest, LostKeyPage> LIST_NODE_KEYS_AT_RISK =

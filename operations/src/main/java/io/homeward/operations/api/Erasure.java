@@ -8,7 +8,6 @@ import java.util.List;
  * @param step what it is doing or waiting for, or empty once it has finished
  * @param startedAt everything that was deleted before this time is covered
  * @param isComplete whether it has finished, and reached everything
- * @param removedNodes former index nodes, whose disks are beyond the cluster's reach
  */
 public record Erasure(
     String id,
@@ -20,8 +19,7 @@ public record Erasure(
     long indexReplicaCount,
     long rewrittenExtentCount,
     List<String> reachedNodes,
-    List<Unreached> unreached,
-    List<String> removedNodes) {
+    List<Unreached> unreached) {
 
   /** The first call with an {@code id} starts an erasure, and the others ask about it. */
   public record Request(String id) {}

@@ -1,9 +1,9 @@
 package io.homeward.operations.erase;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.StandbyState;
-import io.homeward.operations.OperationsContext;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.operations.api.Erasure;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Node;
@@ -11,9 +11,10 @@ import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.index.StandbyRow;
 import io.homeward.protocol.index.StandbyShardState;
+import io.homeward.rpc.RpcClient;
+import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,13 +29,11 @@ import org.slf4j.LoggerFactory;
  * Erases what was deleted before its start, in all homes. Each step ends everywhere before the next
  * begins, since a change that one shard delivers is a delete in a standby's shard.
  */
-final class ErasureRun {
+public final class ErasureRun {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureRun.class);
 
-  /** How long the bytes of a deleted replica can remain in a journal or a reused file. */
-  private static final Duration REUSED_FILE_DELAY = Duration.ofMinutes(2);
-
-  private final OperationsContext context;
+  private final IndexRouter router;
+  private final Scheduler scheduler;
   private final String id;
   private final Instant startTime;
   private final ClusterSnapshot snapshot;
@@ -44,21 +43,19 @@ final class ErasureRun {
   private final Map<Integer, Long> logIndexes = new HashMap<>();
   private volatile Erasure progress;
 
-  ErasureRun(OperationsContext context, String id) {
-    this.context = context;
+  /** {@code rpc} and {@code router} belong to one scheduler. */
+  public ErasureRun(RpcClient rpc, IndexRouter router, String id) {
+    this.router = router;
     this.id = id;
-    startTime = getTime(context);
-    snapshot = context.getSnapshot();
-    steps = new StepRunner(context);
+    scheduler = rpc.getScheduler();
+    startTime = getTime();
+    snapshot = router.getClusterView().getSnapshot();
+    steps = new StepRunner(scheduler);
     shards =
         snapshot.getShards().stream()
-            .map(shard -> new ShardErasure(context.router(), snapshot, shard))
+            .map(shard -> new ShardErasure(router, snapshot, shard))
             .toList();
-    nodes =
-        snapshot.getMap().getNodesList().stream()
-            .filter(node -> node.getState() != NodeState.NODE_STATE_REMOVED)
-            .map(node -> new NodeErasure(context.rpc(), node))
-            .toList();
+    nodes = snapshot.getNodes().stream().map(node -> new NodeErasure(rpc, node)).toList();
     progress = createProgress("Starting");
   }
 
@@ -70,27 +67,63 @@ final class ErasureRun {
     return !progress.step().isEmpty();
   }
 
-  /** Blocks. */
-  void eraseAll() {
-    try {
-      eraseIndex();
-      if (shards.stream().anyMatch(shard -> shard.getBacklog().getHasHadPlaintext())) {
-        erasePlaintext();
-      }
-    } catch (RuntimeException e) {
-      LOG.error("The erasure with id={} failed", id, e);
-      steps.addUnreached(context.getNodeName(context.cluster().getNodeId()), "it failed: " + e);
-    }
-    progress = createProgress("");
-    LOG.info("The erasure has finished: {}", progress);
+  /** Returns the receipt, and never fails. Any thread may call it, once. */
+  public CompletableFuture<Erasure> eraseAll() {
+    return Futures.startOn(scheduler, this::eraseIndex)
+        .thenComposeAsync(
+            _ -> hasHadPlaintext() ? erasePlaintext() : CompletableFuture.completedFuture(null),
+            scheduler)
+        .thenCompose(
+            _ -> runOnNodes("Clearing the caches in memory", NodeErasure::clearMemoryCaches))
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.error("The erasure with id={} failed", id, failure);
+                steps.addUnreached("the coordinator", "it failed: " + Futures.unwrap(failure));
+              }
+              addRemovedNodes();
+              progress = createProgress("");
+              LOG.info("The erasure has finished: {}", progress);
+              return progress;
+            },
+            scheduler);
   }
 
-  private void eraseIndex() {
-    runOnShards("Waiting for queued changes", ShardErasure::pollChanges);
-    awaitStandbys();
-    runOnShards("Removing the records of multipart uploads", ShardErasure::expireUploads);
-    progress = createProgress("Erasing the index's files");
-    steps.runStep(createProbes(node -> node.eraseIndexFiles(Map.of())));
+  private boolean hasHadPlaintext() {
+    return shards.stream().anyMatch(shard -> shard.getBacklog().getHasHadPlaintext());
+  }
+
+  /** No call reaches a removed node, and one that was lost keeps its rows for a restore. */
+  private void addRemovedNodes() {
+    for (Node node : snapshot.getMap().getNodesList()) {
+      boolean mayHaveRows =
+          node.getRolesList().contains(Role.ROLE_INDEX) && !node.getHasDeletedIndex();
+      boolean mayHavePlaintext =
+          node.getRolesList().contains(Role.ROLE_STORAGE) && hasHadPlaintext();
+      if (node.getState() == NodeState.NODE_STATE_REMOVED
+          && !node.getIsWiped()
+          && (mayHaveRows || mayHavePlaintext)) {
+        steps.addUnreached(
+            node.getName(),
+            "it is removed, and may keep %s; once its disks are wiped or destroyed, run `homeward node confirm-wiped %s`"
+                .formatted(mayHaveRows ? "names and secrets" : "plaintext", node.getName()));
+      }
+    }
+  }
+
+  private CompletableFuture<Void> eraseIndex() {
+    return runOnShards("Waiting for queued changes", ShardErasure::pollChanges)
+        .thenCompose(_ -> awaitStandbys())
+        .thenCompose(
+            _ ->
+                runOnShards(
+                    "Removing the records of multipart uploads", ShardErasure::expireUploads))
+        .thenCompose(
+            _ -> runOnNodes("Erasing the index's files", node -> node.eraseIndexFiles(Map.of())))
+        .thenCompose(_ -> eraseIndexFiles());
+  }
+
+  private CompletableFuture<Void> eraseIndexFiles() {
     for (NodeErasure node : nodes) {
       node.getIndexFiles()
           .getReplicasMap()
@@ -98,21 +131,21 @@ final class ErasureRun {
               (shardId, replica) ->
                   logIndexes.merge(shardId, Math.max(1, replica.getAppliedIndex()), Math::max));
     }
-    Map<String, Probe> probes = new LinkedHashMap<>();
-    nodes.stream()
-        .filter(node -> node.hasRole(Role.ROLE_INDEX))
-        .forEach(node -> probes.put(node.getName(), () -> node.eraseIndexFiles(logIndexes)));
-    steps.runStep(probes, /* repeatsDoneProbes= */ true);
-    for (NodeErasure node : nodes) {
-      node.getIndexFiles()
-          .getCopyPathsList()
-          .forEach(
-              path -> steps.addUnreached(node.getName() + ":" + path, "it is a copy of the index"));
-    }
+    return steps
+        .runStep(
+            createProbes(node -> node.eraseIndexFiles(logIndexes)), /* repeatsDoneProbes= */ true)
+        .thenRun(
+            () -> {
+              for (NodeErasure node : nodes) {
+                for (String path : node.getIndexFiles().getCopyPathsList()) {
+                  steps.addUnreached(node.getName() + ":" + path, "it is a copy of the index");
+                }
+              }
+            });
   }
 
   /** A standby that has missed changes keeps deleted versions until its next seeding has ended. */
-  private void awaitStandbys() {
+  private CompletableFuture<Void> awaitStandbys() {
     progress = createProgress("Waiting for standbys");
     Map<String, Probe> probes = new LinkedHashMap<>();
     for (Bucket bucket : snapshot.getBuckets()) {
@@ -120,12 +153,12 @@ final class ErasureRun {
         probes.put(
             "the standby of " + bucket.getName(),
             () ->
-                new StandbyInspector(context.router())
+                new StandbyInspector(router)
                     .inspectStandby(bucket)
                     .thenApply(ErasureRun::describeStandby));
       }
     }
-    steps.runStep(probes);
+    return steps.runStep(probes);
   }
 
   private static Probe.State describeStandby(StandbyReport report) {
@@ -142,27 +175,34 @@ final class ErasureRun {
             : state);
   }
 
-  private void erasePlaintext() {
-    runOnShards("Waiting for queued releases", ShardErasure::pollReleases);
-    runOnShards("Finding plaintext extents", ShardErasure::scheduleRewrites);
-    runOnShards("Rewriting plaintext extents", ShardErasure::pollRewrites);
-    long rewrittenNanos = System.nanoTime();
-    progress = createProgress("Deleting the replaced replicas");
-    steps.runStep(
-        createProbes(node -> node.eraseReplicas(rewrittenNanos, /* clearsCache= */ true)));
-    progress =
-        createProgress(
-            "Waiting %d s for journals and reused files".formatted(REUSED_FILE_DELAY.toSeconds()));
-    Uninterruptibles.sleepUninterruptibly(REUSED_FILE_DELAY);
-    // A read that was running may have cached its bytes again.
-    steps.runStep(
-        createProbes(node -> node.eraseReplicas(rewrittenNanos, /* clearsCache= */ true)));
-    for (NodeErasure node : nodes) {
-      node.getStorageFaults().forEach(fault -> steps.addUnreached(node.getName(), fault));
-    }
+  private CompletableFuture<Void> erasePlaintext() {
+    return runOnShards("Waiting for queued releases", ShardErasure::pollReleases)
+        .thenCompose(_ -> runOnShards("Finding plaintext extents", ShardErasure::scheduleRewrites))
+        .thenCompose(_ -> runOnShards("Rewriting plaintext extents", ShardErasure::pollRewrites))
+        .thenApply(_ -> scheduler.getNanoTime())
+        .thenCompose(
+            nanos ->
+                runOnNodes("Deleting the replaced replicas", node -> node.deleteReplicas(nanos)))
+        .thenApply(_ -> scheduler.getNanoTime())
+        .thenCompose(
+            nanos ->
+                runOnNodes(
+                    "Erasing caches, journals and reused files", node -> node.eraseCopies(nanos)))
+        .thenRun(
+            () -> {
+              for (NodeErasure node : nodes) {
+                node.getStorageFaults().forEach(fault -> steps.addUnreached(node.getName(), fault));
+              }
+            });
   }
 
-  private void runOnShards(
+  private CompletableFuture<Void> runOnNodes(
+      String step, Function<NodeErasure, CompletableFuture<Probe.State>> poll) {
+    progress = createProgress(step);
+    return steps.runStep(createProbes(poll));
+  }
+
+  private CompletableFuture<Void> runOnShards(
       String step, Function<ShardErasure, CompletableFuture<Probe.State>> poll) {
     progress = createProgress(step);
     Map<String, Probe> probes = new LinkedHashMap<>();
@@ -170,7 +210,7 @@ final class ErasureRun {
       shard.startStep();
       probes.put(shard.getName(), () -> poll.apply(shard));
     }
-    steps.runStep(probes);
+    return steps.runStep(probes);
   }
 
   private Map<String, Probe> createProbes(
@@ -188,7 +228,7 @@ final class ErasureRun {
         id,
         step,
         startTime.toString(),
-        isFinished ? getTime(context).toString() : "",
+        isFinished ? getTime().toString() : "",
         isFinished && unreached.isEmpty(),
         shards.size(),
         nodes.stream()
@@ -203,17 +243,10 @@ final class ErasureRun {
             .map(NodeErasure::getName)
             .filter(name -> isFinished && !unreachedNames.contains(name))
             .toList(),
-        unreached,
-        snapshot.getMap().getNodesList().stream()
-            .filter(
-                node ->
-                    node.getState() == NodeState.NODE_STATE_REMOVED
-                        && node.getRolesList().contains(Role.ROLE_INDEX))
-            .map(Node::getName)
-            .toList());
+        unreached);
   }
 
-  private static Instant getTime(OperationsContext context) {
-    return Instant.ofEpochMilli(context.rpc().getScheduler().getEpochMillis());
+  private Instant getTime() {
+    return Instant.ofEpochMilli(scheduler.getEpochMillis());
   }
 }

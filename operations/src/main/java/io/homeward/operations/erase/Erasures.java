@@ -42,9 +42,9 @@ public final class Erasures {
             AdminException.UNAVAILABLE,
             "%d erasures are already running".formatted(MAX_RUNNING_COUNT));
       }
-      run = new ErasureRun(context, id);
+      run = new ErasureRun(context.rpc(), context.router(), id);
       runsById.put(id, run);
-      Thread.ofVirtual().name("erase").start(run::eraseAll);
+      var _ = run.eraseAll();
     }
     return run.getProgress();
   }

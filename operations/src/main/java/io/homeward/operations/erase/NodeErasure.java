@@ -1,17 +1,21 @@
 package io.homeward.operations.erase;
 
 import com.google.common.collect.Maps;
+import io.homeward.common.Scheduler;
 import io.homeward.operations.OperationsMethods;
 import io.homeward.operations.erase.Probe.State;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
+import io.homeward.protocol.erasure.ClearMemoryCachesRequest;
+import io.homeward.protocol.erasure.ClearMemoryCachesResponse;
 import io.homeward.protocol.erasure.EraseIndexFilesRequest;
 import io.homeward.protocol.erasure.EraseIndexFilesResponse;
 import io.homeward.protocol.erasure.EraseReplicasRequest;
+import io.homeward.protocol.erasure.EraseReplicasResponse;
 import io.homeward.protocol.erasure.ReplicaErasure;
-import io.homeward.protocol.operations.NodeStateRequest;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.ExtentMethods;
 import io.homeward.shard.api.IndexMethods;
@@ -22,7 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The probes of one erasure for a node. */
-final class NodeErasure {
+public final class NodeErasure {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(5));
 
@@ -32,9 +36,20 @@ final class NodeErasure {
       EraseIndexFilesResponse.getDefaultInstance();
   private volatile List<String> storageFaults = List.of();
 
-  NodeErasure(RpcClient rpc, Node node) {
+  public NodeErasure(RpcClient rpc, Node node) {
     this.rpc = rpc;
     this.node = node;
+  }
+
+  /** Serves {@link #clearMemoryCaches} on this node. */
+  public static void registerMethod(RpcServer server, Scheduler scheduler, Runnable clearCaches) {
+    server.register(
+        OperationsMethods.CLEAR_MEMORY_CACHES,
+        scheduler,
+        (_, _) -> {
+          clearCaches.run();
+          return CompletableFuture.completedFuture(ClearMemoryCachesResponse.getDefaultInstance());
+        });
   }
 
   String getName() {
@@ -58,12 +73,7 @@ final class NodeErasure {
    */
   CompletableFuture<State> eraseIndexFiles(Map<Integer, Long> logIndexes) {
     if (!hasRole(Role.ROLE_INDEX)) {
-      return rpc.call(
-              node.getId(),
-              OperationsMethods.GET_NODE_STATE,
-              NodeStateRequest.getDefaultInstance(),
-              OPTIONS)
-          .thenApply(_ -> State.DONE);
+      return CompletableFuture.completedFuture(State.DONE);
     }
     var request = EraseIndexFilesRequest.newBuilder().putAllLogIndexes(logIndexes).build();
     return rpc.call(node.getId(), IndexMethods.ERASE_FILES, request, OPTIONS)
@@ -74,27 +84,60 @@ final class NodeErasure {
             });
   }
 
+  /** Returns whether the node confirms that it has no replica or copy of the index. */
+  public CompletableFuture<Boolean> hasDeletedIndex() {
+    return eraseIndexFiles(Map.of())
+        .handle(
+            (_, failure) ->
+                failure == null
+                    && indexFiles.getReplicasCount() == 0
+                    && indexFiles.getCopyPathsCount() == 0);
+  }
+
+  CompletableFuture<State> clearMemoryCaches() {
+    var request = ClearMemoryCachesRequest.getDefaultInstance();
+    return rpc.call(node.getId(), OperationsMethods.CLEAR_MEMORY_CACHES, request, OPTIONS)
+        .thenApply(_ -> State.DONE);
+  }
+
   /** Is done once the node has deleted the replicas that were retired before {@code sinceNanos}. */
-  CompletableFuture<State> eraseReplicas(long sinceNanos, boolean clearsCache) {
+  CompletableFuture<State> deleteReplicas(long sinceNanos) {
+    return callStorage(sinceNanos, EraseReplicasRequest.newBuilder());
+  }
+
+  /** Is done once no cache, journal or reused file has a replica deleted by {@code sinceNanos}. */
+  CompletableFuture<State> eraseCopies(long sinceNanos) {
+    return callStorage(sinceNanos, EraseReplicasRequest.newBuilder().setErasesCopies(true));
+  }
+
+  private CompletableFuture<State> callStorage(
+      long sinceNanos, EraseReplicasRequest.Builder request) {
     if (!hasRole(Role.ROLE_STORAGE)) {
       return CompletableFuture.completedFuture(State.DONE);
     }
-    var request =
-        EraseReplicasRequest.newBuilder()
-            .setAgeMillis(Duration.ofNanos(System.nanoTime() - sinceNanos).toMillis())
-            .setClearsCache(clearsCache)
-            .build();
-    return rpc.call(node.getId(), ExtentMethods.ERASE_REPLICAS, request, OPTIONS)
+    request.setAgeMillis(
+        Duration.ofNanos(rpc.getScheduler().getNanoTime() - sinceNanos).toMillis());
+    return rpc.call(node.getId(), ExtentMethods.ERASE_REPLICAS, request.build(), OPTIONS)
         .thenApply(
             response -> {
               storageFaults = response.getFaultsList();
-              return response.getUncheckedShardCount() == 0
-                  ? State.DONE
-                  : State.createWaiting(
-                      "it cannot compare its replicas with %d shards"
-                          .formatted(response.getUncheckedShardCount()),
-                      response);
+              return describeStorage(response);
             });
+  }
+
+  private static State describeStorage(EraseReplicasResponse response) {
+    if (response.getUncheckedShardCount() > 0) {
+      return State.createWaiting(
+          "it cannot compare its replicas with %d shards"
+              .formatted(response.getUncheckedShardCount()),
+          response);
+    }
+    return response.getStaleFileCount() == 0
+        ? State.DONE
+        : State.createWaiting(
+            "%d journal segments or reused files may hold deleted plaintext"
+                .formatted(response.getStaleFileCount()),
+            response);
   }
 
   private static State describeReplicas(

@@ -1,9 +1,7 @@
 package io.homeward.operations.erase;
 
-import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.common.Futures;
-import io.homeward.operations.OperationsContext;
+import io.homeward.common.Scheduler;
 import io.homeward.operations.api.Erasure.Unreached;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,11 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
-/**
- * Polls probes until each is done, silent or stuck, and records those that are not done. Blocks.
- */
+/** Polls probes until each is done, silent or stuck, and records those that are not done. */
 final class StepRunner {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -32,79 +27,108 @@ final class StepRunner {
 
   private record Observation(Object progress, long sinceNanos) {}
 
-  private final OperationsContext context;
+  private final Scheduler scheduler;
   private final List<Unreached> unreached = new ArrayList<>();
   private final Set<String> silentNames = new HashSet<>();
 
-  StepRunner(OperationsContext context) {
-    this.context = context;
+  StepRunner(Scheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
-  synchronized List<Unreached> listUnreached() {
+  List<Unreached> listUnreached() {
     return List.copyOf(unreached);
   }
 
-  synchronized void addUnreached(String name, String reason) {
+  void addUnreached(String name, String reason) {
     unreached.add(new Unreached(name, reason));
   }
 
   /** Skips the names that were silent in an earlier step. */
-  void runStep(Map<String, Probe> probesByName) {
-    runStep(probesByName, /* repeatsDoneProbes= */ false);
+  CompletableFuture<Void> runStep(Map<String, Probe> probesByName) {
+    return runStep(probesByName, /* repeatsDoneProbes= */ false);
   }
 
-  void runStep(Map<String, Probe> probesByName, boolean repeatsDoneProbes) {
-    Map<String, Probe> probes = new LinkedHashMap<>(probesByName);
-    probes.keySet().removeAll(silentNames);
-    Set<String> pendingNames = new HashSet<>(probes.keySet());
-    Map<String, Observation> observations = new HashMap<>();
-    while (!pendingNames.isEmpty()) {
-      Map<String, CompletableFuture<Probe.State>> calls =
-          new LinkedHashMap<>(
-              Maps.transformValues(probes, probe -> context.startCall(probe::poll)));
-      boolean hasNextPage = false;
-      for (var call : calls.entrySet()) {
-        String name = call.getKey();
-        if (!pendingNames.contains(name)) {
-          continue;
-        }
-        try {
-          Probe.State state = call.getValue().join();
-          hasNextPage |= state.hasNextPage();
-          if (state.blocker().isEmpty()) {
-            pendingNames.remove(name);
-          } else if (isUnchangedFor(observations, name, state.progress(), STALL_TIMEOUT)) {
-            addUnreached(name, state.blocker());
-            pendingNames.remove(name);
-          }
-        } catch (CompletionException e) {
-          if (isUnchangedFor(observations, name, NO_ANSWER, SILENCE_TIMEOUT)) {
-            addUnreached(name, "it does not answer: " + Futures.unwrap(e).getMessage());
-            silentNames.add(name);
-            pendingNames.remove(name);
-          }
-        }
-      }
-      probes
-          .keySet()
-          .removeIf(
-              name ->
-                  silentNames.contains(name)
-                      || !(repeatsDoneProbes || pendingNames.contains(name)));
-      if (!hasNextPage && !pendingNames.isEmpty()) {
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      }
+  CompletableFuture<Void> runStep(Map<String, Probe> probesByName, boolean repeatsDoneProbes) {
+    var step = new Step(probesByName, repeatsDoneProbes);
+    step.pollProbes();
+    return step.finished;
+  }
+
+  private final class Step {
+    final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final Map<String, Probe> probes;
+    private final boolean repeatsDoneProbes;
+    private final Set<String> pendingNames;
+    private final Map<String, Observation> observations = new HashMap<>();
+    private boolean hasNextPage;
+
+    Step(Map<String, Probe> probesByName, boolean repeatsDoneProbes) {
+      this.repeatsDoneProbes = repeatsDoneProbes;
+      probes = new LinkedHashMap<>(probesByName);
+      probes.keySet().removeAll(silentNames);
+      pendingNames = new HashSet<>(probes.keySet());
     }
-  }
 
-  private static boolean isUnchangedFor(
-      Map<String, Observation> observations, String name, Object progress, Duration duration) {
-    long nowNanos = System.nanoTime();
-    Observation observation =
-        observations.merge(
-            name,
-            new Observation(progress, nowNanos),
-            (previous, next) -> previous.progress().equals(progress) ? previous : next);
-    return nowNanos - observation.sinceNanos() >= duration.toNanos();
+    void pollProbes() {
+      hasNextPage = false;
+      Futures.collectAll(
+              probes.entrySet().stream()
+                  .filter(each -> !silentNames.contains(each.getKey()))
+                  .filter(each -> repeatsDoneProbes || pendingNames.contains(each.getKey()))
+                  .map(each -> pollProbe(each.getKey(), each.getValue()))
+                  .toList())
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  finished.completeExceptionally(failure);
+                } else if (pendingNames.isEmpty()) {
+                  finished.complete(null);
+                } else {
+                  scheduler.schedule(hasNextPage ? Duration.ZERO : POLL_INTERVAL, this::pollProbes);
+                }
+              });
+    }
+
+    private CompletableFuture<Boolean> pollProbe(String name, Probe probe) {
+      return CompletableFuture.completedFuture(probe)
+          .thenCompose(Probe::poll)
+          .handleAsync(
+              (state, failure) ->
+                  pendingNames.contains(name)
+                      && (failure == null ? hasEnded(name, state) : isSilent(name, failure))
+                      && pendingNames.remove(name),
+              scheduler);
+    }
+
+    private boolean hasEnded(String name, Probe.State state) {
+      hasNextPage |= state.hasNextPage();
+      if (state.blocker().isEmpty()) {
+        return true;
+      }
+      boolean isStuck = isUnchangedFor(name, state.progress(), STALL_TIMEOUT);
+      if (isStuck) {
+        addUnreached(name, state.blocker());
+      }
+      return isStuck;
+    }
+
+    private boolean isSilent(String name, Throwable failure) {
+      boolean isSilent = isUnchangedFor(name, NO_ANSWER, SILENCE_TIMEOUT);
+      if (isSilent) {
+        addUnreached(name, "it does not answer: " + Futures.unwrap(failure).getMessage());
+        silentNames.add(name);
+      }
+      return isSilent;
+    }
+
+    private boolean isUnchangedFor(String name, Object progress, Duration duration) {
+      long nowNanos = scheduler.getNanoTime();
+      Observation observation =
+          observations.merge(
+              name,
+              new Observation(progress, nowNanos),
+              (previous, next) -> previous.progress().equals(progress) ? previous : next);
+      return nowNanos - observation.sinceNanos() >= duration.toNanos();
+    }
   }
 }

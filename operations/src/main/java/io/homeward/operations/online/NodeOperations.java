@@ -2,15 +2,19 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.cluster.topology.Topology;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.Step;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
+import io.homeward.operations.erase.NodeErasure;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.relocation.ReplicationStatus.Totals;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +22,9 @@ import java.util.Optional;
 
 /** The steps that add and remove nodes. They block. */
 public final class NodeOperations {
+  private static final Duration INDEX_DELETION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration INDEX_DELETION_POLL_INTERVAL = Duration.ofMillis(200);
+
   private final OperationsContext context;
   private final Topology topology;
 
@@ -31,6 +38,7 @@ public final class NodeOperations {
     router.addMethod(AdminMethods.DECOMMISSION_NODE, this::decommissionNode);
     router.addMethod(AdminMethods.CANCEL_DECOMMISSION, this::cancelDecommission);
     router.addMethod(AdminMethods.REMOVE_LOST_NODE, this::removeLostNode);
+    router.addMethod(AdminMethods.CONFIRM_WIPED_NODE, this::confirmWipedNode);
     router.addMethod(
         AdminMethods.LIST_NODE_KEYS_AT_RISK,
         request ->
@@ -67,9 +75,34 @@ public final class NodeOperations {
                 .formatted(node.getName(), drain.describe(), drain.describeObstacle()),
             version);
       }
-      topology.finishDecommission(node.getId()).join();
+      topology.finishDecommission(node.getId(), awaitDeletedIndex(node)).join();
     }
     return Progress.createDone("Node %s is removed and can be stopped.".formatted(node.getName()));
+  }
+
+  /** Returns whether the node confirms in time that its last replica of the index is deleted. */
+  private boolean awaitDeletedIndex(Node node) {
+    if (context.getSnapshot().featureVersion() < FeatureVersion.V4
+        || !node.getRolesList().contains(Role.ROLE_INDEX)) {
+      return false;
+    }
+    var erasure = new NodeErasure(context.rpc(), node);
+    long endNanos = System.nanoTime() + INDEX_DELETION_TIMEOUT.toNanos();
+    while (isAlive(node) && System.nanoTime() - endNanos < 0) {
+      if (context.startCall(erasure::hasDeletedIndex).join()) {
+        return true;
+      }
+      Uninterruptibles.sleepUninterruptibly(INDEX_DELETION_POLL_INTERVAL);
+    }
+    return false;
+  }
+
+  private Progress confirmWipedNode(Step step) {
+    checkArgument(
+        context.getSnapshot().featureVersion() >= FeatureVersion.V4,
+        "confirm-wiped needs feature version 4; upgrade every node first");
+    topology.markNodeWiped(context.getNode(step.name()).getName()).join();
+    return Progress.createDone("Erasures now count node %s as wiped.".formatted(step.name()));
   }
 
   private Progress cancelDecommission(Step step) {

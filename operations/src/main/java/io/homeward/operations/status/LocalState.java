@@ -92,7 +92,12 @@ public final class LocalState {
     state.setUploadedBytes(uploadCounter == null ? 0 : (long) uploadCounter.count());
     return Futures.collectAll(
             cluster.getGroups().getGroupIds().stream().map(this::describeGroup).toList())
-        .thenApply(groups -> state.addAllGroups(groups).build());
+        .thenCombine(
+            roles.masterKeys().get(),
+            (groups, keys) ->
+                (snapshot.featureVersion() >= FeatureVersion.V4 ? state.setMasterKeys(keys) : state)
+                    .addAllGroups(groups)
+                    .build());
   }
 
   private boolean isGaugePositive(String name) {

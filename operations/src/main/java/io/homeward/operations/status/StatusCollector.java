@@ -108,6 +108,7 @@ public final class StatusCollector {
                     .toList(),
                 Subscribers.listWarnings(subscribers),
                 HostWarnings.listWarnings(reports),
+                MasterKeyWarnings.listWarnings(reports),
                 Versions.listWarnings(reports),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()
                     .map(Warnings::describeDifferingSettings)

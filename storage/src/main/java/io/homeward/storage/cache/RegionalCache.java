@@ -63,6 +63,9 @@ public final class RegionalCache {
   /** Pushed bytes stay in memory for their first reader, even if no file has room for them. */
   private static final Duration PUSH_RETENTION = Duration.ofSeconds(1);
 
+  /** For this long after the cache is cleared, a push may carry erased bytes. */
+  private static final Duration MAX_PUSH_DELAY = Duration.ofSeconds(30);
+
   private record ExtentKey(long extentId, long nonce) {
     static ExtentKey create(ExtentLocation extent) {
       return new ExtentKey(extent.getExtentId(), extent.getNonce());
@@ -84,6 +87,9 @@ public final class RegionalCache {
     @Nullable ByteBuf data;
     CacheFiles.@Nullable Address address;
 
+    /** The cache was cleared during the load, so the bytes must not reach a file. */
+    boolean isDiscarded;
+
     Entry(ExtentKey extentKey, ByteRange range) {
       this.extentKey = extentKey;
       this.range = range;
@@ -102,6 +108,7 @@ public final class RegionalCache {
   private final Scheduler scheduler;
   private final PushWaiters pushWaiters;
   private final Counter pushedBytesCounter;
+  private long discardEndNanos;
 
   // Requested bytes of extents that have not been relocated. Both halve periodically.
   private long recentForegroundBytes;
@@ -110,6 +117,7 @@ public final class RegionalCache {
   public RegionalCache(
       Scheduler scheduler, ClusterExtentReader reader, CacheFiles files, MeterRegistry meters) {
     this.scheduler = scheduler;
+    discardEndNanos = scheduler.getNanoTime();
     pushWaiters = new PushWaiters(scheduler);
     pushedBytesCounter =
         Counter.builder("homeward.storage.cache.pushed.bytes")
@@ -136,6 +144,10 @@ public final class RegionalCache {
   }
 
   public CompletableFuture<?> deleteAllFiles() {
+    discardEndNanos = scheduler.getNanoTime() + MAX_PUSH_DELAY.toNanos();
+    entriesByExtent
+        .values()
+        .forEach(entries -> entries.values().forEach(entry -> entry.isDiscarded = true));
     return files.deleteAllFiles();
   }
 
@@ -175,7 +187,9 @@ public final class RegionalCache {
       for (ByteRange gap : findGaps(extentKey, List.of(range))) {
         int index = bytes.readerIndex() + (int) (gap.getOffset() - range.getOffset());
         ByteBuf data = Buffers.compact(bytes.retainedSlice(index, (int) gap.getLength()));
-        storeEntry(addEntry(extentKey, gap), data, reserveForFirstReader(gap.getLength()));
+        Entry entry = addEntry(extentKey, gap);
+        entry.isDiscarded = scheduler.getNanoTime() - discardEndNanos < 0;
+        storeEntry(entry, data, reserveForFirstReader(gap.getLength()));
       }
     } finally {
       bytes.release();
@@ -370,6 +384,14 @@ public final class RegionalCache {
   private void storeEntry(Entry entry, ByteBuf data, CompletableFuture<Void> retention) {
     entry.data = data;
     entry.loaded.complete(null);
+    if (entry.isDiscarded) {
+      retention.thenRun(
+          () -> {
+            removeEntry(entry);
+            data.release();
+          });
+      return;
+    }
     files
         .store(data, () -> removeEntry(entry))
         .thenCombine(retention, (address, _) -> address)

@@ -7,8 +7,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the files of deleted replicas into those of new ones. Freeing and allocating blocks stalls
@@ -32,6 +36,10 @@ final class FilePool {
   private final SpaceReservations space;
   private final JournalPolicy policy;
   private final Deque<FreeFile> files = new ArrayDeque<>();
+
+  /** The pooled and reused files, with their counts of bytes that are not overwritten yet. */
+  private final Map<FreeFile, Long> staleBytesByFile = new HashMap<>();
+
   private long pooledBytes;
   private long nextSequence;
 
@@ -49,14 +57,16 @@ final class FilePool {
       return disk.delete(name);
     }
     String freeName = new FileName.Free(nextSequence++).toString();
+    var file = new FreeFile(freeName, size, scheduler.getNanoTime());
+    staleBytesByFile.put(file, size);
     pooledBytes += size;
     return disk.rename(name, freeName)
-        .thenRun(() -> files.add(new FreeFile(freeName, size, scheduler.getNanoTime())))
+        .thenRun(() -> files.add(file))
         .exceptionallyCompose(
             _ -> {
               pooledBytes -= size;
               // A rename that has timed out may still take effect.
-              disk.delete(freeName);
+              deleteFile(file);
               return disk.delete(name);
             });
   }
@@ -64,8 +74,26 @@ final class FilePool {
   void deleteExpiredFiles() {
     while (!files.isEmpty()
         && scheduler.getNanoTime() - files.getFirst().freedNanos() > MAX_AGE.toNanos()) {
-      disk.delete(takeOldestFile().name());
+      deleteFile(takeOldestFile());
     }
+  }
+
+  /**
+   * Deletes the pooled files that were freed by {@code nanos}. Returns the count of old bytes in
+   * each such file that remains. A reused one remains until it is overwritten, sealed or deleted.
+   */
+  List<Long> eraseFilesFreedBy(long nanos) {
+    while (!files.isEmpty() && files.getFirst().freedNanos() - nanos <= 0) {
+      deleteFile(takeOldestFile());
+    }
+    return staleBytesByFile.entrySet().stream()
+        .filter(entry -> entry.getKey().freedNanos() - nanos <= 0)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private void deleteFile(FreeFile file) {
+    disk.delete(file.name()).whenComplete((_, _) -> staleBytesByFile.remove(file));
   }
 
   private FreeFile takeOldestFile() {
@@ -79,6 +107,7 @@ final class FilePool {
     FileWriter writer = disk.openWriter(name, Disk.WriteMode.SYNCED);
     return new FileWriter() {
       private boolean isCreated;
+      private @Nullable FreeFile reused;
 
       @Override
       public CompletableFuture<Void> write(
@@ -89,19 +118,34 @@ final class FilePool {
                 && (length >= MIN_FIRST_WRITE_BYTES || policy.hasFastDataDisk());
         isCreated = true;
         if (!isReusing) {
-          return writer.write(position, length, encoder);
+          return overwriteBytes(position, length, encoder);
         }
-        String freeName = takeOldestFile().name();
+        reused = takeOldestFile();
+        String freeName = reused.name();
         return disk.rename(freeName, name)
             .exceptionallyCompose(_ -> disk.delete(freeName).exceptionally(_ -> null))
             // Otherwise a power loss could return the old name with the new contents.
             .thenCompose(_ -> writer.sync())
-            .thenCompose(_ -> writer.write(position, length, encoder));
+            .thenCompose(_ -> overwriteBytes(position, length, encoder));
+      }
+
+      private CompletableFuture<Void> overwriteBytes(
+          long position, int length, Consumer<ByteBuffer> encoder) {
+        CompletableFuture<Void> written = writer.write(position, length, encoder);
+        FreeFile file = reused;
+        if (file == null) {
+          return written;
+        }
+        long staleBytes = file.size() - position - length;
+        return written.thenRun(
+            () ->
+                staleBytesByFile.computeIfPresent(
+                    file, (_, _) -> staleBytes > 0 ? staleBytes : null));
       }
 
       @Override
       public CompletableFuture<Void> finish(long size, String finalName) {
-        return writer.finish(size, finalName);
+        return writer.finish(size, finalName).thenRun(() -> staleBytesByFile.remove(reused));
       }
 
       @Override
@@ -111,7 +155,7 @@ final class FilePool {
 
       @Override
       public CompletableFuture<Void> delete() {
-        return writer.delete();
+        return writer.delete().whenComplete((_, _) -> staleBytesByFile.remove(reused));
       }
     };
   }

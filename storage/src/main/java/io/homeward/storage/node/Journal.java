@@ -44,11 +44,16 @@ final class Journal {
   private static final class Segment {
     final long nonce;
     final FileWriter file;
+    final long createdNanos;
     final Set<ReplicaWriter> writers = new LinkedHashSet<>();
     int position;
     long startNanos;
 
-    Segment(long nonce, FileWriter file) {
+    /** The segment is deleted instead of being overwritten again. */
+    boolean isErased;
+
+    Segment(long nonce, FileWriter file, long createdNanos) {
+      this.createdNanos = createdNanos;
       this.nonce = nonce;
       this.file = file;
     }
@@ -66,7 +71,7 @@ final class Journal {
   private final Deque<Submission> queue = new ArrayDeque<>();
   private final Deque<Segment> freeSegments = new ArrayDeque<>();
   private @Nullable Segment activeSegment;
-  private int segmentCount;
+  private final List<Segment> segments = new ArrayList<>();
   private long nextSequence;
   private long lastGroupNanos;
 
@@ -192,10 +197,14 @@ final class Journal {
       retireSegment(current, !isExpired);
     }
     Segment next = freeSegments.pollLast();
-    if (next == null && segmentCount < MAX_SEGMENT_COUNT) {
-      segmentCount++;
+    if (next == null && segments.size() < MAX_SEGMENT_COUNT) {
       var name = new FileName.JournalSegment(nextSequence++, new SecureRandom().nextLong());
-      next = new Segment(name.nonce(), disk.openWriter(name.toString(), WriteMode.SYNCED_URGENT));
+      next =
+          new Segment(
+              name.nonce(),
+              disk.openWriter(name.toString(), WriteMode.SYNCED_URGENT),
+              scheduler.getNanoTime());
+      segments.add(next);
     }
     if (next != null) {
       next.position = 0;
@@ -206,7 +215,8 @@ final class Journal {
   }
 
   private boolean isExpired(Segment segment) {
-    return scheduler.getNanoTime() - segment.startNanos > MAX_SEGMENT_AGE.toNanos();
+    return segment.isErased
+        || scheduler.getNanoTime() - segment.startNanos > MAX_SEGMENT_AGE.toNanos();
   }
 
   private void retireSegment(Segment segment, boolean isReusable) {
@@ -216,7 +226,7 @@ final class Journal {
     Futures.collectAll(writers.stream().map(ReplicaWriter::flush).toList())
         .thenRun(
             () -> {
-              if (isReusable) {
+              if (isReusable && !segment.isErased) {
                 freeSegments.addLast(segment);
               } else {
                 deleteSegment(segment);
@@ -225,7 +235,7 @@ final class Journal {
   }
 
   private void deleteSegment(Segment segment) {
-    segment.file.delete().whenComplete((_, _) -> segmentCount--);
+    segment.file.delete().whenComplete((_, _) -> segments.remove(segment));
   }
 
   /** Has every journaled append written to its replica's file. Retired segments already do. */
@@ -243,5 +253,22 @@ final class Journal {
     while (!freeSegments.isEmpty() && isExpired(freeSegments.getFirst())) {
       deleteSegment(freeSegments.removeFirst());
     }
+  }
+
+  /**
+   * Starts to delete the segments that existed at {@code nanos}, since reuse may never overwrite
+   * their ends. Returns how many remain.
+   */
+  int eraseSegmentsCreatedBy(long nanos) {
+    List<Segment> erased =
+        segments.stream().filter(each -> each.createdNanos - nanos <= 0).toList();
+    for (Segment segment : erased) {
+      segment.isErased = true;
+      if (freeSegments.remove(segment)) {
+        deleteSegment(segment);
+      }
+    }
+    expireSegments();
+    return erased.size();
   }
 }

@@ -355,6 +355,17 @@ final class ReplicaStore {
         .whenComplete((_, _) -> setReservation(replica, 0));
   }
 
+  /**
+   * Erases what journal segments and reused files keep of the replicas deleted by {@code nanos}.
+   */
+  StaleFiles eraseStaleFiles(long nanos) {
+    scheduler.checkOwnership("the replicas");
+    List<Long> byteCounts = filePool.eraseFilesFreedBy(nanos);
+    return new StaleFiles(
+        byteCounts.size() + journal.eraseSegmentsCreatedBy(nanos),
+        byteCounts.stream().mapToLong(Long::longValue).sum());
+  }
+
   ListReplicasResponse listReplicas(ListReplicasRequest request) {
     scheduler.checkOwnership("the replicas");
     int limit =

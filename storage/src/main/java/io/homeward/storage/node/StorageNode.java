@@ -180,9 +180,16 @@ public final class StorageNode implements AutoCloseable {
     replicaScheduler.dispatch(unreadableFiles::deleteFiles);
   }
 
-  /** Call it on the copier's scheduler. */
-  public CompletableFuture<?> clearCache() {
-    return cache.deleteAllFiles();
+  /**
+   * Clears the read cache, and starts to erase the other copies of the replicas that were deleted
+   * {@code age} ago. Returns those that remain. Call it on the copier's scheduler.
+   */
+  public CompletableFuture<StaleFiles> eraseCopies(Duration age) {
+    return cache
+        .deleteAllFiles()
+        .thenApplyAsync(
+            _ -> store.eraseStaleFiles(replicaScheduler.getNanoTime() - age.toNanos()),
+            replicaScheduler);
   }
 
   public ExtentReader getReader() {

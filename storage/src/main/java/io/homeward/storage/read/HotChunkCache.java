@@ -43,6 +43,9 @@ final class HotChunkCache {
   /** The hashes of recently read chunks, with a count in their low bits. */
   private final AtomicIntegerArray history = new AtomicIntegerArray(HISTORY_LENGTH);
 
+  /** Reads that began by then may have returned erased bytes. */
+  private volatile @Nullable Long clearedNanos;
+
   HotChunkCache(long capacityBytes) {
     smallChunks = createCache(capacityBytes / 2);
     largeChunks = createCache(capacityBytes / 2);
@@ -70,7 +73,7 @@ final class HotChunkCache {
   }
 
   /** May copy the verified {@code bytes} of {@code range}, but never at their first read. */
-  void recordRead(Fragment fragment, ByteRange range, ByteBuf bytes, long nowNanos) {
+  void recordRead(Fragment fragment, ByteRange range, ByteBuf bytes, long startNanos) {
     // Without a nonce, the id may be given to another extent after lost commits.
     if (fragment.getExtentNonce() == 0) {
       return;
@@ -79,8 +82,19 @@ final class HotChunkCache {
     int readCount = countRead(key);
     // If the large chunks in demand do not fit, a copy at every read would cost more than it saves.
     if (key.length() <= MAX_SMALL_BYTES ? readCount > 1 : readCount == 2) {
-      selectCache(key).put(key, new Entry(ByteBufUtil.getBytes(bytes), nowNanos));
+      selectCache(key).put(key, new Entry(ByteBufUtil.getBytes(bytes), startNanos));
+      Long nanos = clearedNanos;
+      if (nanos != null && startNanos - nanos <= 0) {
+        selectCache(key).invalidate(key);
+      }
     }
+  }
+
+  /** Drops every chunk, and those of the reads that are running. */
+  void clear(long nowNanos) {
+    clearedNanos = nowNanos;
+    smallChunks.invalidateAll();
+    largeChunks.invalidateAll();
   }
 
   /** Returns 1 at the first recent read of {@code key}, and then 2 to 15 in rotation. */

@@ -16,6 +16,11 @@ public final class SharedReadState {
   final LinkQueues linkQueues = new LinkQueues(INITIAL_WINDOW_BYTES);
   private final AtomicLong lastStreamId = new AtomicLong();
 
+  /** Drops the object bytes that are cached in memory. */
+  public void clearCaches(long nowNanos) {
+    hotChunks.clear(nowNanos);
+  }
+
   long createStreamId() {
     return lastStreamId.incrementAndGet();
   }

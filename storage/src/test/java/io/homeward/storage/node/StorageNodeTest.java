@@ -117,6 +117,19 @@ class StorageNodeTest {
     assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isFalse();
   }
 
+  @Test
+  void syncsADirectAppendOnce() {
+    var fastCluster =
+        new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withJournalBytesPerSecond(0));
+    fastCluster.startDirectWrites(NODE);
+    InMemoryDisk disk = fastCluster.getDisk(NODE);
+    int syncCount = disk.getSyncCount();
+
+    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isTrue();
+
+    assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
+  }
+
   /** Appends a small upload to a new replica, and returns whether that went to its own file. */
   private static boolean appendAndCheckFile(SimulatedStorageCluster cluster, int size) {
     ExtentLocation target = createExtent(cluster);

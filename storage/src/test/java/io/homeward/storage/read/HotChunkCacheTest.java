@@ -5,9 +5,13 @@ import static io.homeward.storage.SimulatedStorageCluster.NEARBY_CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +60,24 @@ class HotChunkCacheTest {
     }
     cluster.scheduler.runFor(HotChunkCache.MAX_AGE);
     assertThatThrownBy(() -> readRange(NONCE, 5, 100)).hasMessageContaining("nodeId=");
+  }
+
+  @Test
+  void dropsCachedChunksAndThoseOfRunningReadsWhenCleared() {
+    var cache = new HotChunkCache(1 << 20);
+    Fragment fragment = Fragment.newBuilder().setExtentNonce(NONCE).build();
+    ByteRange range = Placements.createRange(0, 100);
+    ByteBuf bytes = Unpooled.wrappedBuffer(data, 0, 100);
+    cache.recordRead(fragment, range, bytes, /* startNanos= */ 1);
+    cache.recordRead(fragment, range, bytes, /* startNanos= */ 2);
+    assertThat(cache.findChunk(fragment, range, 3)).isEqualTo(bytes);
+
+    cache.clear(5);
+    assertThat(cache.findChunk(fragment, range, 6)).isNull();
+    cache.recordRead(fragment, range, bytes, /* startNanos= */ 4);
+    assertThat(cache.findChunk(fragment, range, 6)).isNull();
+    cache.recordRead(fragment, range, bytes, /* startNanos= */ 6);
+    assertThat(cache.findChunk(fragment, range, 7)).isEqualTo(bytes);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.homeward.storage.testing;
 
+import com.google.common.primitives.Bytes;
 import io.homeward.common.Scheduler;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.Disk.FileWriter;
@@ -167,6 +168,17 @@ public final class InMemoryDisk implements Disk {
 
   public long getUsedBytes() {
     return files.values().stream().mapToLong(file -> file.size).sum();
+  }
+
+  /** Returns the names of the files that hold {@code sample}. */
+  public List<String> listFilesContaining(byte[] sample) {
+    return files.entrySet().stream()
+        .filter(
+            entry ->
+                Bytes.indexOf(Arrays.copyOf(entry.getValue().bytes, entry.getValue().size), sample)
+                    >= 0)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Makes every read fail that covers {@code position} of the file. */
