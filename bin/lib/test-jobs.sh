@@ -53,7 +53,7 @@ count_tests() {
 summarize_failures() {
   # shellcheck disable=SC2016 # The variables are awk's.
   find "$results_directory" -name failure.log -printf '%h/output.log\n' | xargs --no-run-if-empty --delimiter '\n' --max-args 1 awk '
-    /^ +(JUnit Jupiter|jqwik).*:.*:/ { sub(/^[^:]*:/, ""); name = $0 }
+    /^ +(JUnit Jupiter|jqwik[^:]*):/ { sub(/^[^:]*:/, ""); name = $0 }
     name && sub(/^ +=> ([a-z0-9]+\.)*/, "") {
       message = $0; getline; print substr(name " " message $0, 1, 260); name = ""; is_reported = 1 }
     /^FAILED  / { print; is_reported = 1 }

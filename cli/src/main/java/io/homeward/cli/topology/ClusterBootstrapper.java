@@ -107,9 +107,13 @@ public final class ClusterBootstrapper {
             : Optional.of("Waiting for the voters of the shards.");
       }
       hasSentRequest = true;
-      client.call(
-          BootstrapMethods.FOUND_CLUSTER,
-          SignedBootstrap.create(authority, state.nonce(), target.accessKey(), target.secretKey()));
+      // Another node would refuse the signature, which covers this node's nonce.
+      client
+          .pinLastEndpoint()
+          .call(
+              BootstrapMethods.FOUND_CLUSTER,
+              SignedBootstrap.create(
+                  authority, state.nonce(), target.accessKey(), target.secretKey()));
       return runStep(authority);
     } catch (AdminException e) {
       if (e.getStatusCode() != AdminException.UNAVAILABLE) {

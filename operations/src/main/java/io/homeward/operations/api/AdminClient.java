@@ -44,11 +44,22 @@ public final class AdminClient {
   /** {@code caCertificateFile} replaces the system's trusted certificates for HTTPS endpoints. */
   public AdminClient(
       List<URI> endpoints, String accessKey, String secretKey, Optional<Path> caCertificateFile) {
-    this.endpoints = List.copyOf(endpoints);
-    this.caCertificateFile = caCertificateFile;
-    authorization =
+    this(
+        endpoints,
         "Basic "
-            + Base64.getEncoder().encodeToString((accessKey + ":" + secretKey).getBytes(UTF_8));
+            + Base64.getEncoder().encodeToString((accessKey + ":" + secretKey).getBytes(UTF_8)),
+        caCertificateFile);
+  }
+
+  private AdminClient(List<URI> endpoints, String authorization, Optional<Path> caCertificateFile) {
+    this.endpoints = List.copyOf(endpoints);
+    this.authorization = authorization;
+    this.caCertificateFile = caCertificateFile;
+  }
+
+  /** Returns a client that calls only the node that this one called last. */
+  public AdminClient pinLastEndpoint() {
+    return new AdminClient(List.of(endpoints.get(endpointIndex)), authorization, caCertificateFile);
   }
 
   public ClusterStatus getStatus() {

@@ -43,6 +43,24 @@ class AdminClientTest {
         .hasMessage("timeout");
   }
 
+  @Test
+  void aPinnedClientAsksNoOtherNode() throws IOException {
+    String body = "{\"is_enforced\": true}";
+    List<URI> endpoints =
+        List.of(startNode(410, 200, body), startNode(200, 200, body), startNode(200, 200, body));
+    var client = new AdminClient(endpoints, "key", "secret", Optional.empty());
+    var name = new Name("other");
+    client.call(AdminMethods.REVOKE_KEY, name);
+    AdminClient pinned = client.pinLastEndpoint();
+    assertThat(pinned.call(AdminMethods.REVOKE_KEY, name).isEnforced()).isTrue();
+
+    servers.get(1).stop(0);
+
+    assertThatThrownBy(() -> pinned.call(AdminMethods.REVOKE_KEY, name))
+        .hasMessageContaining("None of 1 admin endpoints answered");
+    assertThat(client.call(AdminMethods.REVOKE_KEY, name).isEnforced()).isTrue();
+  }
+
   private boolean revokeKey(URI firstEndpoint) throws IOException {
     List<URI> endpoints = List.of(firstEndpoint, startNode(200, 200, "{\"is_enforced\": true}"));
     return new AdminClient(endpoints, "key", "secret", Optional.empty())
