@@ -23,6 +23,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The link from {{ $labels.from }} to {{ $labels.to }} is down."}
+      - alert: HomewardLinkOnDetour
+        expr: max by (target_region, transit_region) (homeward_link_detour) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A direct link to {{ $labels.target_region }} is cut; run homeward status."}
       - alert: HomewardExtentsLost
         expr: max(homeward_cluster_lost_extents) > 0
         labels: {severity: page}

@@ -1,14 +1,24 @@
 package io.homeward.common;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
+import java.util.List;
 
 /** Operations on Netty channels. */
 public final class Channels {
   private Channels() {}
+
+  /** Returns the handlers of {@code type}, starting with the one nearest to the socket. */
+  public static <H extends ChannelHandler> List<H> listHandlers(Channel channel, Class<H> type) {
+    return channel.pipeline().toMap().values().stream()
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
 
   /**
    * Moves {@code channel} to {@code target}. Call it on the channel's loop with no write in

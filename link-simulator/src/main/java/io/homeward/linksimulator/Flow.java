@@ -15,22 +15,33 @@ final class Flow extends ChannelInboundHandlerAdapter {
   private final Channel source;
   private final Channel target;
   private final LinkQueue link;
+  private final LinkQueue endToEndLink;
   private final int machineId;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
   private int bufferedBytes;
   private long lastArrivalNanos = Long.MIN_VALUE;
 
-  private Flow(Channel source, Channel target, LinkQueue link, int machineId) {
+  private Flow(
+      Channel source, Channel target, LinkQueue link, LinkQueue endToEndLink, int machineId) {
+    this.endToEndLink = endToEndLink;
     this.source = source;
     this.target = target;
     this.link = link;
     this.machineId = machineId;
   }
 
-  /** Starts to forward {@code firstBytes} and all later bytes of {@code source}. */
+  /**
+   * Starts to forward {@code firstBytes} and all later bytes of {@code source}. {@code
+   * endToEndLink} joins their origin and destination, and differs from {@code link} on a detour.
+   */
   static void start(
-      Channel source, Channel target, LinkQueue link, int machineId, ByteBuf firstBytes) {
-    var flow = new Flow(source, target, link, machineId);
+      Channel source,
+      Channel target,
+      LinkQueue link,
+      LinkQueue endToEndLink,
+      int machineId,
+      ByteBuf firstBytes) {
+    var flow = new Flow(source, target, link, endToEndLink, machineId);
     target
         .pipeline()
         .addFirst(
@@ -53,6 +64,14 @@ final class Flow extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     context.close();
+  }
+
+  LinkQueue getEndToEndLink() {
+    return endToEndLink;
+  }
+
+  void resume() {
+    link.offer(this);
   }
 
   int getMachineId() {

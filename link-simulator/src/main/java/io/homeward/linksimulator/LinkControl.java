@@ -72,6 +72,7 @@ public final class LinkControl {
               roundTrip.toNanos() / 2,
               bitsPerSecond,
               previous.map(Direction::partitioned).orElse(false),
+              previous.map(Direction::down).orElse(false),
               previous.map(Direction::conditions).orElse(null)));
     }
     apply(directions);
@@ -95,12 +96,21 @@ public final class LinkControl {
     return read().directions().stream().filter(each -> each.connects(from, to)).findFirst();
   }
 
-  /** Lets nothing pass from region {@code from} to region {@code to}. */
+  /** Lets nothing pass from region {@code from} to region {@code to}, on any path. */
   public void partition(String from, String to) {
+    updateDirection(from, to, direction -> direction.withPartitioned(true));
+  }
+
+  /** Cuts or restores one direction of a link. Unlike a partition, a cut leaves the detours. */
+  public void setDown(String from, String to, boolean isDown) {
+    updateDirection(from, to, direction -> direction.withDown(isDown));
+  }
+
+  private void updateDirection(String from, String to, UnaryOperator<Direction> change) {
     if (findDirection(from, to).isEmpty()) {
       throw new IllegalArgumentException("No link leads from '%s' to '%s'".formatted(from, to));
     }
-    update(each -> each.connects(from, to) ? each.withPartitioned(true) : each);
+    update(each -> each.connects(from, to) ? change.apply(each) : each);
   }
 
   /** Ends all partitions. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -55,6 +56,10 @@ final class LinkQueue {
   private final PriorityQueue<Arrival> arrivals =
       new PriorityQueue<>(
           Comparator.comparingLong(Arrival::dueNanos).thenComparingLong(Arrival::sequence));
+
+  /** Hops of detours between this direction's regions, which its partition holds back. */
+  private final Set<Flow> suspendedFlows = new LinkedHashSet<>();
+
   private Direction settings;
   private PacketLoss loss;
   private long nextSequence;
@@ -76,6 +81,9 @@ final class LinkQueue {
     }
     settings = newSettings;
     advance();
+    List<Flow> flows = List.copyOf(suspendedFlows);
+    suspendedFlows.clear();
+    flows.forEach(Flow::resume);
   }
 
   Duration getDelay() {
@@ -101,7 +109,7 @@ final class LinkQueue {
             ? buffer.idleNanos >= nowNanos + QUEUE_DEPTH_NANOS
             : buffer.idleNanos >= nowNanos + 2 * QUEUE_DEPTH_NANOS
                 || random.nextDouble() < OVERFLOW_LOSS_FRACTION;
-    if (settings.partitioned()
+    if (settings.isBlocked()
         || settings.resolveConditions().udpBlocked()
         || isOverflowing
         || loss.isAnyLost(1, nowNanos)) {
@@ -120,7 +128,7 @@ final class LinkQueue {
   }
 
   private void advance() {
-    if (settings.partitioned()) {
+    if (settings.isBlocked()) {
       arrivals.removeIf(LinkQueue::discardIfDatagram);
       return;
     }
@@ -155,6 +163,11 @@ final class LinkQueue {
     while (!buffer.waitingFlows.isEmpty() && buffer.idleNanos < nowNanos + QUEUE_DEPTH_NANOS) {
       Flow flow = buffer.waitingFlows.iterator().next();
       buffer.waitingFlows.remove(flow);
+      LinkQueue endToEndLink = flow.getEndToEndLink();
+      if (endToEndLink.settings.partitioned()) {
+        endToEndLink.suspendedFlows.add(flow);
+        continue;
+      }
       // A turn is counted in bytes, or a flow of small messages would get a smaller share.
       for (int turnBytes = segmentBytes; turnBytes > 0 && flow.hasSegment(); ) {
         ByteBuf bytes = flow.takeSegment(turnBytes);

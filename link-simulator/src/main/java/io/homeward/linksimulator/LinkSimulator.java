@@ -119,6 +119,8 @@ public final class LinkSimulator implements AutoCloseable {
   private void connect(Channel client, LinkPreamble preamble, ByteBuf input) {
     LinkQueue forward = getQueue(preamble.sourceRegion(), preamble.targetRegion());
     LinkQueue backward = getQueue(preamble.targetRegion(), preamble.sourceRegion());
+    LinkQueue endToEndForward = getQueue(preamble.originRegion(), preamble.destinationRegion());
+    LinkQueue endToEndBackward = getQueue(preamble.destinationRegion(), preamble.originRegion());
     ByteBuf firstBytes = input.readRetainedSlice(input.readableBytes());
     int sourcePort = LinkPreamble.getSourcePort((InetSocketAddress) client.remoteAddress());
     client.config().setAutoRead(false);
@@ -137,11 +139,13 @@ public final class LinkSimulator implements AutoCloseable {
           attempt.addListener(
               _ -> {
                 if (attempt.isSuccess()) {
-                  Flow.start(client, attempt.channel(), forward, sourcePort, firstBytes);
+                  Flow.start(
+                      client, attempt.channel(), forward, endToEndForward, sourcePort, firstBytes);
                   Flow.start(
                       attempt.channel(),
                       client,
                       backward,
+                      endToEndBackward,
                       preamble.targetPort(),
                       Unpooled.EMPTY_BUFFER);
                 } else {

@@ -12,6 +12,8 @@ public record LinkTable(int formatVersion, int port, List<Direction> directions)
   /**
    * Traffic from one region to another.
    *
+   * @param partitioned blocks the link, and every detour from {@code from} to {@code to}
+   * @param down blocks only the link
    * @param conditions absent unless one is set, so that release 0.1.0 can read the file
    */
   public record Direction(
@@ -20,18 +22,27 @@ public record LinkTable(int formatVersion, int port, List<Direction> directions)
       long delayNanos,
       long bitsPerSecond,
       boolean partitioned,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean down,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LinkConditions conditions) {
     public LinkConditions resolveConditions() {
       return Objects.requireNonNullElse(conditions, LinkConditions.NONE);
     }
 
     Direction withPartitioned(boolean isPartitioned) {
-      return new Direction(from, to, delayNanos, bitsPerSecond, isPartitioned, conditions);
+      return new Direction(from, to, delayNanos, bitsPerSecond, isPartitioned, down, conditions);
+    }
+
+    Direction withDown(boolean isDown) {
+      return new Direction(from, to, delayNanos, bitsPerSecond, partitioned, isDown, conditions);
+    }
+
+    boolean isBlocked() {
+      return partitioned || down;
     }
 
     Direction withConditions(LinkConditions changed) {
       LinkConditions stored = changed.equals(LinkConditions.NONE) ? null : changed;
-      return new Direction(from, to, delayNanos, bitsPerSecond, partitioned, stored);
+      return new Direction(from, to, delayNanos, bitsPerSecond, partitioned, down, stored);
     }
 
     boolean connects(String source, String target) {

@@ -33,7 +33,8 @@ class DatagramRelayTest {
   @Test
   void carriesARequestAndItsReplyBetweenThePeersOwnAddresses(@TempDir Path directory)
       throws IOException, InterruptedException {
-    try (var regions = new TwoRegions(directory, ROUND_TRIP, 40_000_000, OptionalLong.empty());
+    try (var regions =
+            new LoopbackRegions(directory, ROUND_TRIP, 40_000_000, OptionalLong.empty());
         var eventLoops = new EventLoops("udp", 1)) {
       var simulator = new InetSocketAddress(LOOPBACK, regions.control.read().port());
       var clientCodec = new LinkDatagramCodec(simulator, "usw", 1);

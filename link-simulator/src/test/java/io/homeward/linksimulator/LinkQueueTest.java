@@ -20,7 +20,8 @@ class LinkQueueTest {
   private static final long MILLISECOND = 1_000_000;
   private static final int BYTES_PER_MILLISECOND = 1000;
   private static final Direction LINK =
-      new Direction("usw", "sin", 50 * MILLISECOND, BYTES_PER_MILLISECOND * 8000, false, null);
+      new Direction(
+          "usw", "sin", 50 * MILLISECOND, BYTES_PER_MILLISECOND * 8000, false, false, null);
 
   private record Delivery(int sequence, long delayMillis) {}
 
@@ -30,7 +31,7 @@ class LinkQueueTest {
 
   @Test
   void queuesDatagramsBehindTcp() {
-    Flow.start(new EmbeddedChannel(), new EmbeddedChannel(), queue, 1, createBytes(30_000));
+    Flow.start(new EmbeddedChannel(), new EmbeddedChannel(), queue, queue, 1, createBytes(30_000));
     sendDatagrams(1);
 
     assertThat(deliveries).containsExactly(new Delivery(0, 80));
@@ -56,7 +57,7 @@ class LinkQueueTest {
     configure(new LinkConditions(0.01, 0, false, false));
     var source = new EmbeddedChannel();
     var target = new EmbeddedChannel();
-    Flow.start(source, target, queue, 1, Unpooled.EMPTY_BUFFER);
+    Flow.start(source, target, queue, queue, 1, Unpooled.EMPTY_BUFFER);
     for (int millis = 0; millis < 3000; millis++) {
       if (millis < 2000) {
         source.writeInbound(Unpooled.copyInt(millis));

@@ -1,6 +1,6 @@
 package io.homeward.linksimulator;
 
-import static io.homeward.linksimulator.TwoRegions.HOME_NODE_ID;
+import static io.homeward.linksimulator.LoopbackRegions.HOME_NODE_ID;
 import static io.homeward.rpc.TrafficClass.BULK;
 import static io.homeward.rpc.TrafficClass.CONTROL;
 import static io.homeward.rpc.TrafficClass.WRITE;
@@ -24,11 +24,11 @@ class LinkSimulatorTest {
   private static final Duration ROUND_TRIP = Duration.ofMillis(100);
   private static final int CHUNK_BYTES = 500_000;
 
-  private TwoRegions regions;
+  private LoopbackRegions regions;
 
   @BeforeEach
   void startRegions(@TempDir Path directory) throws IOException {
-    regions = new TwoRegions(directory, ROUND_TRIP, 40_000_000, OptionalLong.empty());
+    regions = new LoopbackRegions(directory, ROUND_TRIP, 40_000_000, OptionalLong.empty());
   }
 
   @AfterEach

@@ -1,6 +1,6 @@
 package io.homeward.linksimulator;
 
-import static io.homeward.linksimulator.TwoRegions.HOME_NODE_ID;
+import static io.homeward.linksimulator.LoopbackRegions.HOME_NODE_ID;
 
 import io.homeward.common.Units;
 import io.homeward.rpc.TrafficClass;
@@ -22,11 +22,11 @@ public final class PacerBenchmark {
   private static final int CALLS_IN_FLIGHT = 192;
 
   private final AtomicLong receivedBytes = new AtomicLong();
-  private final TwoRegions regions;
+  private final LoopbackRegions regions;
   private final Duration roundTrip;
   private final int chunkBytes;
 
-  private PacerBenchmark(TwoRegions regions, Duration roundTrip, long bitsPerSecond) {
+  private PacerBenchmark(LoopbackRegions regions, Duration roundTrip, long bitsPerSecond) {
     chunkBytes = (int) Math.min(1 << 20, bitsPerSecond / 2000);
     this.regions = regions;
     this.roundTrip = roundTrip;
@@ -46,7 +46,7 @@ public final class PacerBenchmark {
           default -> OptionalLong.of(Units.parseBitsPerSecond(mode));
         };
     try (var regions =
-        new TwoRegions(Path.of(arguments[0]), roundTrip, bandwidths.getFirst(), fixedRate)) {
+        new LoopbackRegions(Path.of(arguments[0]), roundTrip, bandwidths.getFirst(), fixedRate)) {
       var benchmark = new PacerBenchmark(regions, roundTrip, bandwidths.getFirst());
       for (int i = 0; i < CALLS_IN_FLIGHT; i++) {
         benchmark.fetchRepeatedly(1 + i % 3);

@@ -20,4 +20,9 @@ public interface PeerDirectory {
   default List<Peer> listPeers(String region) {
     return List.of();
   }
+
+  /** Returns the regions that have nodes. With fewer than three there are no detours. */
+  default List<String> listRegions() {
+    return List.of();
+  }
 }

@@ -8,7 +8,8 @@ import java.util.function.IntConsumer;
 /**
  * Calls other nodes, and this node without a socket. Any thread may call; every future completes on
  * {@link #getScheduler()}, after the call has returned. A failure is an {@link RpcException}. The
- * client never retries, and never cancels a handler.
+ * client never cancels a handler, and retries only a call that {@link CallOptions#isRepeatable}, on
+ * another path.
  */
 public interface RpcClient {
   Scheduler getScheduler();

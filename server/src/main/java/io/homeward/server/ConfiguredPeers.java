@@ -35,4 +35,9 @@ final class ConfiguredPeers implements PeerDirectory {
   public List<Peer> listPeers(String region) {
     return clusterMap.listPeers(region);
   }
+
+  @Override
+  public List<String> listRegions() {
+    return clusterMap.listRegions();
+  }
 }

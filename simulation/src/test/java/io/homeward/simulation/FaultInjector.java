@@ -1,6 +1,7 @@
 package io.homeward.simulation;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.Cancellable;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.shard.api.ExtentRows;
@@ -10,6 +11,7 @@ import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -41,6 +43,8 @@ final class FaultInjector {
     STANDBY,
     /** The faults of {@link #STANDBY}, while a bucket and its standby swap again and again. */
     FAILOVER,
+    /** Direct links fail between three homes that take detours, and so do the forwarders. */
+    DETOURS,
     /** Only late batches for those standbys, whose sources change their leaders. */
     LATE_BATCHES
   }
@@ -81,6 +85,17 @@ final class FaultInjector {
           case LATE_WORKERS -> List.of(this::delayRelocation);
           case LOST_COMMITS -> List.of(this::delayStep, this::delayLink, this::pauseNode);
           case ALL, CHANGING_DEADLINES, UPGRADE -> listAllFaults();
+          case DETOURS ->
+              List.of(
+                  this::cutDirectLink,
+                  this::cutDirectLink,
+                  this::flapDirectLink,
+                  this::restartNode,
+                  this::pauseNode,
+                  this::cutLink,
+                  this::delayLink,
+                  this::disturbMessages,
+                  this::electLeader);
           case LATE_BATCHES -> List.of(this::delayStandbyRequests, this::electLeader);
           case STANDBY, FAILOVER ->
               Stream.concat(
@@ -276,6 +291,42 @@ final class FaultInjector {
           String target = cluster.getRegion(message.targetNodeId());
           return !source.equals(target) && !source.equals(third) && !target.equals(third);
         });
+  }
+
+  private void cutDirectLink() {
+    List<String> ends = chooseLink();
+    boolean isOneWay = random.nextBoolean();
+    setLinkDown(ends, isOneWay, true);
+    endLater(
+        "cut the direct link %s, isOneWay=%b".formatted(ends, isOneWay),
+        () -> setLinkDown(ends, isOneWay, false));
+  }
+
+  private void flapDirectLink() {
+    List<String> ends = chooseLink();
+    Cancellable timer =
+        cluster.timeline.scheduleRepeatedly(
+            Duration.ofMillis(random.nextInt(100, 2000)),
+            () -> setLinkDown(ends, /* isOneWay= */ false, random.nextBoolean()));
+    endLater(
+        "flap the direct link " + ends,
+        () -> {
+          timer.cancel();
+          setLinkDown(ends, /* isOneWay= */ false, false);
+        });
+  }
+
+  private List<String> chooseLink() {
+    List<String> regions = new ArrayList<>(cluster.getNewestSnapshot().getRegionNames());
+    Collections.shuffle(regions, random);
+    return regions.subList(0, 2);
+  }
+
+  private void setLinkDown(List<String> ends, boolean isOneWay, boolean isDown) {
+    cluster.setLinkDown(ends.getFirst(), ends.getLast(), isDown);
+    if (!isOneWay) {
+      cluster.setLinkDown(ends.getLast(), ends.getFirst(), isDown);
+    }
   }
 
   private void isolateNode() {

@@ -44,7 +44,9 @@ final class SimulatedCluster {
     /** The home sin, and usw without an index. */
     TWO_REGIONS,
     /** sin, usw and fra are homes with one bucket each, and share the map's voters. */
-    THREE_HOMES
+    THREE_HOMES,
+    /** The same regions, whose nodes take detours around cut links. */
+    THREE_HOMES_WITH_DETOURS
   }
 
   static final String HOME_REGION = "sin";
@@ -80,6 +82,8 @@ final class SimulatedCluster {
   final SimulatedNetwork network;
   final ClusterMap initialMap;
   final boolean usesNearbyCoding;
+  final boolean hasDetours;
+  private final Set<List<String>> downLinks = new HashSet<>();
   private ClusterSnapshot newestSnapshot;
 
   static SimulatedCluster createThreeHomes(int featureVersion) {
@@ -110,6 +114,11 @@ final class SimulatedCluster {
     network.setDelay(this::getDelay);
     network.setExtraDelay(this::getExtraDelay);
     network.setDropFilter(this::inspectMessage);
+    hasDetours = layout == Layout.THREE_HOMES_WITH_DETOURS;
+    network.setCutHops(
+        (source, target) ->
+            !downLinks.isEmpty()
+                && downLinks.contains(List.of(getRegion(source), getRegion(target))));
     ClusterMap map =
         layout == Layout.TWO_REGIONS
             ? TestMaps.createMap(
@@ -207,6 +216,15 @@ final class SimulatedCluster {
             != getRegion(message.targetNodeId()).equals(region);
   }
 
+  /** Cuts or restores one direction of a direct link. {@link #dropRules} apply to detours too. */
+  void setLinkDown(String from, String to, boolean isDown) {
+    if (isDown) {
+      downLinks.add(List.of(from, to));
+    } else {
+      downLinks.remove(List.of(from, to));
+    }
+  }
+
   <T> T choose(List<T> options) {
     return options.get(random.nextInt(options.size()));
   }
@@ -284,7 +302,9 @@ final class SimulatedCluster {
       var probe =
           new Message(
               sourceNodeId, targetNodeId, "consensus.raft", true, RaftRequest.getDefaultInstance());
-      return !getNode(sourceNodeId).isPaused() && !isDropped(probe);
+      return !getNode(sourceNodeId).isPaused()
+          && !isDropped(probe)
+          && !(hasDetours && network.isActivePathCut(sourceNodeId, targetNodeId));
     }
 
     /** The model's commit delay includes a round trip within a region. */

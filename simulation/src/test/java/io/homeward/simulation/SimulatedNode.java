@@ -192,6 +192,9 @@ final class SimulatedNode {
     }
     SimulatedNetwork.Endpoint rpc = cluster.network.addNode(self.getId(), scheduler);
     var mapCopy = new MapCopy(mapStore, cluster.initialMap);
+    if (cluster.hasDetours) {
+      rpc.enableDetours(mapCopy);
+    }
     NodeEnvironment environment = TestEnvironments.createEnvironment(self.getId());
     rpc.setAuthorization(
         environment.signer().getIdentity(),

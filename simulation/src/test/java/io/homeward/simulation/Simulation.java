@@ -75,7 +75,9 @@ final class Simulation {
                         FaultInjector.Mix.LATE_BATCHES)
                     .contains(mix)
                 ? SimulatedCluster.Layout.THREE_HOMES
-                : SimulatedCluster.Layout.TWO_REGIONS);
+                : mix == FaultInjector.Mix.DETOURS
+                    ? SimulatedCluster.Layout.THREE_HOMES_WITH_DETOURS
+                    : SimulatedCluster.Layout.TWO_REGIONS);
     workloads =
         cluster.initialMap.getBucketsList().stream()
             .map(bucket -> new Workload(cluster, bucket))

@@ -7,6 +7,8 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
+import io.homeward.rpc.Peer;
+import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException;
 import io.homeward.rpc.RpcException.Reason;
@@ -16,6 +18,7 @@ import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
+import io.homeward.rpc.detour.NetworkPath;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -50,6 +54,7 @@ public final class SimulatedNetwork {
   private BiFunction<Integer, Integer, Duration> getDelay = (_, _) -> Duration.ofMillis(1);
   private Function<Message, Duration> getExtraDelay = _ -> Duration.ZERO;
   private Predicate<Message> dropFilter = _ -> false;
+  private BiPredicate<Integer, Integer> isHopCut = (_, _) -> false;
   private double lossProbability;
   private double duplicateProbability;
   private Duration maxJitter = Duration.ZERO;
@@ -94,6 +99,28 @@ public final class SimulatedNetwork {
     this.dropFilter = dropFilter;
   }
 
+  /** Drops messages on the hops that {@code isHopCut} selects by node ids. Detours avoid them. */
+  public void setCutHops(BiPredicate<Integer, Integer> isHopCut) {
+    this.isHopCut = isHopCut;
+  }
+
+  public NetworkPath getActivePath(int sourceNodeId, int targetNodeId) {
+    Endpoint source = endpoints.get(sourceNodeId);
+    return source == null || source.router == null
+        ? NetworkPath.DIRECT
+        : source.router.getRoute(targetNodeId).active();
+  }
+
+  /** Returns whether the active path has a cut hop or a stopped forwarder. */
+  public boolean isActivePathCut(int sourceNodeId, int targetNodeId) {
+    int forwarderId = getActivePath(sourceNodeId, targetNodeId).forwarderNodeId();
+    return forwarderId == 0
+        ? isHopCut.test(sourceNodeId, targetNodeId)
+        : !endpoints.containsKey(forwarderId)
+            || isHopCut.test(sourceNodeId, forwarderId)
+            || isHopCut.test(forwarderId, targetNodeId);
+  }
+
   /** Silently drops messages in one direction. */
   public void block(int sourceNodeId, int targetNodeId) {
     blockedDirections.add(new Direction(sourceNodeId, targetNodeId));
@@ -108,7 +135,7 @@ public final class SimulatedNetwork {
     blockedDirections.clear();
   }
 
-  private void transmit(Message message, Runnable delivery) {
+  private void transmit(NetworkPath path, Message message, Runnable delivery) {
     if (dropFilter.test(message)) {
       return;
     }
@@ -120,13 +147,25 @@ public final class SimulatedNetwork {
         || random.nextDouble() < lossProbability) {
       return;
     }
+    int nextNodeId = path.isDirect() ? message.targetNodeId() : path.forwarderNodeId();
+    if (isHopCut.test(message.sourceNodeId(), nextNodeId)) {
+      return;
+    }
+    Runnable arrival =
+        path.isDirect() ? delivery : () -> forward(nextNodeId, message.targetNodeId(), delivery);
     Duration delay =
-        getDelay
-            .apply(message.sourceNodeId(), message.targetNodeId())
-            .plus(getExtraDelay.apply(message));
+        getDelay.apply(message.sourceNodeId(), nextNodeId).plus(getExtraDelay.apply(message));
     int copyCount = random.nextDouble() < duplicateProbability ? 2 : 1;
     for (int i = 0; i < copyCount; i++) {
-      scheduler.schedule(delay.plusNanos(random.nextLong(maxJitter.toNanos() + 1)), delivery);
+      scheduler.schedule(delay.plusNanos(random.nextLong(maxJitter.toNanos() + 1)), arrival);
+    }
+  }
+
+  private void forward(int forwarderNodeId, int targetNodeId, Runnable delivery) {
+    Endpoint forwarder = endpoints.get(forwarderNodeId);
+    if (forwarder != null && !isHopCut.test(forwarderNodeId, targetNodeId)) {
+      forwarder.nodeScheduler.execute(
+          () -> scheduler.schedule(getDelay.apply(forwarderNodeId, targetNodeId), delivery));
     }
   }
 
@@ -143,6 +182,7 @@ public final class SimulatedNetwork {
     private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
     private PeerAuthorizer authorizer = PeerAuthorizer.CERTIFICATE_ONLY;
     private PeerIdentity identity;
+    private @Nullable SimulatedRouter router;
 
     private Endpoint(int nodeId, Scheduler nodeScheduler) {
       identity = new PeerIdentity(nodeId, 0);
@@ -154,6 +194,12 @@ public final class SimulatedNetwork {
     public void setAuthorization(PeerIdentity ownIdentity, PeerAuthorizer newAuthorizer) {
       identity = ownIdentity;
       authorizer = newAuthorizer;
+    }
+
+    /** Without it, every call takes the direct path. */
+    public void enableDetours(PeerDirectory peers) {
+      Peer self = peers.findPeer(nodeId).orElseThrow();
+      router = new SimulatedRouter(this, self, peers);
     }
 
     @Override
@@ -178,6 +224,17 @@ public final class SimulatedNetwork {
     public <Q extends MessageLite, R extends MessageLite>
         CompletableFuture<Envelope<R>> callWithPayload(
             int targetNodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
+      return router == null
+          ? callOverPath(NetworkPath.DIRECT, targetNodeId, method, request, options)
+          : router.routeCall(targetNodeId, method, request, options);
+    }
+
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callOverPath(
+        NetworkPath path,
+        int targetNodeId,
+        RpcMethod<Q, R> method,
+        Envelope<Q> request,
+        CallOptions options) {
       var result = new CompletableFuture<Envelope<R>>();
       byte[] payload = consumePayload(request);
       if (!isConnected() || !isCallable(endpoints.get(targetNodeId))) {
@@ -189,13 +246,14 @@ public final class SimulatedNetwork {
               options.timeout(), () -> fail(result, Reason.TIMEOUT, method.name()));
       result.whenComplete((_, _) -> timer.cancel());
       transmit(
+          path,
           new Message(nodeId, targetNodeId, method.name(), true, request.message()),
           () -> {
             Endpoint target = endpoints.get(targetNodeId);
             if (target == null) {
               fail(result, Reason.CONNECTION_LOST, "nodeId=" + targetNodeId + " has stopped");
             } else {
-              target.serve(this, method, request.message(), payload, result);
+              target.serve(path, this, method, request.message(), payload, result);
             }
           });
       return result;
@@ -203,6 +261,7 @@ public final class SimulatedNetwork {
 
     @SuppressWarnings("unchecked") // A method's id determines its message types.
     private <Q extends MessageLite, R extends MessageLite> void serve(
+        NetworkPath path,
         Endpoint caller,
         RpcMethod<Q, R> method,
         Q request,
@@ -230,7 +289,7 @@ public final class SimulatedNetwork {
           .whenComplete(
               (response, failure) -> {
                 if (failure == null) {
-                  respond(caller, method, response, result);
+                  respond(path, caller, method, response, result);
                 } else if (Futures.unwrap(failure) instanceof AssertionError violation) {
                   scheduler.execute(
                       () -> {
@@ -238,6 +297,7 @@ public final class SimulatedNetwork {
                       });
                 } else {
                   transmit(
+                      path,
                       new Message(nodeId, caller.nodeId, method.name(), false, request),
                       () -> caller.failRemotely(result, Futures.unwrap(failure)));
                 }
@@ -245,6 +305,7 @@ public final class SimulatedNetwork {
     }
 
     private <R extends MessageLite> void respond(
+        NetworkPath path,
         Endpoint caller,
         RpcMethod<?, R> method,
         Envelope<R> response,
@@ -252,6 +313,7 @@ public final class SimulatedNetwork {
       byte[] payload = consumePayload(response);
       if (isConnected()) {
         transmit(
+            path,
             new Message(nodeId, caller.nodeId, method.name(), false, response.message()),
             () ->
                 caller.nodeScheduler.execute(

@@ -10,6 +10,8 @@ import io.homeward.operations.api.SubscriberStatus;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** Prints the cluster's status. */
@@ -28,6 +30,10 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
     output.println();
     printGroups(status, output);
     output.println();
+    if (!status.links().isEmpty()) {
+      printLinks(status, output);
+      output.println();
+    }
     if (!status.standbys().isEmpty()) {
       StandbyCommands.printStandbys(status.standbys(), output);
       output.println();
@@ -91,6 +97,26 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
           group.unavailableVoters());
     }
     table.print(output);
+  }
+
+  private static void printLinks(ClusterStatus status, PrintWriter output) {
+    var table = new TextTable("FROM", "TO", "PATH", "ROUND TRIP");
+    for (ClusterStatus.LinkStatus link : status.links()) {
+      Double roundTripMillis = link.roundTripMillis();
+      table.addRow(
+          link.from(),
+          link.to(),
+          describePath(link),
+          roundTripMillis == null ? null : Math.round(roundTripMillis) + " ms");
+    }
+    table.print(output);
+  }
+
+  private static @Nullable String describePath(ClusterStatus.LinkStatus link) {
+    if (Objects.equals(link.isUp(), false)) {
+      return "NONE";
+    }
+    return link.transitRegion() == null ? link.path() : "DETOUR via " + link.transitRegion();
   }
 
   private static void printSubscribers(List<SubscriberStatus> subscribers, PrintWriter output) {

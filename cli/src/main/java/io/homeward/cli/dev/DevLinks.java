@@ -5,8 +5,10 @@ import io.homeward.linksimulator.LinkControl;
 import io.homeward.linksimulator.LinkTable.Direction;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The simulated links of a local cluster. */
@@ -65,6 +67,19 @@ public final class DevLinks {
 
   LinkConditions getConditions(String first, String second) {
     return getDirection(first, second).resolveConditions();
+  }
+
+  /** Returns the directions that are down, after a comma, or the empty string. */
+  String describeCut(String first, String second) {
+    List<Direction> cut =
+        Stream.of(getDirection(first, second), getDirection(second, first))
+            .filter(Direction::down)
+            .toList();
+    return switch (cut.size()) {
+      case 0 -> "";
+      case 1 -> ", down from %s to %s".formatted(cut.getFirst().from(), cut.getFirst().to());
+      default -> ", down";
+    };
   }
 
   private Direction getDirection(String from, String to) {

@@ -1,5 +1,7 @@
 package io.homeward.cli.dev;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.homeward.bench.UnitConverters.ToBitsPerSecond;
 import io.homeward.bench.UnitConverters.ToDuration;
 import io.homeward.common.Units;
@@ -40,26 +42,46 @@ final class LinkCommands {
         description = "The bandwidth of each direction, such as 100Mbps.")
     private @Nullable Long bitsPerSecond;
 
+    @Option(names = "--down", description = "Cuts the direct link. Detours remain.")
+    private boolean isDown;
+
+    @Option(names = "--up", description = "Restores the direct link.")
+    private boolean isUp;
+
+    @Option(names = "--one-way", description = "Applies --down or --up only from A to B.")
+    private boolean isOneWay;
+
     @Mixin private LinkConditionOptions conditionOptions;
 
     @Override
     String apply(DevCluster cluster) throws IOException {
       cluster.readState().checkLink(first, second);
+      checkArgument(!(isDown && isUp), "--down and --up exclude each other");
+      checkArgument(!isOneWay || isDown || isUp, "--one-way needs --down or --up");
       DevLinks links = cluster.getLinks();
       LinkConditions conditions = conditionOptions.applyTo(links.getConditions(first, second));
       links.getControl().setConditions(first, second, conditions);
       links.changeLink(first, second, roundTrip, bitsPerSecond);
-      return "Link %s-%s: %d ms, %s%s"
+      if (isDown || isUp) {
+        links.getControl().setDown(first, second, isDown);
+        if (!isOneWay) {
+          links.getControl().setDown(second, first, isDown);
+        }
+      }
+      return "Link %s-%s: %d ms, %s%s%s"
           .formatted(
               first,
               second,
               links.getRoundTrip(first, second).toMillis(),
               Units.formatBitsPerSecond((double) links.getBitsPerSecond(first, second)),
-              LinkConditionOptions.describe(conditions));
+              LinkConditionOptions.describe(conditions),
+              links.describeCut(first, second));
     }
   }
 
-  @Command(name = "partition", description = "Silently drops all traffic between two regions.")
+  @Command(
+      name = "partition",
+      description = "Silently drops all traffic between two regions, on detours too.")
   static final class Partition extends RegionPairCommand {
     @Option(names = "--one-way", description = "Drops only the traffic from A to B.")
     private boolean isOneWay;

@@ -217,6 +217,11 @@ public final class MapCopy implements PeerDirectory {
     return snapshot.listPeers(region);
   }
 
+  @Override
+  public List<String> listRegions() {
+    return snapshot.getRegionNames();
+  }
+
   /** Returns whether this node has {@code newHistoryId} afterwards. */
   private boolean bindToHistory(long newHistoryId) {
     if (historyId == HistoryGuard.NO_HISTORY) {

@@ -277,7 +277,7 @@ public class TestCluster extends ClusterLifecycle {
     assertThat(parent.required(field).toString()).as("%s in %s", field, parent).isEqualTo("0");
   }
 
-  private void runDevCommand(String subcommand, String... arguments) {
+  public void runDevCommand(String subcommand, String... arguments) {
     run(Stream.concat(Stream.of("dev", subcommand), Stream.of(arguments)).toArray(String[]::new))
         .assertSuccess();
   }

@@ -118,6 +118,9 @@ public record ClusterStatus(
    * One direction of the link between two regions.
    *
    * @param isUp whether the two regions exchange messages; null if neither of them answered
+   * @param path DETOUR if any sender takes one, otherwise DIRECT; null if no path is known to work
+   * @param transitRegion the region that most of those senders cross
+   * @param detourNodeCount the number of those senders
    * @param transferredBytes background copies and remote reads, since the senders' start
    * @param transferredBytesByNode the terms of that sum, of the senders that have answered
    * @param quicPathCount the pairs of a node and an index node whose commits take QUIC
@@ -127,6 +130,9 @@ public record ClusterStatus(
       String from,
       String to,
       @Nullable Boolean isUp,
+      @Nullable String path,
+      @Nullable String transitRegion,
+      int detourNodeCount,
       @Nullable Double roundTripMillis,
       @Nullable Long transferredBytes,
       @Nullable Map<String, Long> transferredBytesByNode,

@@ -17,6 +17,7 @@ import io.homeward.protocol.operations.LinkActivity;
 import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.relocation.inventory.InventoryReconciler;
 import io.homeward.relocation.worker.RelocationWorker;
+import io.homeward.rpc.detour.PathSelector;
 import io.homeward.rpc.quic.QuicTransport;
 import io.homeward.rpc.transport.RpcNode;
 import io.micrometer.core.instrument.Counter;
@@ -85,6 +86,13 @@ public final class LocalState {
     for (Gauge gauge : meters.find(RelocationWorker.COPIED_GAUGE_NAME).gauges()) {
       state.putCopiedBytesByRegion(
           String.valueOf(gauge.getId().getTag("source_region")), (long) gauge.value());
+    }
+    for (Gauge gauge : meters.find(PathSelector.DETOUR_GAUGE_NAME).gauges()) {
+      if (gauge.value() > 0) {
+        state.putTransitRegionsByRegion(
+            String.valueOf(gauge.getId().getTag(LINK_REGION_TAG)),
+            String.valueOf(gauge.getId().getTag("transit_region")));
+      }
     }
     state.putAllQuicPathCountsByRegion(countPaths("quic"));
     state.putAllTcpPathCountsByRegion(countPaths("tcp"));

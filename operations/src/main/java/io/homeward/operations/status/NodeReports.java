@@ -22,6 +22,7 @@ import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -234,7 +235,7 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
   public LinkStatus describeLink(String source, String target) {
     List<NodeStateResponse> senders = getStates(source);
     if (senders.isEmpty() && getStates(target).isEmpty()) {
-      return new LinkStatus(source, target, null, null, null, Map.of(), null, 0, 0);
+      return new LinkStatus(source, target, null, null, null, 0, null, null, Map.of(), null, 0, 0);
     }
     Double roundTripMillis =
         findRoundTripMillis(source, target)
@@ -242,17 +243,38 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
             .orElse(null);
     if (senders.isEmpty() || roundTripMillis == null) {
       return new LinkStatus(
-          source, target, roundTripMillis != null, roundTripMillis, null, Map.of(), null, 0, 0);
+          source,
+          target,
+          roundTripMillis != null,
+          null,
+          null,
+          0,
+          roundTripMillis,
+          null,
+          Map.of(),
+          null,
+          0,
+          0);
     }
     List<LinkActivity> activities =
         senders.stream()
             .flatMap(state -> state.getLinksList().stream())
             .filter(link -> link.getTargetRegion().equals(target))
             .toList();
+    List<String> transitRegions =
+        senders.stream()
+            .filter(state -> state.containsTransitRegionsByRegion(target))
+            .map(state -> state.getTransitRegionsByRegionOrThrow(target))
+            .toList();
     return new LinkStatus(
         source,
         target,
         true,
+        transitRegions.isEmpty() ? "DIRECT" : "DETOUR",
+        transitRegions.stream()
+            .max(Comparator.comparingInt(name -> Collections.frequency(transitRegions, name)))
+            .orElse(null),
+        transitRegions.size(),
         roundTripMillis,
         haveAllAnswered(source, Role.ROLE_STORAGE, Role.ROLE_GATEWAY, Role.ROLE_INDEX)
             ? activities.stream().mapToLong(LinkActivity::getSentBytes).sum()

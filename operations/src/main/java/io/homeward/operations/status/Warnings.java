@@ -41,6 +41,11 @@ final class Warnings {
       if (Objects.equals(link.isUp(), false) && link.from().compareTo(link.to()) < 0) {
         warnings.add("The link between %s and %s is down.".formatted(link.from(), link.to()));
       }
+      if (link.transitRegion() != null) {
+        warnings.add(
+            "The direct link from %s to %s does not answer; %d nodes take a detour through %s."
+                .formatted(link.from(), link.to(), link.detourNodeCount(), link.transitRegion()));
+      }
       if (link.tcpPathCount() > 0) {
         warnings.add(describeTcpFallback(link));
       }

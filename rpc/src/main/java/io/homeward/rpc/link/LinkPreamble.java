@@ -10,14 +10,24 @@ import io.netty.channel.epoll.Epoll;
 import java.net.InetSocketAddress;
 import java.util.List;
 
-/** The line with which a connection tells the link simulator where it goes, ahead of TLS. */
-public record LinkPreamble(String sourceRegion, String targetRegion, int targetPort) {
+/**
+ * The line with which a connection tells the link simulator where it goes, ahead of TLS. The origin
+ * and the destination differ from the source and the target only on a hop of a detour.
+ */
+public record LinkPreamble(
+    String sourceRegion,
+    String targetRegion,
+    int targetPort,
+    String originRegion,
+    String destinationRegion) {
   /** 127.1.0.0/16. */
   private static final int SOURCE_NETWORK = 0x7f01_0000;
 
   public ByteBuf encode() {
+    String line = sourceRegion + " " + targetRegion + " " + targetPort;
+    boolean isDirect = originRegion.equals(sourceRegion) && destinationRegion.equals(targetRegion);
     return Unpooled.copiedBuffer(
-        sourceRegion + " " + targetRegion + " " + targetPort + "\n", UTF_8);
+        (isDirect ? line : line + " " + originRegion + " " + destinationRegion) + "\n", UTF_8);
   }
 
   /**
@@ -38,9 +48,15 @@ public record LinkPreamble(String sourceRegion, String targetRegion, int targetP
 
   public static LinkPreamble parse(String line) {
     List<String> fields = Splitter.on(' ').splitToList(line);
-    if (fields.size() != 3) {
+    if (fields.size() != 3 && fields.size() != 5) {
       throw new IllegalArgumentException("Invalid preamble: " + line);
     }
-    return new LinkPreamble(fields.get(0), fields.get(1), Integer.parseInt(fields.get(2)));
+    int originIndex = fields.size() == 3 ? 0 : 3;
+    return new LinkPreamble(
+        fields.get(0),
+        fields.get(1),
+        Integer.parseInt(fields.get(2)),
+        fields.get(originIndex),
+        fields.get(originIndex + 1));
   }
 }

@@ -17,6 +17,9 @@ final class LinkCoordinator {
   /** Reads go first, but under contention get only this share. */
   static final double READ_SHARE = 1.0 / 6;
 
+  /** Other regions' copies go last. This share keeps them moving while their own link is cut. */
+  static final double FORWARDED_SHARE = 0.05;
+
   /** The rate of an unknown link, for every five senders. */
   static final long INITIAL_BYTES_PER_SECOND = 6_250_000;
 
@@ -84,7 +87,10 @@ final class LinkCoordinator {
         && nowNanos - createdNanos < REPORT_DELAY_NANOS) {
       updateRate(nowNanos);
     }
-    double budget = bytesPerSecond * overbooking;
+    double forwardedLevel = computeForwardedLevel(bytesPerSecond * overbooking);
+    double forwardedRate =
+        senders.collect(each -> Math.min(forwardedLevel, (double) each.getForwardedDemand())).sum();
+    double budget = Math.max(0, bytesPerSecond * overbooking - forwardedRate);
     double readBudget =
         Math.max(budget * READ_SHARE, budget - senders.collect(ShareRequest::getBulkDemand).sum());
     double readLevel =
@@ -99,17 +105,27 @@ final class LinkCoordinator {
                 ? overbooking * getMachineShare()
                 : Double.POSITIVE_INFINITY);
     grantedRate =
-        readRate
+        forwardedRate
+            + readRate
             + senders.collect(each -> Math.min(bulkLevel, (double) each.getBulkDemand())).sum();
     return ShareResponse.newBuilder()
         .setReadBytesPerSecond(Math.min((long) readLevel, request.getReadDemand()))
         .setBulkBytesPerSecond(Math.min((long) bulkLevel, request.getBulkDemand()))
+        .setForwardedBytesPerSecond(Math.min((long) forwardedLevel, request.getForwardedDemand()))
         .setLinkBytesPerSecond(
             (long) (fixedBitsPerSecond.isPresent() ? bytesPerSecond : controller.getCapacity()))
         .setSenderCount(senders.getSenderCount())
         .setQueueSeconds(queueSeconds)
         .setIsLossy(controller.isLossy())
         .build();
+  }
+
+  private double computeForwardedLevel(double budget) {
+    double ownDemand =
+        senders.collect(each -> (double) (each.getReadDemand() + each.getBulkDemand())).sum();
+    return FairShare.computeLevel(
+        Math.max(budget * FORWARDED_SHARE, budget - ownDemand),
+        senders.collect(ShareRequest::getForwardedDemand));
   }
 
   /** Behind one queue, limiting the senders would only idle the link whenever one has no bytes. */
@@ -133,7 +149,12 @@ final class LinkCoordinator {
     long endNanos = nowNanos - REPORT_DELAY_NANOS * (fixedBitsPerSecond.isPresent() ? 4 : 1);
     double sentRate = history.getSentRate(endNanos - REPORT_DELAY_NANOS, endNanos);
     double demand =
-        senders.collect(each -> (double) (each.getReadDemand() + each.getBulkDemand())).sum();
+        senders
+            .collect(
+                each ->
+                    (double)
+                        (each.getReadDemand() + each.getBulkDemand() + each.getForwardedDemand()))
+            .sum();
     boolean isBacklogged = demand > bytesPerSecond * overbooking && bytesPerSecond > 0;
     double shortfall =
         isBacklogged ? (grantedRate / overbooking - sentRate) / bytesPerSecond : 1 - overbooking;

@@ -70,6 +70,14 @@ public final class LinkPacer {
     return getSender(targetRegion).createBudget(targetNodeId, isRead, thread);
   }
 
+  /**
+   * Like {@link #createBudget}, for another region's copies, which yield to this region's bytes.
+   */
+  public SendBudget createForwardingBudget(
+      String targetRegion, int targetNodeId, Scheduler thread) {
+    return getSender(targetRegion).createForwardingBudget(targetNodeId, thread);
+  }
+
   private LinkSender getSender(String targetRegion) {
     return senders.computeIfAbsent(
         targetRegion, _ -> new LinkSender(options, targetRegion, peers, client, metrics));

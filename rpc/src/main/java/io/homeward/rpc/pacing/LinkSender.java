@@ -55,6 +55,7 @@ final class LinkSender {
   private final MachineLimit machineLimit;
   private final PacedTraffic reads;
   private final PacedTraffic copies;
+  private final PacedTraffic forwardedCopies;
   private final Counter pacedBytes;
   private final AtomicLong resentBytes = new AtomicLong();
   private final AtomicBoolean isWakeRequested = new AtomicBoolean();
@@ -93,6 +94,7 @@ final class LinkSender {
     machineLimit = new MachineLimit(reportedNanos);
     reads = new PacedTraffic(reportedNanos, this::requestWake);
     copies = new PacedTraffic(reportedNanos, this::requestWake);
+    forwardedCopies = new PacedTraffic(reportedNanos, this::requestWake);
     pacedBytes =
         Counter.builder("homeward.link.paced.bytes")
             .description("Bytes of copies and reads that this node has sent to another region")
@@ -105,6 +107,15 @@ final class LinkSender {
   }
 
   SendBudget createBudget(int targetNodeId, boolean isRead, Scheduler thread) {
+    return createTrafficBudget(targetNodeId, isRead ? reads : copies, thread);
+  }
+
+  SendBudget createForwardingBudget(int targetNodeId, Scheduler thread) {
+    return createTrafficBudget(targetNodeId, forwardedCopies, thread);
+  }
+
+  private SendBudget createTrafficBudget(int targetNodeId, PacedTraffic traffic, Scheduler thread) {
+    boolean isRead = traffic.equals(reads);
     return new SendBudget() {
       @Override
       public boolean trySendNow(int sizeBytes) {
@@ -118,13 +129,13 @@ final class LinkSender {
       @Override
       public void offer(PacedStream stream) {
         receiverNodeId = targetNodeId;
-        (isRead ? reads : copies).offer(stream, thread);
+        traffic.offer(stream, thread);
       }
 
       @Override
       public void recordRetransmission(long sizeBytes) {
         resentBytes.addAndGet(sizeBytes);
-        (isRead ? reads : copies).chargeBytes(sizeBytes, thread.getNanoTime());
+        traffic.chargeBytes(sizeBytes, thread.getNanoTime());
       }
     };
   }
@@ -153,7 +164,10 @@ final class LinkSender {
     }
     ShareRequest request = createRequest(nowNanos);
     if (request.getSentBytes() > 0
-        || reads.getWaitingBytes(nowNanos) + copies.getWaitingBytes(nowNanos) > 0) {
+        || reads.getWaitingBytes(nowNanos)
+                + copies.getWaitingBytes(nowNanos)
+                + forwardedCopies.getWaitingBytes(nowNanos)
+            > 0) {
       activeNanos = nowNanos;
     }
     Duration interval = IDLE_INTERVAL;
@@ -162,7 +176,12 @@ final class LinkSender {
       interval = REPORT_INTERVAL;
     } else {
       // A rate of 0 makes the next bytes wake this sender.
-      applyShare(share.toBuilder().clearReadBytesPerSecond().clearBulkBytesPerSecond().build());
+      applyShare(
+          share.toBuilder()
+              .clearReadBytesPerSecond()
+              .clearBulkBytesPerSecond()
+              .clearForwardedBytesPerSecond()
+              .build());
     }
     if (nowNanos - activeNanos < PROBING_NANOS) {
       timer =
@@ -185,13 +204,19 @@ final class LinkSender {
   private ShareRequest createRequest(long nowNanos) {
     double readDemand = getDemand(reads, nowNanos);
     double bulkDemand = isRateFixed || prober.hasOutcome() ? getDemand(copies, nowNanos) : 0;
+    double forwardedDemand =
+        isRateFixed || prober.hasOutcome() ? getDemand(forwardedCopies, nowNanos) : 0;
     long intervalNanos = nowNanos - reportedNanos;
-    long sentByteCount = reads.getSentBytes() + copies.getSentBytes() - reportedBytes;
+    long sentByteCount =
+        reads.getSentBytes()
+            + copies.getSentBytes()
+            + forwardedCopies.getSentBytes()
+            - reportedBytes;
     long resentByteCount = resentBytes.getAndSet(0);
     machineLimit.recordTraffic(
         sentByteCount,
         share.getIsLossy() ? 0 : resentByteCount,
-        readDemand + bulkDemand,
+        readDemand + bulkDemand + forwardedDemand,
         reportedNanos,
         nowNanos);
     reportedBytes += sentByteCount;
@@ -209,6 +234,14 @@ final class LinkSender {
             .setTargetRegion(targetRegion)
             .setReadDemand((long) Math.ceil(readDemand))
             .setBulkDemand((long) Math.ceil(Math.min(bulkDemand, limit - readDemand)))
+            .setForwardedDemand(
+                (long)
+                    Math.ceil(
+                        Math.min(
+                            forwardedDemand,
+                            Math.max(
+                                limit * LinkCoordinator.FORWARDED_SHARE,
+                                limit - readDemand - bulkDemand))))
             .setSequence(++reportSequence)
             .setIntervalNanos(intervalNanos)
             .setSentBytes(sentByteCount)
@@ -263,6 +296,7 @@ final class LinkSender {
     double linkRate = Math.min((double) response.getLinkBytesPerSecond(), getLimit(nowNanos));
     reads.setRate((double) response.getReadBytesPerSecond(), nowNanos);
     copies.setRate((double) response.getBulkBytesPerSecond(), nowNanos);
+    forwardedCopies.setRate((double) response.getForwardedBytesPerSecond(), nowNanos);
     overdraftBytes =
         Math.clamp(linkRate * OVERDRAFT_SECONDS, MIN_OVERDRAFT_BYTES, MAX_OVERDRAFT_BYTES);
   }

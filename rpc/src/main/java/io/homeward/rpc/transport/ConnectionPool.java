@@ -4,6 +4,7 @@ import io.homeward.common.EventLoopScheduler;
 import io.homeward.rpc.Peer;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.PeerIdentity;
+import io.homeward.rpc.detour.NetworkPath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +12,21 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections of one traffic class to one node. Between regions the pool grows with the calls
- * in flight: one TCP window cannot fill a long link, and a lost packet stalls every call behind it.
+ * The connections of one traffic class to one node on one path. Between regions the pool grows with
+ * the calls in flight: one TCP window cannot fill a long link, and a lost packet stalls every call
+ * behind it.
  */
 final class ConnectionPool {
+  /** Receives the events of the pool's connections. */
+  interface Listener {
+    void onRead(NetworkPath path, long nowNanos);
+
+    void onClose(NetworkPath path, boolean wasReady);
+
+    /** Must fail or restart {@code call}, whose connection has closed. */
+    void onCallLost(NetworkPath path, PendingCall<?> call, String cause);
+  }
+
   private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_DISTANT_CONNECTIONS = 8;
   private static final int CONTROL_CALLS_PER_CONNECTION = 6;
@@ -32,7 +44,8 @@ final class ConnectionPool {
   private final EventLoopScheduler scheduler;
   private final int nodeId;
   private final TrafficClass trafficClass;
-  private final Runnable onReadyConnectionClosed;
+  private final NetworkPath path;
+  private final Listener listener;
   private final List<OutboundConnection> connections = new ArrayList<>();
   private int maxConnectionCount = 1;
   private long reconnectNanos;
@@ -45,8 +58,10 @@ final class ConnectionPool {
       EventLoopScheduler scheduler,
       int nodeId,
       TrafficClass trafficClass,
-      Runnable onReadyConnectionClosed) {
-    this.onReadyConnectionClosed = onReadyConnectionClosed;
+      NetworkPath path,
+      Listener listener) {
+    this.path = path;
+    this.listener = listener;
     this.node = node;
     this.scheduler = scheduler;
     this.nodeId = nodeId;
@@ -82,7 +97,7 @@ final class ConnectionPool {
   }
 
   private boolean bypassesTcp(PendingCall<?> call) {
-    return call.isRedundant && node.getQuic().findSession(nodeId) != null;
+    return call.isRedundant && path.isDirect() && node.getQuic().findSession(nodeId) != null;
   }
 
   private static boolean isBetter(OutboundConnection first, OutboundConnection second) {
@@ -97,6 +112,29 @@ final class ConnectionPool {
     };
   }
 
+  NetworkPath getPath() {
+    return path;
+  }
+
+  int getCallCount() {
+    int count = 0;
+    for (OutboundConnection connection : connections) {
+      count += connection.getCallCount();
+    }
+    return count;
+  }
+
+  long getLongestWaitNanos(long nowNanos) {
+    return connections.stream()
+        .mapToLong(each -> each.getLongestWaitNanos(nowNanos))
+        .max()
+        .orElse(0);
+  }
+
+  boolean hasReadyConnection() {
+    return connections.stream().anyMatch(OutboundConnection::isReady);
+  }
+
   int getConnectionCount() {
     return connections.size();
   }
@@ -107,12 +145,19 @@ final class ConnectionPool {
     openIfDisconnected();
   }
 
-  private void openIfDisconnected() {
+  void stopKeepingConnected() {
+    isKeptConnected = false;
+  }
+
+  /** Returns whether it has begun to open a connection. */
+  boolean openIfDisconnected() {
     if (connections.isEmpty()) {
-      openConnection();
-    } else if (trafficClass == TrafficClass.CONTROL) {
+      return openConnection() != null;
+    }
+    if (trafficClass == TrafficClass.CONTROL) {
       connections.getFirst().renewQuicPath();
     }
+    return false;
   }
 
   /** Called once a second. */
@@ -138,6 +183,7 @@ final class ConnectionPool {
   private boolean needsPriming() {
     return trafficClass == TrafficClass.READ
         && maxConnectionCount > 1
+        && path.isDirect()
         && node.getOptions().linkSimulator().isEmpty()
         && connections.stream()
             .allMatch(each -> each.getPriming() == OutboundConnection.Priming.NONE)
@@ -154,16 +200,26 @@ final class ConnectionPool {
     Optional<Peer> fallback =
         usesFallbackAddress ? node.getPeers().findFallbackPeer(nodeId) : Optional.empty();
     Peer peer = fallback.or(() -> node.getPeers().findPeer(nodeId)).orElse(null);
-    if (peer == null || scheduler.getNanoTime() - reconnectNanos < 0 || !isAuthorized()) {
+    Peer firstHop =
+        path.isDirect() ? peer : node.getPeers().findPeer(path.forwarderNodeId()).orElse(null);
+    if (peer == null
+        || firstHop == null
+        || scheduler.getNanoTime() - reconnectNanos < 0
+        || !isAuthorized()) {
       return null;
     }
     boolean isDistant = !peer.region().equals(node.getOptions().region());
     maxConnectionCount = trafficClass.mayReorder() && isDistant ? MAX_DISTANT_CONNECTIONS : 1;
     var connection =
         new OutboundConnection(
-            node, peer, trafficClass, closed -> removeConnection(closed, fallback.isPresent()));
+            node,
+            peer,
+            path,
+            trafficClass,
+            listener,
+            closed -> removeConnection(closed, fallback.isPresent()));
     connections.add(connection);
-    connection.connect(scheduler.eventLoop());
+    connection.connect(scheduler.eventLoop(), firstHop);
     return connection;
   }
 
@@ -174,9 +230,8 @@ final class ConnectionPool {
 
   private void removeConnection(OutboundConnection connection, boolean usedFallbackAddress) {
     connections.remove(connection);
-    if (connection.isReady()) {
-      onReadyConnectionClosed.run();
-    } else {
+    listener.onClose(path, connection.isReady());
+    if (!connection.isReady()) {
       reconnectNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
       usesFallbackAddress = !usedFallbackAddress;
     }

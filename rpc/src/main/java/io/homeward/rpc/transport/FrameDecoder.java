@@ -21,9 +21,18 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   private final ByteBuf partialHeader = Unpooled.wrappedBuffer(new byte[Frame.HEADER_SIZE]).clear();
   private final ReadBufferSizer readSizer = new ReadBufferSizer();
+  private final boolean usesWatermark;
   private @Nullable Frame partialFrame;
   private @Nullable ReceiveLowWatermark watermark;
   private int messageLength;
+
+  FrameDecoder() {
+    this(/* usesWatermark= */ true);
+  }
+
+  FrameDecoder(boolean usesWatermark) {
+    this.usesWatermark = usesWatermark;
+  }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -46,7 +55,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     Objects.requireNonNull(watermark)
-        .expectBytes(partialFrame == null ? 0 : partialFrame.payload().writableBytes());
+        .expectBytes(
+            partialFrame == null || !usesWatermark ? 0 : partialFrame.payload().writableBytes());
     context.fireChannelReadComplete();
   }
 
@@ -60,7 +70,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     var input = (ByteBuf) message;
     try {
       while (input.isReadable() && context.channel().isOpen()) {
-        if (partialFrame == null
+        if (context.isRemoved()) {
+          // The bytes after a forwarder's Hello are no frames.
+          context.fireChannelRead(input.readRetainedSlice(input.readableBytes()));
+        } else if (partialFrame == null
             && !partialHeader.isReadable()
             && input.readableBytes() >= Frame.HEADER_SIZE
             && input.readableBytes() >= Frame.peekSize(input)) {

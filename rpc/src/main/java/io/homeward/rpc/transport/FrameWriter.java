@@ -2,6 +2,7 @@ package io.homeward.rpc.transport;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import io.homeward.common.Channels;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.pacing.PacedStream;
 import io.homeward.rpc.pacing.SendBudget;
@@ -36,6 +37,7 @@ final class FrameWriter implements PacedStream {
   private final Supplier<TcpMonitor.State> tcpState;
   private final ArrayDeque<ByteBuf> heldBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
+  private Runnable sendListener = () -> {};
   private @Nullable ByteBuf batch;
   private long heldBytes;
   private boolean isStalled;
@@ -50,11 +52,8 @@ final class FrameWriter implements PacedStream {
     this.channel = channel;
     this.budget = budget;
     this.tcpState = tcpState;
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls != null) {
-      // This class joins small writes, so the handler need not copy and cut them into records.
-      tls.setWrapDataSize(0);
-    }
+    // This class joins small writes, so a handler need not copy and cut them into records.
+    Channels.listHandlers(channel, SslHandler.class).forEach(tls -> tls.setWrapDataSize(0));
     channel.closeFuture().addListener(_ -> discardHeldBuffers());
   }
 
@@ -76,7 +75,7 @@ final class FrameWriter implements PacedStream {
     ByteBuf payload = content.payload();
     int prefixSize = Frame.getPrefixSize(content);
     int size = prefixSize + payload.readableBytes();
-    if (budget == null || (heldBytes == 0 && budget.trySendNow(size))) {
+    if (trySendNow(size)) {
       boolean isBatched = size <= MAX_COPIED_FRAME_BYTES;
       ByteBuf output = reserveBatch(isBatched ? size : prefixSize);
       Frame.writePrefix(output, type, methodId, callId, content);
@@ -93,6 +92,33 @@ final class FrameWriter implements PacedStream {
     heldBuffers.add(payload);
     heldBytes += size;
     requestTurns();
+  }
+
+  /** Writes bytes that are no frame, and takes ownership of them. */
+  void writeBytes(ByteBuf bytes) {
+    if (!channel.isOpen()) {
+      bytes.release();
+    } else if (trySendNow(bytes.readableBytes())) {
+      writeBuffer(bytes);
+      scheduleFlush();
+    } else {
+      heldBuffers.add(bytes);
+      heldBytes += bytes.readableBytes();
+      requestTurns();
+    }
+  }
+
+  private boolean trySendNow(int sizeBytes) {
+    return budget == null || (heldBytes == 0 && budget.trySendNow(sizeBytes));
+  }
+
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  /** Runs {@code listener} after each turn. */
+  void setSendListener(Runnable listener) {
+    sendListener = listener;
   }
 
   /** Asks the pacer for turns. Call it when the socket accepts bytes again. */
@@ -125,6 +151,7 @@ final class FrameWriter implements PacedStream {
     }
     channel.flush();
     checkTcpState();
+    sendListener.run();
   }
 
   /** Bytes written to a stalled connection would all leave at once when its window reopens. */

@@ -12,6 +12,7 @@ import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
+import io.homeward.rpc.detour.NetworkPath;
 import io.homeward.rpc.quic.QuicSession;
 import io.homeward.rpc.tls.NodeTls;
 import io.netty.buffer.ByteBuf;
@@ -109,6 +110,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
               .formatted(
                   hello.getProtocolVersion(), hello.getSourceNodeId(), hello.getTargetNodeId()));
     }
+    if (hello.getForwardToNodeId() != 0) {
+      startForwarding(context, peer, hello);
+      return;
+    }
     supportedFeatureVersion = Math.max(1, hello.getSupportedFeatureVersion());
     acceptHistory(hello);
     writer =
@@ -116,11 +121,22 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
             context.channel(),
             sourceNodeId,
             hello.getSourceRegion(),
+            new NetworkPath(hello.getForwarderNodeId(), hello.getTransitRegion()),
             TrafficClass.valueOf(hello.getTrafficClass()));
     openBypass(context, hello.getConnectionId());
     if (hello.getRequestsPadding()) {
       ByteBuf padding = context.alloc().directBuffer(PADDING_BYTES).writeZero(PADDING_BYTES);
       writer.write(Frame.Type.PONG, 0, 0, new Envelope<>(Empty.getDefaultInstance(), padding));
+    }
+  }
+
+  private void startForwarding(ChannelHandlerContext context, PeerIdentity origin, Hello hello) {
+    if (node.allowsTransit()) {
+      new Forwarder(node, origin, hello).start(context);
+    } else {
+      context.pipeline().remove(FrameDecoder.class);
+
+      context.channel().close();
     }
   }
 

@@ -11,7 +11,9 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcException.Reason;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.detour.NetworkPath;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class NettyRpcClient implements RpcClient {
   private static final int MAX_PENDING_CALLS = 1 << 18;
 
-  private record PoolKey(int nodeId, TrafficClass trafficClass) {}
+  /** Spreads the CPU time of the handshakes on backup paths. */
+  private static final int MAX_BACKUP_CONNECTIONS_PER_CHECK = 4;
+
+  private record PoolKey(int nodeId, TrafficClass trafficClass, @Nullable NetworkPath pinnedPath) {}
 
   private final RpcNode node;
   private final EventLoopScheduler scheduler;
-  private final Map<PoolKey, ConnectionPool> pools = new HashMap<>();
+  private final Map<PoolKey, RoutedPool> pools = new HashMap<>();
   private final TreeSet<PendingCall<?>> callsByDeadline =
       new TreeSet<>(NettyRpcClient::compareDeadlines);
   private final List<IntConsumer> closeListeners = new CopyOnWriteArrayList<>();
@@ -45,10 +50,7 @@ final class NettyRpcClient implements RpcClient {
   NettyRpcClient(RpcNode node, EventLoopScheduler scheduler) {
     this.node = node;
     this.scheduler = scheduler;
-    connectionCheck =
-        scheduler.scheduleRepeatedly(
-            Duration.ofSeconds(1),
-            () -> List.copyOf(pools.values()).forEach(ConnectionPool::checkConnections));
+    connectionCheck = scheduler.scheduleRepeatedly(Duration.ofSeconds(1), this::checkConnections);
   }
 
   @Override
@@ -60,6 +62,15 @@ final class NettyRpcClient implements RpcClient {
   public <Q extends MessageLite, R extends MessageLite>
       CompletableFuture<Envelope<R>> callWithPayload(
           int nodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
+    return startCall(nodeId, method, request, options, /* pinnedPath= */ null);
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> startCall(
+      int nodeId,
+      RpcMethod<Q, R> method,
+      Envelope<Q> request,
+      CallOptions options,
+      @Nullable NetworkPath pinnedPath) {
     var call = new PendingCall<>(nodeId, method, request, options, this);
     if (nodeId == node.getOptions().nodeId()) {
       scheduler.execute(() -> startLocalCall(call, method, request));
@@ -69,7 +80,7 @@ final class NettyRpcClient implements RpcClient {
       scheduler.dispatch(
           () -> {
             if (trackCall(call)) {
-              getPool(nodeId, options.trafficClass()).startCall(call);
+              getPool(nodeId, options.trafficClass(), pinnedPath).startCall(call);
             }
           });
     }
@@ -78,10 +89,14 @@ final class NettyRpcClient implements RpcClient {
 
   @Override
   public void keepConnected(int nodeId, TrafficClass trafficClass) {
+    keepConnected(nodeId, trafficClass, /* pinnedPath= */ null);
+  }
+
+  void keepConnected(int nodeId, TrafficClass trafficClass, @Nullable NetworkPath pinnedPath) {
     scheduler.dispatch(
         () -> {
           if (nodeId != node.getOptions().nodeId() && !isClosed) {
-            getPool(nodeId, trafficClass).keepConnected();
+            getPool(nodeId, trafficClass, pinnedPath).keepConnected();
           }
         });
   }
@@ -94,6 +109,28 @@ final class NettyRpcClient implements RpcClient {
   private void reportClose(int nodeId) {
     if (!isClosed) {
       closeListeners.forEach(listener -> scheduler.execute(() -> listener.accept(nodeId)));
+    }
+  }
+
+  /** Any thread may call it. */
+  void followRoutes() {
+    scheduler.execute(() -> List.copyOf(pools.values()).forEach(RoutedPool::followRoute));
+  }
+
+  private void checkConnections() {
+    int backupConnectionCount = 0;
+    // CONTROL is the first class, so commits get their backup connections first.
+    for (RoutedPool pool :
+        pools.values().stream()
+            .sorted(Comparator.comparing(RoutedPool::getTrafficClass))
+            .toList()) {
+      pool.checkConnections();
+      if (pool.isObsolete()) {
+        pools.values().remove(pool);
+        pool.close("the connection is unused");
+      } else if (backupConnectionCount < MAX_BACKUP_CONNECTIONS_PER_CHECK && pool.connectBackup()) {
+        backupConnectionCount++;
+      }
     }
   }
 
@@ -171,10 +208,13 @@ final class NettyRpcClient implements RpcClient {
     }
   }
 
-  private ConnectionPool getPool(int nodeId, TrafficClass trafficClass) {
+  private RoutedPool getPool(
+      int nodeId, TrafficClass trafficClass, @Nullable NetworkPath pinnedPath) {
     return pools.computeIfAbsent(
-        new PoolKey(nodeId, trafficClass),
-        _ -> new ConnectionPool(node, scheduler, nodeId, trafficClass, () -> reportClose(nodeId)));
+        new PoolKey(nodeId, trafficClass, pinnedPath),
+        _ ->
+            new RoutedPool(
+                node, scheduler, nodeId, trafficClass, pinnedPath, () -> reportClose(nodeId)));
   }
 
   private static int compareDeadlines(PendingCall<?> first, PendingCall<?> second) {

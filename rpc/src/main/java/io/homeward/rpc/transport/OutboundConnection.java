@@ -2,9 +2,8 @@ package io.homeward.rpc.transport;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
-import io.homeward.common.EventLoops;
+import io.homeward.common.Channels;
 import io.homeward.common.MemoryExhaustion;
-import io.homeward.common.ReceiveLowWatermark;
 import io.homeward.protocol.rpc.Hello;
 import io.homeward.protocol.rpc.Refusal;
 import io.homeward.rpc.Envelope;
@@ -13,15 +12,12 @@ import io.homeward.rpc.RpcException.Reason;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
-import io.homeward.rpc.link.LinkPreamble;
+import io.homeward.rpc.detour.NetworkPath;
 import io.homeward.rpc.quic.QuicSession;
 import io.homeward.rpc.tls.NodeTls;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -32,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLSession;
@@ -40,11 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, and the calls that wait on it. Used only on its event loop. */
 final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
-  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
-
-  /** The first response of a distant node need then not wait a round trip for a window update. */
-  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
-
   /** A new connection recovers sooner than one whose retransmission timer has backed off. */
   private static final int MAX_SILENT_CHECKS = 6;
 
@@ -67,10 +57,12 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private final RpcNode node;
   private final Peer peer;
+  private final NetworkPath path;
+  private final ConnectionPool.Listener listener;
   private final TrafficClass trafficClass;
   private final Consumer<OutboundConnection> onClose;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder;
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
   private @Nullable PeerIdentity identity;
@@ -85,39 +77,34 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private long announcedHistoryId;
 
   OutboundConnection(
-      RpcNode node, Peer peer, TrafficClass trafficClass, Consumer<OutboundConnection> onClose) {
+      RpcNode node,
+      Peer peer,
+      NetworkPath path,
+      TrafficClass trafficClass,
+      ConnectionPool.Listener listener,
+      Consumer<OutboundConnection> onClose) {
     super(Frame.class, /* autoRelease= */ false);
     this.node = node;
     this.peer = peer;
     this.trafficClass = trafficClass;
     this.onClose = onClose;
+    this.path = path;
+    this.listener = listener;
+    // The watermark allows for the incomplete record of only one TLS session.
+    decoder = new FrameDecoder(/* usesWatermark= */ path.isDirect());
   }
 
-  void connect(EventLoop eventLoop) {
-    RpcNodeOptions options = node.getOptions();
-    Optional<InetSocketAddress> simulator =
-        options.linkSimulator().filter(_ -> !peer.region().equals(options.region()));
+  /** {@code firstHop} is the forwarder of a detour, or else the peer. */
+  void connect(EventLoop eventLoop, Peer firstHop) {
     ChannelFuture attempt =
-        new Bootstrap()
-            .group(eventLoop)
-            .resolver(HostResolvers.INSTANCE)
-            .channel(EventLoops.getSocketChannelClass())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .localAddress(
-                simulator.isPresent() ? LinkPreamble.getSourceAddress(node.getPort()) : null)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel unconnected) {
-                    if (trafficClass.isPaced() && !peer.region().equals(options.region())) {
-                      ReceiveLowWatermark.enlargeInitialWindow(unconnected, INITIAL_WINDOW_BYTES);
-                    }
-                    unconnected.pipeline().addLast(decoder);
-                  }
-                })
-            .connect(
-                simulator.orElseGet(
-                    () -> InetSocketAddress.createUnresolved(peer.host(), peer.port())));
+        Dialer.connect(
+            node,
+            eventLoop,
+            firstHop,
+            node.getOptions().region(),
+            peer.region(),
+            trafficClass,
+            decoder);
     Channel opened = attempt.channel();
     channel = opened;
     // A task, so that no call fails before the code that started it has returned.
@@ -128,13 +115,22 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             eventLoop.execute(() -> close(String.valueOf(attempt.cause().getMessage())));
             return;
           }
-          if (simulator.isPresent()) {
-            opened.writeAndFlush(
-                new LinkPreamble(options.region(), peer.region(), peer.port()).encode());
-          }
           opened.pipeline().addLast(this);
-          opened.pipeline().addFirst(options.tls().createClientHandler(opened.alloc()));
+          startTls(opened);
         });
+  }
+
+  private void startTls(Channel opened) {
+    NodeTls nodeTls = node.getOptions().tls();
+    if (!path.isDirect()) {
+      Hello hello =
+          createHello(0)
+              .setTargetNodeId(path.forwarderNodeId())
+              .setForwardToNodeId(peer.nodeId())
+              .build();
+      opened.pipeline().addFirst(new TunnelOpener(node, hello));
+    }
+    opened.pipeline().addFirst(nodeTls.createClientHandler(opened.alloc()));
   }
 
   boolean isReady() {
@@ -143,6 +139,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   int getCallCount() {
     return calls.size();
+  }
+
+  /** Returns how long the oldest pending call has waited, or 0. */
+  long getLongestWaitNanos(long nowNanos) {
+    return calls.isEmpty() ? 0 : nowNanos - calls.values().iterator().next().startNanos;
   }
 
   Priming getPriming() {
@@ -244,7 +245,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       channel.close();
     }
     for (PendingCall<?> call : List.copyOf(calls.values())) {
-      call.fail(Reason.CONNECTION_LOST, cause);
+      listener.onCallLost(path, call, cause);
     }
   }
 
@@ -257,13 +258,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       close("TLS handshake failed: " + handshake.cause());
       return;
     }
-    SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+    SSLSession session =
+        Channels.listHandlers(context.channel(), SslHandler.class).getLast().engine().getSession();
     identity = NodeTls.identifyPeer(session, peer.nodeId()).orElse(null);
     if (identity == null) {
       close("the certificate at that address belongs to another node");
     } else if (checkPeer()) {
       FrameWriter output =
-          node.createWriter(context.channel(), peer.nodeId(), peer.region(), trafficClass);
+          node.createWriter(context.channel(), peer.nodeId(), peer.region(), path, trafficClass);
       writer = output;
       sendHello(output);
       List.copyOf(calls.values()).forEach(call -> sendRequest(output, call));
@@ -271,8 +273,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void sendHello(FrameWriter output) {
-    announcedHistoryId = node.getHistoryGuard().getHistoryId();
-    output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello(openBypass())));
+    output.write(Frame.Type.HELLO, 0, 0, Envelope.of(createHello(openBypass()).build()));
   }
 
   /**
@@ -280,7 +281,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
    * before the Hello that precedes it.
    */
   private long openBypass() {
-    if (!trafficClass.mayReorder() || peer.region().equals(node.getOptions().region())) {
+    if (!trafficClass.mayReorder()
+        || !path.isDirect()
+        || peer.region().equals(node.getOptions().region())) {
       return 0;
     }
     if (bypass != null) {
@@ -298,6 +301,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void receiveDatagramFrame(Frame frame) {
+    listener.onRead(path, System.nanoTime());
     try {
       receiveFrame(frame);
     } catch (CorruptedFrameException e) {
@@ -305,7 +309,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  private Hello createHello(long connectionId) {
+  private Hello.Builder createHello(long connectionId) {
+    announcedHistoryId = node.getHistoryGuard().getHistoryId();
     return Hello.newBuilder()
         .setConnectionId(connectionId)
         .setRequestsPadding(priming == Priming.RUNNING)
@@ -316,7 +321,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
         .setSourceRegion(node.getOptions().region())
         .setTargetNodeId(peer.nodeId())
         .setTrafficClass(trafficClass.name())
-        .build();
+        .setForwarderNodeId(path.forwarderNodeId())
+        .setTransitRegion(path.transitRegion());
   }
 
   private void sendRequest(FrameWriter output, PendingCall<?> call) {
@@ -371,6 +377,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     silentCheckCount = 0;
     lastReadNanos = System.nanoTime();
     isResponseDue = false;
+    // The forwarder's handshake says nothing about the second hop.
+    if (writer != null || path.isDirect()) {
+      listener.onRead(path, lastReadNanos);
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ final class PendingCall<R extends MessageLite> {
   final CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
   final int nodeId;
   final RpcMethod<?, R> method;
+  final long startNanos;
   final long deadlineNanos;
   final boolean isRedundant;
   final int requestPayloadBytes;
@@ -24,6 +25,12 @@ final class PendingCall<R extends MessageLite> {
   /** Null once the request has been handed to a connection or a local handler. */
   private @Nullable Envelope<? extends MessageLite> unsentRequest;
 
+  /** The request, if it may be sent again after it has left. */
+  private final @Nullable MessageLite repeatableMessage;
+
+  private boolean wasSent;
+
+  boolean isRestarted;
   long id;
   @Nullable OutboundConnection connection;
 
@@ -40,16 +47,30 @@ final class PendingCall<R extends MessageLite> {
     this.method = method;
     this.unsentRequest = request;
     requestPayloadBytes = request.payload().readableBytes();
-    deadlineNanos = client.getScheduler().getNanoTime() + options.timeout().toNanos();
+    startNanos = client.getScheduler().getNanoTime();
+    deadlineNanos = startNanos + options.timeout().toNanos();
     isRedundant = options.isRedundant();
     this.client = client;
+    repeatableMessage =
+        options.isRepeatable() && requestPayloadBytes == 0 ? request.message() : null;
   }
 
   /** Passes on ownership of the request. */
   Envelope<? extends MessageLite> takeRequest() {
     Envelope<? extends MessageLite> request = Objects.requireNonNull(unsentRequest);
     unsentRequest = null;
+    wasSent = true;
     return request;
+  }
+
+  /** Detaches the call from its closed connection, and returns whether it may start on another. */
+  boolean prepareRestart() {
+    if (unsentRequest == null && repeatableMessage != null) {
+      unsentRequest = Envelope.of(repeatableMessage);
+    }
+    connection = null;
+    isRestarted = true;
+    return unsentRequest != null && !result.isDone();
   }
 
   void complete(Frame response) {
@@ -65,18 +86,18 @@ final class PendingCall<R extends MessageLite> {
 
   /** Fails a call that cannot be sent, once the code that started it has returned. */
   void failLater(String cause) {
-    client.getScheduler().execute(() -> fail(Reason.NOT_SENT, cause));
+    client.getScheduler().execute(() -> fail(Reason.CONNECTION_LOST, cause));
   }
 
-  /** Fails the call, with {@link Reason#NOT_SENT} if its request is still here. */
+  /** Fails the call, with {@link Reason#NOT_SENT} if its request has never left. */
   void fail(Reason reason, String cause) {
     fail(reason, cause, Refusal.REFUSAL_NONE);
   }
 
   void fail(Reason reason, String cause, Refusal refusal) {
     client.forgetCall(this);
-    boolean isUnsent = unsentRequest != null;
-    if (isUnsent) {
+    boolean isUnsent = !wasSent;
+    if (unsentRequest != null) {
       takeRequest().payload().release();
     }
     result.completeExceptionally(

@@ -6,12 +6,17 @@ import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import io.homeward.common.WallClock;
 import io.homeward.rpc.HistoryGuard;
+import io.homeward.rpc.Peer;
 import io.homeward.rpc.PeerDirectory;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.PeerAuthorizer;
+import io.homeward.rpc.detour.DetourContext;
+import io.homeward.rpc.detour.LinkSettings;
+import io.homeward.rpc.detour.NetworkPath;
+import io.homeward.rpc.detour.PathSelector;
 import io.homeward.rpc.pacing.LinkPacer;
 import io.homeward.rpc.quic.QuicTransport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,6 +25,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
@@ -28,7 +34,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A node's end of all calls between nodes, over TCP and QUIC with mutual TLS. */
 public final class RpcNode implements RpcServer, AutoCloseable {
@@ -48,6 +56,11 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final Function<EventLoopScheduler, QuicTransport> createQuic;
   private final QuicTransport quic;
   private final SocketTuning socketTuning;
+  private final MeterRegistry meters;
+  private final DetourContext detourContext;
+  private final Map<String, PathSelector> pathSelectors = new ConcurrentHashMap<>();
+  private volatile LinkSettings linkSettings = LinkSettings.DEFAULTS;
+  private volatile BooleanSupplier hasDetours = () -> false;
   private volatile QuicTransport inboundQuic;
   private volatile int port;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
@@ -85,7 +98,31 @@ public final class RpcNode implements RpcServer, AutoCloseable {
         .addListener(_ -> pacingLoop.getGroup().shutdownGracefully());
     EventLoopScheduler pacingScheduler = pacingLoop.getScheduler(0);
     serverChannels = new DefaultChannelGroup(pacingScheduler.eventLoop(), /* stayClosed= */ true);
-    pacer = new LinkPacer(options, peers, getClient(pacingScheduler), handlers, metrics);
+    meters = metrics;
+    NettyRpcClient probeClient = getNettyClient(pacingScheduler);
+    pacer =
+        new LinkPacer(
+            options,
+            peers,
+            new PinnedRpcClient(probeClient, NetworkPath.DIRECT),
+            handlers,
+            metrics);
+    detourContext =
+        new DetourContext(
+            options.nodeId(),
+            options.region(),
+            peers,
+            () -> hasDetours.getAsBoolean(),
+            pacingScheduler,
+            path -> new PinnedRpcClient(probeClient, path),
+            () -> clients.values().forEach(NettyRpcClient::followRoutes),
+            metrics);
+  }
+
+  /** Lets the node take detours and forward those of others, while {@code isEnabled} holds. */
+  public void enableDetours(LinkSettings settings, BooleanSupplier isEnabled) {
+    linkSettings = settings;
+    hasDetours = isEnabled;
   }
 
   /** Call it before {@link #start}. Without it, the node has the history of release 0.1.0. */
@@ -143,6 +180,10 @@ public final class RpcNode implements RpcServer, AutoCloseable {
 
   /** Returns the client whose connections and futures belong to {@code scheduler}. */
   public RpcClient getClient(EventLoopScheduler scheduler) {
+    return getNettyClient(scheduler);
+  }
+
+  private NettyRpcClient getNettyClient(EventLoopScheduler scheduler) {
     return clients.computeIfAbsent(scheduler, _ -> new NettyRpcClient(this, scheduler));
   }
 
@@ -161,6 +202,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   /** Closes all connections. Must not run on an event loop. */
   @Override
   public void close() {
+    pathSelectors.values().forEach(PathSelector::cancel);
     clients.values().forEach(NettyRpcClient::close);
     serverChannels.close().awaitUninterruptibly(Duration.ofSeconds(2).toMillis());
     quic.close();
@@ -199,26 +241,83 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     return handlers;
   }
 
+  MeterRegistry getMeters() {
+    return meters;
+  }
+
+  boolean allowsTransit() {
+    return linkSettings.transit() && hasDetours.getAsBoolean();
+  }
+
+  boolean allowsOverflow() {
+    return linkSettings.overflow();
+  }
+
+  /** Returns null for this node's own region. */
+  @Nullable PathSelector findPathSelector(String region) {
+    return region.equals(options.region())
+        ? null
+        : pathSelectors.computeIfAbsent(region, _ -> new PathSelector(detourContext, region));
+  }
+
+  @Nullable EventLoop findServingLoop(TrafficClass trafficClass) {
+    EventLoopScheduler loop = servingLoops.get(trafficClass);
+    return loop == null ? null : loop.eventLoop();
+  }
+
   /** Prepares an authenticated connection, opened by either end, for its traffic. */
   FrameWriter createWriter(
-      Channel channel, int peerNodeId, String peerRegion, TrafficClass trafficClass) {
-    EventLoopScheduler loop = channel.parent() == null ? null : servingLoops.get(trafficClass);
-    if (loop != null) {
-      ConnectionMover.moveChannel(channel, loop.eventLoop());
+      Channel channel,
+      int peerNodeId,
+      String peerRegion,
+      NetworkPath path,
+      TrafficClass trafficClass) {
+    EventLoop servingLoop = channel.parent() == null ? null : findServingLoop(trafficClass);
+    if (servingLoop != null) {
+      ConnectionMover.moveChannel(channel, servingLoop);
     }
+    EventLoop loop = servingLoop == null ? channel.eventLoop() : servingLoop;
+    return path.isDirect()
+        ? createHopWriter(
+            channel, loop, peerNodeId, peerRegion, trafficClass, /* isForwarded= */ false)
+        : createHopWriter(
+            channel,
+            loop,
+            path.forwarderNodeId(),
+            path.transitRegion(),
+            trafficClass,
+            /* isForwarded= */ false);
+  }
+
+  FrameWriter createForwardingWriter(Channel channel, Peer receiver, TrafficClass trafficClass) {
+    return createHopWriter(
+        channel,
+        channel.eventLoop(),
+        receiver.nodeId(),
+        receiver.region(),
+        trafficClass,
+        /* isForwarded= */ true);
+  }
+
+  /** The peer is the other end of the TCP connection, so the pacer is that of the link crossed. */
+  private FrameWriter createHopWriter(
+      Channel channel,
+      EventLoop loop,
+      int peerNodeId,
+      String peerRegion,
+      TrafficClass trafficClass,
+      boolean isForwarded) {
     boolean isDistant = !peerRegion.equals(options.region());
-    boolean isPaced = isDistant && trafficClass.isPaced();
     socketTuning.configure(channel, isDistant, trafficClass);
+    if (!isDistant || !trafficClass.isPaced()) {
+      return new FrameWriter(channel, null);
+    }
+    var thread = new EventLoopScheduler(loop, WallClock.createSystemClock(Duration.ZERO));
     return new FrameWriter(
         channel,
-        isPaced
-            ? pacer.createBudget(
-                peerRegion,
-                peerNodeId,
-                trafficClass == TrafficClass.READ,
-                new EventLoopScheduler(
-                    loop == null ? channel.eventLoop() : loop.eventLoop(),
-                    WallClock.createSystemClock(Duration.ZERO)))
-            : null);
+        isForwarded && trafficClass == TrafficClass.BULK
+            ? pacer.createForwardingBudget(peerRegion, peerNodeId, thread)
+            : pacer.createBudget(
+                peerRegion, peerNodeId, trafficClass == TrafficClass.READ, thread));
   }
 }

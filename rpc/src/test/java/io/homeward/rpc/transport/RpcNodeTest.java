@@ -18,6 +18,7 @@ import io.homeward.rpc.RpcException.Reason;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.Callers;
+import io.homeward.rpc.detour.NetworkPath;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.rpc.tls.PemCredentials;
@@ -233,7 +234,11 @@ class RpcNodeTest {
   void closesOnlyUnusedConnectionsForWrites(TrafficClass trafficClass) {
     RpcNode node = startNode(1, "usw");
     startNode(2, "usw");
-    var pool = new ConnectionPool(node, eventLoops.getScheduler(0), 2, trafficClass, () -> {});
+    var listener =
+        new RoutedPool(node, eventLoops.getScheduler(0), 2, trafficClass, null, () -> {});
+    var pool =
+        new ConnectionPool(
+            node, eventLoops.getScheduler(0), 2, trafficClass, NetworkPath.DIRECT, listener);
     Runnable runChecks =
         () ->
             IntStream.range(0, ConnectionPool.MAX_UNUSED_WRITE_CHECKS)

@@ -7,6 +7,7 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.encryption.EncryptionSettings;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.SharedSettings;
+import io.homeward.rpc.detour.LinkSettings;
 import io.homeward.s3.S3Settings;
 import io.homeward.shard.leader.ExtentSettings;
 import io.homeward.shard.leader.IndexSettings;
@@ -31,6 +32,7 @@ public record NodeConfig(
     Optional<CertificateFiles> https,
     Optional<CertificateFiles> adminHttps,
     NetworkSettings network,
+    LinkSettings links,
     LogSettings log,
     S3Settings s3,
     GatewaySettings gateway,

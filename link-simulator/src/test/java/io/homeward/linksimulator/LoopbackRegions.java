@@ -12,10 +12,13 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.Callers;
+import io.homeward.rpc.detour.LinkSettings;
+import io.homeward.rpc.detour.PathSelector;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.rpc.transport.RpcNode;
 import io.homeward.rpc.transport.RpcNodeOptions;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,6 +29,8 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,8 +38,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Nodes 1 to 3 in region usw and node 4 in region sin, with a link simulator between them. */
-final class TwoRegions implements AutoCloseable, PeerDirectory {
+/**
+ * Nodes 1 to 3 in region usw, node 4 in sin and any further ones in fra, with a link simulator
+ * between the regions.
+ */
+final class LoopbackRegions implements AutoCloseable, PeerDirectory {
   static final int HOME_NODE_ID = 4;
   private static final RpcMethod<Int32Value, Int32Value> FETCH =
       new RpcMethod<>(10, "fetch", Callers.MEMBERS, Int32Value.parser(), Int32Value.parser());
@@ -45,8 +53,19 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
   private final EventLoops eventLoops = new EventLoops("node", HOME_NODE_ID);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final List<RpcNode> nodes = new ArrayList<>();
+  private final List<SimpleMeterRegistry> meters = new ArrayList<>();
 
-  TwoRegions(Path directory, Duration roundTrip, long bitsPerSecond, OptionalLong fixedRate)
+  LoopbackRegions(Path directory, Duration roundTrip, long bitsPerSecond, OptionalLong fixedRate)
+      throws IOException {
+    this(directory, roundTrip, bitsPerSecond, fixedRate, /* forwarderCount= */ 0);
+  }
+
+  LoopbackRegions(
+      Path directory,
+      Duration roundTrip,
+      long bitsPerSecond,
+      OptionalLong fixedRate,
+      int forwarderCount)
       throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     control = new LinkControl(directory.resolve("links.json"));
@@ -54,10 +73,13 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
       control.create(freePort.getLocalPort());
     }
     control.setLink("usw", "sin", roundTrip, bitsPerSecond);
+    control.setLink("usw", "fra", roundTrip, bitsPerSecond);
+    control.setLink("fra", "sin", roundTrip, bitsPerSecond);
     simulator = new LinkSimulator(directory.resolve("links.json"));
     var authority = CertificateAuthority.create();
-    for (int nodeId = 1; nodeId <= HOME_NODE_ID; nodeId++) {
-      String region = nodeId == HOME_NODE_ID ? "sin" : "usw";
+    for (int nodeId = 1; nodeId <= HOME_NODE_ID + forwarderCount; nodeId++) {
+      String region = nodeId < HOME_NODE_ID ? "usw" : nodeId == HOME_NODE_ID ? "sin" : "fra";
+      meters.add(new SimpleMeterRegistry());
       var options =
           new RpcNodeOptions(
               nodeId,
@@ -68,7 +90,7 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
                   authority.getCredentials().certificate(),
                   authority.issueNodeCertificate(nodeId, List.of())),
               fixedRate);
-      var node = new RpcNode(options, this, eventLoops, new SimpleMeterRegistry());
+      var node = new RpcNode(options, this, eventLoops, meters.getLast());
       node.registerWithPayload(
           FETCH,
           eventLoops.getScheduler(nodeId),
@@ -112,6 +134,25 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
             new CallOptions(TrafficClass.WRITE, Duration.ofMinutes(2)));
   }
 
+  void enableDetours(LinkSettings settings) {
+    nodes.forEach(node -> node.enableDetours(settings, () -> true));
+  }
+
+  /** A node registers the gauge once it has found a forwarder. */
+  boolean hasBackupPath(int nodeId) {
+    return meters.get(nodeId - 1).find(PathSelector.DETOUR_GAUGE_NAME).gauge() != null;
+  }
+
+  int findBusiestForwarder() {
+    return Collections.max(
+        peers.keySet(),
+        Comparator.comparingDouble(
+            nodeId ->
+                meters.get(nodeId - 1).find("homeward.link.forwarded.bytes").counters().stream()
+                    .mapToDouble(Counter::count)
+                    .sum()));
+  }
+
   void stopNode(int nodeId) {
     nodes.get(nodeId - 1).close();
   }
@@ -124,6 +165,11 @@ final class TwoRegions implements AutoCloseable, PeerDirectory {
   @Override
   public List<Peer> listPeers(String region) {
     return peers.values().stream().filter(peer -> peer.region().equals(region)).toList();
+  }
+
+  @Override
+  public List<String> listRegions() {
+    return peers.values().stream().map(Peer::region).distinct().toList();
   }
 
   @Override
