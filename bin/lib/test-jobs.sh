@@ -3,6 +3,8 @@
 # MODULE/CLASS, or one of the names that run-test-job knows.
 
 results_directory=${root:?}/target/test-results
+# shellcheck source=bin/lib/host-steal.sh
+source "$root/bin/lib/host-steal.sh"
 
 # A test's cluster keeps about three cores busy.
 readonly CORES_PER_JOB=4 MEMORY_GIB_PER_JOB=8
@@ -59,10 +61,6 @@ summarize_failures() {
     /^FAILED  / { print; is_reported = 1 }
     NF { last_line = $0 }
     END { if (!is_reported) print substr(last_line, 1, 260) }'
-}
-
-read_stolen_seconds() {
-  awk -v ticks_per_second="$(getconf CLK_TCK)" '$1 == "cpu" { print int($9 / ticks_per_second) }' /proc/stat
 }
 
 # Runs the jobs on standard input, passes the arguments to each test's JVM, and fails if a job does.

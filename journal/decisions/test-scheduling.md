@@ -35,3 +35,10 @@ give. Most unit test classes use one of their four cores, which is the next thin
 
 A single class still runs through Maven, which builds only what it needs. Both ways read
 `.mvn/test.options`.
+
+## A busy host
+
+One CI run was up to 3.5 times slower for 800 s, and seven of its first nine cluster jobs failed. On one core we get such failures too: a cluster under checked load
+then elects leaders without end, and requests get 503. Longer timeouts or a lower load would weaken the tests, and a retry would hide real failures.
+So a cluster's job now starts only once the host steals less than a quarter of the cores, or after 40 s. If that never ends, about three clusters run at once in place of eight.
+This helps only if the host's slowness shows as steal and grows with our own load. We saw that on one machine, and cannot cause it to test the rule.
