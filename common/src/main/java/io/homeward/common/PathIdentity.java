@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Detects that a path no longer leads to the file or directory that it first led to, as after a
  * deletion, an unmount or a mount over it. Writes through open descriptors still succeed then.
  *
- * <p>It follows symbolic links. Each factory and method calls {@code stat} once, on any thread.
+ * <p>It follows symbolic links. Each factory and method calls {@code stat}, on any thread.
  */
 public final class PathIdentity {
   private final Path path;
   private final boolean isInitiallyPresent;
   private volatile @Nullable BasicFileAttributes firstAttributes;
+
+  /** Lets the usual check, which finds no change, leave the file's timestamps alone. */
+  private volatile @Nullable InodeId firstInode;
 
   private PathIdentity(Path path, boolean isInitiallyPresent) {
     this.path = path;
@@ -61,13 +64,19 @@ public final class PathIdentity {
   }
 
   private boolean isReplaced() throws IOException {
+    InodeId inode = InodeId.find(path);
+    if (inode != null && inode.equals(firstInode)) {
+      return false;
+    }
     BasicFileAttributes current = Files.readAttributes(path, BasicFileAttributes.class);
     BasicFileAttributes first = firstAttributes;
     if (first == null) {
       firstAttributes = current;
-      return false;
+    } else if (!Objects.equals(first.fileKey(), current.fileKey())) {
+      return true;
     }
-    return !Objects.equals(first.fileKey(), current.fileKey());
+    firstInode = inode;
+    return false;
   }
 
   private String describeReplacement() {

@@ -42,6 +42,9 @@ public interface Disk {
      */
     CompletableFuture<Void> finish(long size, String finalName);
 
+    /** Shortens the file to {@code size}, in the queue of deletions. It syncs nothing. */
+    CompletableFuture<Void> truncate(long size);
+
     /** Makes durable what an earlier process wrote to the file. */
     CompletableFuture<Void> sync();
 

@@ -338,6 +338,11 @@ public final class DiskSet implements Disk {
     }
 
     @Override
+    public CompletableFuture<Void> truncate(long size) {
+      return getTarget().writer().truncate(size);
+    }
+
+    @Override
     public CompletableFuture<Void> sync() {
       return getTarget().writer().sync();
     }

@@ -316,6 +316,16 @@ public final class FileSystemDisk implements Disk {
     }
 
     @Override
+    public CompletableFuture<Void> truncate(long size) {
+      return submit(
+          deleteThreads,
+          () -> {
+            getFile().runOperation(channel -> channel.truncate(size));
+            return null;
+          });
+    }
+
+    @Override
     public CompletableFuture<Void> sync() {
       return submit(
           writeThreads,

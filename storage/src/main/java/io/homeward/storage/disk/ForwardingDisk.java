@@ -72,6 +72,11 @@ public record ForwardingDisk(Disk target, Scheduler owner, Scheduler caller) imp
       }
 
       @Override
+      public CompletableFuture<Void> truncate(long size) {
+        return forward(() -> writer.get().truncate(size));
+      }
+
+      @Override
       public CompletableFuture<Void> sync() {
         return forward(() -> writer.get().sync());
       }

@@ -170,6 +170,11 @@ final class MonitoredDisk implements Disk {
       }
 
       @Override
+      public CompletableFuture<Void> truncate(long size) {
+        return submit(OperationQueue.DELETE, _ -> writer.get().truncate(size));
+      }
+
+      @Override
       public CompletableFuture<Void> sync() {
         return submit(OperationQueue.WRITE, _ -> writer.get().sync());
       }

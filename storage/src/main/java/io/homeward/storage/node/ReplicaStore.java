@@ -294,7 +294,7 @@ final class ReplicaStore {
     replica.lastAppendNanos = scheduler.getNanoTime();
     replica.firstAppendNanos = OptionalLong.of(replica.lastAppendNanos);
     replicas.put(id, replica);
-    Disk.FileWriter file = filePool.createFile(new FileName.OpenReplica(id).toString());
+    Disk.FileWriter file = filePool.createFile(id);
     attachWriter(replica, new ReplicaWriter(id, file, scheduler, 0, Unpooled.EMPTY_BUFFER));
     return replica;
   }
@@ -346,6 +346,7 @@ final class ReplicaStore {
     } else {
       openReplicas.remove(id);
       replica.writer.discard();
+      filePool.releaseSurplusFile(id);
     }
   }
 
@@ -395,7 +396,7 @@ final class ReplicaStore {
       }
     }
     journal.expireSegments();
-    filePool.deleteExpiredFiles();
+    filePool.trimExpiredFiles();
     disk.getUsableBytes()
         .thenAccept(bytes -> space.setDeviceFreeBytes(bytes - getUnwrittenBytes()));
   }

@@ -72,6 +72,7 @@ public final class InMemoryDisk implements Disk {
   private boolean hasPower = true;
   private boolean hasDirectory = true;
   private int syncCount;
+  private long maxFreedBytes;
   private CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
 
   public InMemoryDisk(Scheduler scheduler, RandomGenerator random) {
@@ -240,9 +241,18 @@ public final class InMemoryDisk implements Disk {
         return runLater(
             () -> {
               StoredFile file = files.computeIfAbsent(name, _ -> new StoredFile());
-              file.size = (int) Math.min(file.size, size);
+              truncateFile(file, size);
               files.remove(name);
               files.put(finalName, file);
+              return null;
+            });
+      }
+
+      @Override
+      public CompletableFuture<Void> truncate(long size) {
+        return runLater(
+            () -> {
+              truncateFile(getFile(name), size);
               return null;
             });
       }
@@ -318,9 +328,24 @@ public final class InMemoryDisk implements Disk {
           if (isFailingDeletions) {
             throw new FileSystemException(name, null, "Read-only file system");
           }
-          files.remove(name);
+          StoredFile file = files.remove(name);
+          recordFreedBytes(file == null ? 0 : file.size);
           return null;
         });
+  }
+
+  private void truncateFile(StoredFile file, long size) {
+    recordFreedBytes(Math.max(0, file.size - size));
+    file.size = (int) Math.min(file.size, size);
+  }
+
+  private void recordFreedBytes(long byteCount) {
+    maxFreedBytes = Math.max(maxFreedBytes, byteCount);
+  }
+
+  /** Returns the most bytes that one truncation or deletion has freed. */
+  public long getMaxFreedBytes() {
+    return maxFreedBytes;
   }
 
   private StoredFile getFile(String name) throws FileSystemException {
