@@ -45,7 +45,7 @@ wait_for_catch_up() {
 # Failed uploads are part of the result.
 run_load() {
   run_homeward bench --region usw --size "$size" --rate "$rate" --keys zipf --read-fraction 0 \
-    --warm-up 2s --duration "$1" || true
+    --warm-up 2s --duration "$1" | grep --invert-match '^{' || true
 }
 
 set_standby_links() {
@@ -53,12 +53,23 @@ set_standby_links() {
   run_homeward dev link usw fra --bandwidth "$1" >/dev/null
 }
 
+list_region_pids() {
+  jq --arg region "$1" '.nodes[] | select(.region == $region) | .pid' "$cluster_directory/cluster.json"
+}
+
+get_region_cpu_millis() {
+  local pids
+  mapfile -t pids < <(list_region_pids "$1")
+  get_cpu_millis "${pids[@]}"
+}
+
 # The row lag includes the way back of the standby's acknowledgement.
 measure_lags() {
   run_load "$duration" &
-  while [[ -n $(jobs -r) ]]; do
-    get_standby_status
-    sleep 0.1
+  local load_pid=$!
+  while kill -0 "$load_pid" 2>/dev/null; do
+    get_standby_status &
+    sleep 0.25
   done >"$cluster_directory/samples.json"
   wait
   jq --slurp --raw-output '
@@ -68,12 +79,15 @@ measure_lags() {
 }
 
 measure_seed() {
-  local usage start_time row_time
+  local usage start_time row_time region
+  local -A cpu_millis
   run_load "$duration"
   wait_for_drain
   usage=$(run_homeward bucket usage clips --json)
-  run_homeward bucket standby add clips --region fra >/dev/null
+  for region in sin fra; do cpu_millis[$region]=$(get_region_cpu_millis "$region"); done
   start_time=$EPOCHREALTIME
+  call_cluster "$admin_endpoint/api/buckets/standby/add" --header 'Content-Type: application/json' \
+    --data '{"bucket": "clips", "region": "fra"}' >/dev/null
   wait_for_status '.state == "FOLLOWING"'
   row_time=$EPOCHREALTIME
   wait_for_catch_up
@@ -81,6 +95,9 @@ measure_seed() {
     --argjson all "$(jq -n "$EPOCHREALTIME - $start_time")" '
     "Seeded \(.version_count) versions: rows in \($rows * 10 | round / 10) s, bytes in \($all * 10 | round / 10) s, "
     + "\(.version_count / $all | round) a second, \(.bytes * 8 / 1e6 / $all | round) Mbps."' <<<"$usage"
+  for region in sin fra; do
+    echo "CPU in $region: $(($(get_region_cpu_millis "$region") - cpu_millis[$region])) ms"
+  done
 }
 
 measure_backlog() {
@@ -110,23 +127,24 @@ measure_failover() {
 measure_loss() {
   local loss_time answer
   set_standby_links "${SLOW_LINK:-10Mbps}"
-  run_load "$duration" >/dev/null &
-  sleep 15
+  run_load 45s >/dev/null &
+  sleep 40
   loss_time=$EPOCHREALTIME
-  jq '.nodes[] | select(.region == "sin") | .pid' "$cluster_directory/cluster.json" | xargs kill -KILL
+  list_region_pids sin | xargs kill -KILL
   set_standby_links "$link" &
   answer=$(run_homeward bucket failover clips --accept-data-loss | tail --lines 1)
   echo "$answer"
   jq --null-input --raw-output "\"Service after \($EPOCHREALTIME - $loss_time | round) s. \"
     + \"The printed time is \(($loss_time - $(date --date "$(grep -o '20[^ ]*Z' <<<"$answer")" +%s.%N)) * 1000 | round) ms before the loss.\""
   wait
-  echo "Objects whose bytes only sin had: $(run_homeward lost-keys | wc --lines)"
+  echo "Versions whose bytes only sin had: $(run_homeward lost-keys | wc --lines)"
+  echo "Bytes still awaited, which must be theirs: $(get_standby_status | jq .primary_awaited_bytes)"
 }
 
 start_cluster --index-regions usw,fra --link-bandwidth "$link"
 credentials=$(jq --raw-output '.access_key + ":" + .secret_key' "$cluster_directory/cluster.json")
 admin_endpoint=$(jq --raw-output '[.nodes[] | select(.region == "fra")][0].admin_endpoint' "$cluster_directory/cluster.json")
-call_cluster "$(jq --raw-output '.regions.sin.endpoints[0]' "$cluster_directory/cluster.json")/clips?versioning" \
+call_cluster "$(jq --raw-output '.regions.sin.endpoints[0]' "$cluster_directory/cluster.json")/clips?versioning=" \
   --aws-sigv4 aws:amz:sin:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --request PUT \
   --data-binary '<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>'
 run_load "${WARM_UP:-20s}" >/dev/null

@@ -81,7 +81,12 @@ record StandbyCheck(OperationsContext context) {
     for (String region : snapshot.getHomeRegionNames()) {
       if (isAbandonedAndAway(context, region) && snapshot.listBucketNames(region).isEmpty()) {
         snapshot.getShards(region).forEach(shard -> names.add("shard " + shard.getId()));
-        snapshot.getNodes(region).forEach(node -> names.add("node " + node.getName()));
+        snapshot
+            .getNodes(region)
+            .forEach(
+                node ->
+                    names.addAll(
+                        List.of("node " + node.getName(), "index files of " + node.getName())));
       }
     }
     return report.withoutUnreachable(names);

@@ -71,9 +71,7 @@ class FailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(2));
     load.cancel();
 
-    Duration longestWait = Collections.max(await(Futures.collectAll(requests)));
-    System.out.println("RESULT longestWait=" + longestWait);
-    assertThat(longestWait).isLessThan(MAX_WAIT);
+    assertThat(Collections.max(await(Futures.collectAll(requests)))).isLessThan(MAX_WAIT);
     operator.waitForCatchUp();
     assertThat(await(operator.compareVersions(false)).descriptions()).isEmpty();
     await(operator.readStandby());

@@ -75,8 +75,12 @@ final class RecordingClient implements AutoCloseable {
     return attempt.record(etag, content.id(), condition, List.of());
   }
 
-  /** Uploads two parts through random endpoints. Records only the completion, if it was sent. */
+  /**
+   * Uploads two parts through random endpoints. Records only the completion, if it was sent and no
+   * failover has ended the upload.
+   */
   Optional<Operation> putInParts(String region, String key, Content content) {
+    String home = readHome(region);
     S3Response created = send(region, new S3Request(HttpMethod.POST, key).withQuery("uploads", ""));
     if (!created.isSuccess()) {
       return Optional.empty();
@@ -105,6 +109,10 @@ final class RecordingClient implements AutoCloseable {
             .withQuery("uploadId", uploadId)
             .withText("<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>");
     var attempt = new Attempt(Operation.Type.PUT, key, region, completion);
+    if (attempt.response.body().contains("<Code>NoSuchUpload</Code>")
+        && !readHome(region).equals(home)) {
+      return Optional.empty();
+    }
     attempt.isCorrupt = attempt.response.isSuccess() && !attempt.response.body().contains(etag);
     return Optional.of(attempt.record(etag, content.id(), "", List.of()));
   }
@@ -203,6 +211,15 @@ final class RecordingClient implements AutoCloseable {
 
   static <T> T pickRandom(List<T> values) {
     return values.get(ThreadLocalRandom.current().nextInt(values.size()));
+  }
+
+  /**
+   * Returns the answer of GetBucketLocation, which a failover changes, or an empty string if it
+   * fails.
+   */
+  private String readHome(String region) {
+    S3Response response = send(region, new S3Request(HttpMethod.GET, "").withQuery("location", ""));
+    return response.isSuccess() ? response.body() : "";
   }
 
   private S3Response send(String region, S3Request request) {

@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.KeyUpdate;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.VersionCopy;
@@ -99,10 +100,17 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
       return versions.putVersion(
           batch, time, key, ModificationDates.markSuperseded(source, newest));
     }
+    // A subscriber's last event of the key must describe its current version.
+    ChangeCause cause =
+        source.getInfo().getIsDeleteMarker()
+            ? ChangeCause.CHANGE_CAUSE_DELETE
+            : source.getInfo().getPartCount() > 0
+                ? ChangeCause.CHANGE_CAUSE_COMPLETE_UPLOAD
+                : ChangeCause.CHANGE_CAUSE_PUT;
     ObjectRow stored =
         versions.putVersion(
             batch,
-            time,
+            time.withCause(cause),
             key,
             ModificationDates.markRestored(
                 source, Objects.requireNonNullElse(newest, source), time));

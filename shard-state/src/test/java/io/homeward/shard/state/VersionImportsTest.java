@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.cluster.Abandonment;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.EventType;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.Command;
@@ -16,6 +17,7 @@ import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.StandbyQuery;
+import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionRange;
 import io.homeward.protocol.index.VersionRanges;
 import io.homeward.protocol.index.VersionRecovery;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.Test;
  * Repairs of a standby and recoveries from a former primary, with multipart objects and versions.
  */
 class VersionImportsTest {
+  private static final long TARGET_ID = 5;
+
   private final TestShard standby = new TestShard();
   private final TestStream stream = new TestStream(standby, 1, 1);
 
@@ -100,6 +104,16 @@ class VersionImportsTest {
     assertThat(readKey("written").findCurrent().getInfo().getSize()).isEqualTo(3);
     assertThat(readKey("written").findByNumber(lostVersion).getInfo().getSize()).isEqualTo(2);
     assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID)).hasSize(7);
+    Subscription events =
+        ChangeQueues.findSubscription(
+                standby.store, new SubscriptionId(TestStream.STANDBY_ID, TARGET_ID))
+            .orElseThrow();
+    assertThat(ChangeQueues.readChanges(standby.store, events, 0, 10))
+        .map(row -> row.getKey() + " " + row.getEvent().getType())
+        .containsExactlyInAnyOrder(
+            "written EVENT_TYPE_PUT",
+            "idle EVENT_TYPE_COMPLETE_UPLOAD",
+            "hidden EVENT_TYPE_DELETE_MARKER");
   }
 
   @Test
@@ -126,6 +140,13 @@ class VersionImportsTest {
             .setMinimumNumber(1L << 51)
             .setVersioning(VersioningState.VERSIONING_STATE_ENABLED);
     settings.getStandbyBuilder().setAbandonment(Abandonment.getDefaultInstance());
+    settings.addSubscribersBuilder().setId(TARGET_ID).getEventsBuilder();
+    settings
+        .addNotificationRulesBuilder()
+        .setSubscriberId(TARGET_ID)
+        .addEventTypes(EventType.EVENT_TYPE_PUT)
+        .addEventTypes(EventType.EVENT_TYPE_COMPLETE_UPLOAD)
+        .addEventTypes(EventType.EVENT_TYPE_DELETE_MARKER);
     standby.applyCommand(
         Command.newBuilder()
             .setSetBucketSettings(
