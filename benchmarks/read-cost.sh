@@ -4,6 +4,7 @@
 # Runs one read load after the other on a warm cluster of 8 home and 5 nearby nodes, and prints each
 # one's latency, and the CPU time and the counts of counts.sh of all nodes per request. OPERATION is
 # GET, HEAD or LIST. The objects are uploaded at home, once. Defaults: 100000, and 20KB.
+# The CPU time includes that of the idle cluster, which is printed last.
 # Variables: those of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
@@ -36,3 +37,6 @@ for load; do
   print_counts "$cluster_directory" "$request_count" "${server_pids[@]}"
   echo "server CPU per request: $(jq -n "$cpu_millis / $request_count * 1000 | round / 1000") ms"
 done
+start_millis=$(get_cpu_millis "${server_pids[@]}")
+sleep 4
+echo "idle cluster: $((($(get_cpu_millis "${server_pids[@]}") - start_millis) / 4)) ms of CPU per second"

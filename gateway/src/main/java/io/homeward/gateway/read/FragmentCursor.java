@@ -15,7 +15,11 @@ public final class FragmentCursor {
   }
 
   public static long sumLengths(List<Fragment> fragments) {
-    return fragments.stream().mapToLong(Fragment::getLength).sum();
+    long sum = 0;
+    for (Fragment fragment : fragments) {
+      sum += fragment.getLength();
+    }
+    return sum;
   }
 
   /** Returns the fragments of the next {@code length} bytes, or of all if fewer are left. */

@@ -270,12 +270,12 @@ public final class ReadService {
       throw Failures.createFragmentListBudgetFull();
     }
     // The callback lives as long as the reader, so it must not retain the whole lookup.
-    List<Fragment> firstFragments = lookup.getFragmentsList().stream().limit(1).toList();
+    Fragment firstFragment =
+        lookup.getFragmentsCount() == 0 ? Fragment.getDefaultInstance() : lookup.getFragments(0);
     Consumer<ByteBuf> keepBytes =
         bytes ->
             cache.put(
-                cacheKey,
-                new FirstBytes(version, firstFragments.getFirst(), ByteBufUtil.getBytes(bytes)));
+                cacheKey, new FirstBytes(version, firstFragment, ByteBufUtil.getBytes(bytes)));
     if (firstBytes.isReadable()) {
       keepBytes.accept(firstBytes);
       if (lookup.getIsPopular()) {

@@ -1,6 +1,7 @@
 package io.homeward.s3.wire;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How each checksum algorithm appears in headers and XML. A constant's name is its S3 name. */
@@ -24,6 +26,8 @@ public enum ChecksumFormat {
   public static final String HEADER_PREFIX = "x-amz-checksum-";
   private static final String ELEMENT_PREFIX = "Checksum";
   private static final List<ChecksumFormat> ALL = List.of(values());
+  private static final Map<ChecksumAlgorithm, ChecksumFormat> BY_ALGORITHM =
+      Maps.immutableEnumMap(Maps.uniqueIndex(ALL, (ChecksumFormat format) -> format.algorithm));
 
   private final ChecksumAlgorithm algorithm;
   private final int byteCount;
@@ -37,12 +41,7 @@ public enum ChecksumFormat {
 
   /** Returns the format of an algorithm, or null for none. */
   public static @Nullable ChecksumFormat find(ChecksumAlgorithm algorithm) {
-    for (ChecksumFormat format : ALL) {
-      if (format.algorithm == algorithm) {
-        return format;
-      }
-    }
-    return null;
+    return BY_ALGORITHM.get(algorithm);
   }
 
   /** Parses a name such as {@code CRC32}, in any case. */

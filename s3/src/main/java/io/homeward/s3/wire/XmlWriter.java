@@ -1,9 +1,7 @@
 package io.homeward.s3.wire;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -14,11 +12,12 @@ import java.util.Deque;
 public final class XmlWriter {
   private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
-  private static final DateTimeFormatter TIME_FORMAT =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+  private static final int SECONDS_PER_DAY = 86_400;
 
   private final StringBuilder output = new StringBuilder(512).append(DECLARATION);
   private final Deque<String> openElements = new ArrayDeque<>();
+  private long lastEpochDay = -1;
+  private String lastDate = "";
 
   /** Starts a document in the S3 namespace. */
   public XmlWriter(String rootName) {
@@ -72,7 +71,48 @@ public final class XmlWriter {
   /** Adds a time in whole seconds, so that it equals the same time in an HTTP header. */
   @CanIgnoreReturnValue
   public XmlWriter addTime(String name, long epochMillis) {
-    return add(name, TIME_FORMAT.format(Instant.ofEpochSecond(epochMillis / 1000)));
+    return open(name).addTimeText(epochMillis).close();
+  }
+
+  /** A {@code DateTimeFormatter} would take a quarter of a listing's time here. */
+  @CanIgnoreReturnValue
+  public XmlWriter addTimeText(long epochMillis) {
+    long epochDay = epochMillis / 1000 / SECONDS_PER_DAY;
+    if (epochDay != lastEpochDay) {
+      lastEpochDay = epochDay;
+      lastDate = LocalDate.ofEpochDay(epochDay).toString();
+    }
+    int second = (int) (epochMillis / 1000 % SECONDS_PER_DAY);
+    output.append(lastDate);
+    addTwoDigits('T', second / 3600);
+    addTwoDigits(':', second / 60 % 60);
+    addTwoDigits(':', second % 60);
+    output.append(".000Z");
+    return this;
+  }
+
+  private void addTwoDigits(char separator, int value) {
+    output.append(separator).append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
+  }
+
+  /** Adds {@code markup} unescaped, so it must hold nothing that a user has chosen. */
+  @CanIgnoreReturnValue
+  public XmlWriter addMarkup(String markup) {
+    output.append(markup);
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  public XmlWriter addNumber(long number) {
+    output.append(number);
+    return this;
+  }
+
+  /** Avoids the copies of a growing document. */
+  @CanIgnoreReturnValue
+  public XmlWriter reserveLength(int length) {
+    output.ensureCapacity(length);
+    return this;
   }
 
   /** Adds the cluster's single account as an element such as {@code Owner}. */
@@ -96,7 +136,8 @@ public final class XmlWriter {
         plainIndex = index + 1;
       }
     }
-    output.append(text, plainIndex, text.length());
+    // Only a whole string is appended in bulk.
+    output.append(text.substring(plainIndex));
     return this;
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.homeward.protocol.index.ScannedObject;
 import io.homeward.protocol.object.ListedObject;
 import io.homeward.protocol.object.ObjectInfo;
@@ -24,10 +25,16 @@ import java.util.List;
  * </pre>
  */
 public final class PackedObjects {
+  private static final int MAX_VARINTS_BYTES = 3 * 5;
+
   private PackedObjects() {}
 
   public static ByteString encodeObjects(List<ScannedObject> objects) {
-    ByteString.Output bytes = ByteString.newOutput(64 * objects.size());
+    int maxLength = 0;
+    for (ScannedObject object : objects) {
+      maxLength += MAX_VARINTS_BYTES + object.getKey().size() + object.getInfo().size();
+    }
+    byte[] bytes = new byte[maxLength];
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     byte[] previousKey = {};
     try {
@@ -40,11 +47,10 @@ public final class PackedObjects {
         output.writeBytesNoTag(object.getInfo());
         previousKey = key;
       }
-      output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteString();
+    return UnsafeByteOperations.unsafeWrap(bytes, 0, output.getTotalBytesWritten());
   }
 
   public static List<ListedObject> decodeObjects(ByteString packed) {

@@ -2,6 +2,7 @@ package io.homeward.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
@@ -15,6 +16,7 @@ import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.UploadInfo;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -71,6 +73,9 @@ final class KeyScanner {
   /** Returns the entry at {@code cursor}, and moves it past the rows that the entry covers. */
   private ScanEntry.Builder readEntry(KeyValueCursor cursor) {
     var entry = ScanEntry.newBuilder();
+    if (!listsUploads && query.getDelimiter().isEmpty()) {
+      return readObject(cursor, entry);
+    }
     String key =
         listsUploads
             ? entry
@@ -84,11 +89,20 @@ final class KeyScanner {
       return entry.setCommonPrefix(commonPrefix.get());
     }
     if (!listsUploads) {
-      entry.setObject(
-          ScannedObject.newBuilder()
-              .setKey(ByteString.copyFromUtf8(key))
-              .setInfo(extractInfo(cursor.getValue())));
+      return readObject(cursor, entry);
     }
+    cursor.next();
+    return entry;
+  }
+
+  private static ScanEntry.Builder readObject(KeyValueCursor cursor, ScanEntry.Builder entry) {
+    byte[] rowKey = cursor.getKey();
+    entry.setObject(
+        ScannedObject.newBuilder()
+            .setKey(
+                ByteString.copyFrom(
+                    rowKey, RowKeys.PREFIX_SIZE, rowKey.length - RowKeys.PREFIX_SIZE))
+            .setInfo(extractInfo(cursor.getValue())));
     cursor.next();
     return entry;
   }
@@ -106,8 +120,9 @@ final class KeyScanner {
         input.skipField(input.getLastTag());
       }
       int metadataEnd = input.getTotalBytesRead();
-      return ByteString.copyFrom(row, start, metadataStart - start)
-          .concat(ByteString.copyFrom(row, metadataEnd, start + length - metadataEnd));
+      byte[] info = Arrays.copyOfRange(row, start, start + length - (metadataEnd - metadataStart));
+      System.arraycopy(row, metadataEnd, info, metadataStart - start, start + length - metadataEnd);
+      return UnsafeByteOperations.unsafeWrap(info);
     } catch (IOException e) {
       throw Rows.createCorruption(row, e);
     }

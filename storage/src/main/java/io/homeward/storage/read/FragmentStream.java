@@ -88,15 +88,21 @@ final class FragmentStream implements ExtentStream {
       RelocatingReads reads,
       Scheduler scheduler,
       ReadAheadBudget budget) {
+    long length = 0;
+    boolean hasEmptyFragment = false;
+    for (Fragment fragment : fragments) {
+      length += fragment.getLength();
+      hasEmptyFragment |= fragment.getLength() == 0;
+    }
     // A copy for each of a long list's many readers would be outside any budget.
     this.fragments =
-        fragments.stream().allMatch(fragment -> fragment.getLength() > 0)
-            ? fragments
-            : fragments.stream().filter(fragment -> fragment.getLength() > 0).toList();
+        hasEmptyFragment
+            ? fragments.stream().filter(fragment -> fragment.getLength() > 0).toList()
+            : fragments;
     this.reads = reads;
     this.scheduler = scheduler;
     this.budget = budget;
-    boolean isLong = fragments.stream().mapToLong(Fragment::getLength).sum() > ON_DEMAND_BYTES;
+    boolean isLong = length > ON_DEMAND_BYTES;
     remainingOnDemandBytes =
         isLong && reads.isLocal(fragments.getFirst(), fragments.getFirst().getOffset())
             ? ON_DEMAND_BYTES

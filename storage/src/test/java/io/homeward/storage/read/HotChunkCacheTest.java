@@ -15,6 +15,8 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +80,28 @@ class HotChunkCacheTest {
     assertThat(cache.findChunk(fragment, range, 6)).isNull();
     cache.recordRead(fragment, range, bytes, /* startNanos= */ 6);
     assertThat(cache.findChunk(fragment, range, 7)).isEqualTo(bytes);
+  }
+
+  @Test
+  void keepsPopularChunksWhileManyOthersAreReadTwice() {
+    int length = 1 << 20;
+    var cache = new HotChunkCache(9L * length);
+    Fragment fragment = Fragment.newBuilder().setExtentNonce(NONCE).build();
+    IntPredicate isHit =
+        index -> {
+          ByteRange range = Placements.createRange((long) index * length, length);
+          if (cache.findChunk(fragment, range, /* nowNanos= */ 0) != null) {
+            return true;
+          }
+          cache.recordRead(fragment, range, Unpooled.wrappedBuffer(data, 0, length), 0);
+          return false;
+        };
+    assertThat(IntStream.range(0, 20).filter(count -> isHit.test(count % 4))).hasSize(12);
+
+    assertThat(IntStream.range(8, 48).filter(count -> isHit.test(count / 2))).isEmpty();
+    assertThat(IntStream.range(0, 4).filter(isHit)).hasSize(4);
+    assertThat(IntStream.range(0, 10).filter(_ -> isHit.test(100))).isNotEmpty();
+    assertThat(IntStream.range(0, 4).filter(isHit)).hasSize(3);
   }
 
   @ParameterizedTest

@@ -36,6 +36,8 @@ public final class Listing {
   /** Precedes a token that looks like a number. It is not a character of Base64. */
   private static final char TEXT_MARKER = '~';
 
+  private static final int EXPECTED_ENTRY_LENGTH = 256;
+
   private final RequestContext context;
   private final S3Request request;
   private final String prefix;
@@ -200,7 +202,9 @@ public final class Listing {
   }
 
   private XmlWriter startObjectDocument(String rootName, ListPage page) {
-    return startDocument(rootName, "Name", page).add("MaxKeys", request.getPageSize("max-keys"));
+    return startDocument(rootName, "Name", page)
+        .reserveLength(page.getObjectsCount() * EXPECTED_ENTRY_LENGTH)
+        .add("MaxKeys", request.getPageSize("max-keys"));
   }
 
   private XmlWriter startDocument(String rootName, String bucketElement, ListPage page) {
@@ -215,12 +219,19 @@ public final class Listing {
   private XmlWriter describeObject(XmlWriter document, ListedObject object) {
     ObjectInfo info = object.getInfo();
     document
-        .add("Key", encode(object.getKey()))
-        .addTime("LastModified", info.getLastModifiedMillis())
-        .add("ETag", EntityTags.format(info));
+        .addMarkup("<Key>")
+        .addText(encode(object.getKey()))
+        .addMarkup("</Key><LastModified>")
+        .addTimeText(info.getLastModifiedMillis())
+        .addMarkup("</LastModified><ETag>")
+        .addMarkup(EntityTags.format(info))
+        .addMarkup("</ETag>");
     ChecksumFormat.writeAlgorithmElements(
         document, info.getChecksum().getAlgorithm(), info.getChecksum().getType());
-    return document.add("Size", info.getSize()).add("StorageClass", "STANDARD");
+    return document
+        .addMarkup("<Size>")
+        .addNumber(info.getSize())
+        .addMarkup("</Size><StorageClass>STANDARD</StorageClass>");
   }
 
   private void describeVersion(XmlWriter document, ListedObject object, boolean isExact) {

@@ -73,9 +73,10 @@ final class ListingMerge {
   }
 
   CompletableFuture<QueryResult> mergeShards(List<Shard> shards) {
-    // Keys are hashed, so a shard's share is binomial. Four standard deviations cover it.
+    // Keys are hashed, so a shard's share is binomial. Three standard deviations cover it.
     double share = (double) maxEntryCount / shards.size();
-    int firstCount = (int) Math.min(maxEntryCount, share + 4 * Math.sqrt(share) + 2);
+    double deviation = Math.sqrt(share * (1 - 1.0 / shards.size()));
+    int firstCount = (int) Math.min(maxEntryCount, share + 3 * deviation + 2);
     return finishRound(
         shards.stream()
             .map(shard -> scanShard(shard.getId(), query.getList().toBuilder(), firstCount))

@@ -40,6 +40,7 @@ public final class LookupService {
   private final int nodeId;
   private final List<ReadLoops.LookupLoop> loops;
   private final LocalCatalog localCatalog;
+  private final LocationCache locationCache = new LocationCache();
   private final InlineHistory history;
   private final PushCoordinator pushes;
 
@@ -57,9 +58,12 @@ public final class LookupService {
 
   /** Returns the lookup loop on which the caller runs. A reply from there needs no hand-over. */
   public Optional<ReadLoops.LookupLoop> findCurrentLoop() {
-    return loops.stream()
-        .filter(loop -> loop.router().getScheduler().isCurrentThread())
-        .findFirst();
+    for (ReadLoops.LookupLoop loop : loops) {
+      if (loop.router().getScheduler().isCurrentThread()) {
+        return Optional.of(loop);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Adds locations and first bytes, unless another node has answered and added them. */
@@ -72,6 +76,38 @@ public final class LookupService {
       return CompletableFuture.completedFuture(response);
     }
     LookupRequest lookup = request.getQuery().getLookup();
+    ReadLoops.LookupLoop loop =
+        arrivalLoop.orElseGet(
+            () -> loops.get(Math.floorMod(lookup.getKey().hashCode(), loops.size())));
+    String homeRegion =
+        loop.router()
+            .getClusterView()
+            .getSnapshot()
+            .findShard(request.getShardId())
+            .map(Shard::getHomeRegion)
+            .orElse("");
+    var enricher = new LookupEnricher(loop, history, pushes, homeRegion, lookup, result);
+    ExtentLocation cached =
+        result.getFragmentsCount() == 1
+            ? locationCache.findLocation(
+                result.getFragments(0), loop.router().getScheduler().getNanoTime())
+            : null;
+    CompletableFuture<Envelope<LookupResult>> enrichment =
+        cached == null
+            ? locateAndEnrich(loop, homeRegion, result, enricher)
+            : enricher.start(List.of(cached));
+    return enrichment.thenApply(
+        enriched ->
+            new Envelope<>(
+                response.message().toBuilder()
+                    .setQueryResult(QueryResult.newBuilder().setLookup(enriched.message()))
+                    .build(),
+                enriched.payload()));
+  }
+
+  private CompletableFuture<Envelope<LookupResult>> locateAndEnrich(
+      ReadLoops.LookupLoop loop, String homeRegion, LookupResult result, LookupEnricher enricher) {
+    long startNanos = loop.router().getScheduler().getNanoTime();
     // Before any hand-over, since the extents' shards usually run on this thread too.
     List<Long> extentIds =
         result.getFragmentsList().stream()
@@ -88,31 +124,21 @@ public final class LookupService {
                         group.getValue(),
                         localCatalog.findLocations(group.getKey(), group.getValue())))
             .toList();
-    ReadLoops.LookupLoop loop =
-        arrivalLoop.orElseGet(
-            () -> loops.get(Math.floorMod(lookup.getKey().hashCode(), loops.size())));
-    String homeRegion =
-        loop.router()
-            .getClusterView()
-            .getSnapshot()
-            .findShard(request.getShardId())
-            .map(Shard::getHomeRegion)
-            .orElse("");
-    var enricher = new LookupEnricher(loop, history, pushes, homeRegion, lookup, result);
-    CompletableFuture<Envelope<LookupResult>> enrichment =
-        queries.stream().allMatch(LocalQuery::isComplete)
-            ? enricher.start(
-                queries.stream().flatMap(query -> query.locations().resultNow().stream()).toList())
-            : Futures.startOn(
-                loop.router().getScheduler(),
-                () -> enricher.startAfter(locateExtents(loop.router(), queries)));
-    return enrichment.thenApply(
-        enriched ->
-            new Envelope<>(
-                response.message().toBuilder()
-                    .setQueryResult(QueryResult.newBuilder().setLookup(enriched.message()))
-                    .build(),
-                enriched.payload()));
+    for (LocalQuery query : queries) {
+      query
+          .locations()
+          .thenAccept(
+              locations ->
+                  locations.stream()
+                      .filter(location -> location.getRegion().equals(homeRegion))
+                      .forEach(location -> locationCache.addLocation(location, startNanos)));
+    }
+    return queries.stream().allMatch(LocalQuery::isComplete)
+        ? enricher.start(
+            queries.stream().flatMap(query -> query.locations().resultNow().stream()).toList())
+        : Futures.startOn(
+            loop.router().getScheduler(),
+            () -> enricher.startAfter(locateExtents(loop.router(), queries)));
   }
 
   private static CompletableFuture<List<ExtentLocation>> locateExtents(
