@@ -9,6 +9,7 @@
 #                would take, and sin reads each one at once
 #   OUTAGE       seconds for which the link is cut before it opens (default: 0)
 #   LOST_NODES   how many nodes of usw are killed before the link opens (default: 0)
+#   OVERFLOW     true or false: adds fra, whose links have the same bandwidth, and sets links.overflow
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -21,7 +22,12 @@ link_mbps=$(tr -dc 0-9 <<<"${4:-500Mbps}")
 upload_rate=$(jq -n "${UPLOAD_MBPS:-800} * 125000 / $object_bytes")
 upload_millis=$(jq -n "$backlog_bytes / ${UPLOAD_MBPS:-800} / 125 | ceil")
 
-start_cluster --regions sin,usw
+if [[ -n ${OVERFLOW:-} ]]; then
+  start_cluster --link-bandwidth "${link_mbps}Mbps" --set "links.overflow=$OVERFLOW"
+  run_homeward dev link sin fra --bandwidth 20Mbps >/dev/null
+else
+  start_cluster --regions sin,usw
+fi
 admin_endpoint=$(jq -r '.nodes[0].admin_endpoint' "$cluster_directory/cluster.json")
 credentials=$(jq -r '"user = " + .access_key + ":" + .secret_key' "$cluster_directory/cluster.json")
 
@@ -29,7 +35,7 @@ credentials=$(jq -r '"user = " + .access_key + ":" + .secret_key' "$cluster_dire
 sample_backlog() {
   curl --silent --fail --config - "$admin_endpoint/api/status" <<<"$credentials" |
     jq -c --argjson lost "$lost_node_bytes" '{time: now, pending: .regions.usw.pending_bytes,
-      received: ([.links[].transferred_bytes] | add | if . then . + $lost else . end)}'
+      received: ([.links[] | select(.to == "sin").transferred_bytes] | add | if . then . + $lost else . end)}'
 }
 
 run_homeward dev link sin usw --rtt "$round_trip" --bandwidth 20Mbps >/dev/null
@@ -57,6 +63,7 @@ for ((number = 1; number <= ${LOST_NODES:-0}; number++)); do
   run_homeward dev kill "usw-$number" >/dev/null
 done
 
+[[ -z ${OVERFLOW:-} ]] || run_homeward dev link sin fra --bandwidth "${link_mbps}Mbps" >/dev/null
 if ((${OUTAGE:-0} > 0)); then
   run_homeward dev partition sin usw >/dev/null
   run_homeward dev link sin usw --bandwidth "${link_mbps}Mbps" >/dev/null

@@ -84,7 +84,7 @@ class DetourTest {
     long directBytes = regions.control.getTransferredBytes("usw", "sin");
     fetchBacklog();
     assertThat(regions.control.getTransferredBytes("usw", "sin") - directBytes)
-        .isGreaterThan(12L * CHUNK_BYTES);
+        .isGreaterThan(16L * CHUNK_BYTES);
 
     regions.enableDetours(new LinkSettings(/* transit= */ true, /* overflow= */ true));
     long detourBytes = regions.control.getTransferredBytes("fra", "sin");
@@ -97,10 +97,10 @@ class DetourTest {
                         > CHUNK_BYTES);
   }
 
-  /** Keeps four copies in flight until twelve have arrived, and returns their size. */
+  /** Keeps eight copies in flight until 16 have arrived, and returns their size. */
   private int fetchBacklog() {
     List<CompletableFuture<Integer>> streams =
-        IntStream.range(0, 4).mapToObj(_ -> fetchCopies(3)).toList();
+        IntStream.range(0, 8).mapToObj(_ -> fetchCopies(2)).toList();
     return streams.stream().mapToInt(CompletableFuture::join).sum();
   }
 

@@ -1,12 +1,14 @@
 package io.homeward.rpc.detour;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.hash.Hashing;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.Peer;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -182,18 +184,19 @@ public final class PathSelector implements Cancellable {
             });
   }
 
-  /** Starts at an index that depends on this node, which spreads a region over the forwarders. */
+  /** Each node has its own order, so nodes that leave one forwarder spread over the others. */
   private @Nullable NetworkPath selectCandidate(String transitRegion) {
     List<Integer> nodeIds =
         context.peers().listPeers(transitRegion).stream()
             .map(Peer::nodeId)
             .filter(nodeId -> nodeId != route.active().forwarderNodeId())
+            .sorted(
+                Comparator.comparingInt(
+                    nodeId -> Hashing.murmur3_32_fixed(context.nodeId()).hashInt(nodeId).asInt()))
             .toList();
     return nodeIds.isEmpty()
         ? null
-        : new NetworkPath(
-            nodeIds.get(Math.floorMod(context.nodeId() + searchCount, nodeIds.size())),
-            transitRegion);
+        : new NetworkPath(nodeIds.get(Math.floorMod(searchCount, nodeIds.size())), transitRegion);
   }
 
   private CompletableFuture<Void> probePath(NetworkPath path) {

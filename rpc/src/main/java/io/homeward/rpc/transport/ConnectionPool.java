@@ -124,13 +124,6 @@ final class ConnectionPool {
     return count;
   }
 
-  long getLongestWaitNanos(long nowNanos) {
-    return connections.stream()
-        .mapToLong(each -> each.getLongestWaitNanos(nowNanos))
-        .max()
-        .orElse(0);
-  }
-
   boolean hasReadyConnection() {
     return connections.stream().anyMatch(OutboundConnection::isReady);
   }

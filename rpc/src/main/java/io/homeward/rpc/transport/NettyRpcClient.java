@@ -12,6 +12,8 @@ import io.homeward.rpc.RpcException.Reason;
 import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.detour.NetworkPath;
+import io.homeward.rpc.detour.OverflowBalancer;
+import io.homeward.rpc.detour.PathSelector;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ final class NettyRpcClient implements RpcClient {
   private final RpcNode node;
   private final EventLoopScheduler scheduler;
   private final Map<PoolKey, RoutedPool> pools = new HashMap<>();
+  private final Map<PathSelector, OverflowBalancer> overflowBalancers = new HashMap<>();
   private final TreeSet<PendingCall<?>> callsByDeadline =
       new TreeSet<>(NettyRpcClient::compareDeadlines);
   private final List<IntConsumer> closeListeners = new CopyOnWriteArrayList<>();
@@ -110,6 +113,10 @@ final class NettyRpcClient implements RpcClient {
     if (!isClosed) {
       closeListeners.forEach(listener -> scheduler.execute(() -> listener.accept(nodeId)));
     }
+  }
+
+  OverflowBalancer getOverflowBalancer(PathSelector selector) {
+    return overflowBalancers.computeIfAbsent(selector, _ -> new OverflowBalancer(scheduler));
   }
 
   /** Any thread may call it. */

@@ -141,11 +141,6 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     return calls.size();
   }
 
-  /** Returns how long the oldest pending call has waited, or 0. */
-  long getLongestWaitNanos(long nowNanos) {
-    return calls.isEmpty() ? 0 : nowNanos - calls.values().iterator().next().startNanos;
-  }
-
   Priming getPriming() {
     return priming;
   }

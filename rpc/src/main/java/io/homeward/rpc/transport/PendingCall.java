@@ -16,11 +16,11 @@ final class PendingCall<R extends MessageLite> {
   final CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
   final int nodeId;
   final RpcMethod<?, R> method;
-  final long startNanos;
+
   final long deadlineNanos;
   final boolean isRedundant;
   final int requestPayloadBytes;
-  private final NettyRpcClient client;
+  final NettyRpcClient client;
 
   /** Null once the request has been handed to a connection or a local handler. */
   private @Nullable Envelope<? extends MessageLite> unsentRequest;
@@ -47,8 +47,7 @@ final class PendingCall<R extends MessageLite> {
     this.method = method;
     this.unsentRequest = request;
     requestPayloadBytes = request.payload().readableBytes();
-    startNanos = client.getScheduler().getNanoTime();
-    deadlineNanos = startNanos + options.timeout().toNanos();
+    deadlineNanos = client.getScheduler().getNanoTime() + options.timeout().toNanos();
     isRedundant = options.isRedundant();
     this.client = client;
     repeatableMessage =

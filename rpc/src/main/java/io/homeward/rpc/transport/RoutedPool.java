@@ -23,9 +23,6 @@ final class RoutedPool implements ConnectionPool.Listener {
   /** How long ordered calls may stay on the backup path because earlier ones are pending there. */
   private static final int MAX_ORDERED_BACKUP_CHECKS = 10;
 
-  /** Copies that wait this much longer than the round trip are a backlog. */
-  private static final long OVERFLOW_QUEUE_NANOS = Duration.ofMillis(100).toNanos();
-
   private static final int MAX_UNUSED_PINNED_CHECKS = 30;
 
   private final RpcNode node;
@@ -74,12 +71,12 @@ final class RoutedPool implements ConnectionPool.Listener {
     followRoute();
     if (selector != null && pinnedPath == null) {
       selector.recordRequest(scheduler);
-      lastUsedPool = selectPool(selector);
+      lastUsedPool = selectPool(selector, call);
     }
     lastUsedPool.startCall(call);
   }
 
-  private ConnectionPool selectPool(PathSelector pathSelector) {
+  private ConnectionPool selectPool(PathSelector pathSelector, PendingCall<?> call) {
     if (!trafficClass.mayReorder() && lastUsedPool.getCallCount() > 0) {
       return lastUsedPool;
     }
@@ -91,18 +88,12 @@ final class RoutedPool implements ConnectionPool.Listener {
         route.active().isDirect()
             ? trafficClass == TrafficClass.BULK
                 && node.allowsOverflow()
-                && shouldOverflow(getPool(backup), pathSelector.getActiveRoundTripNanos())
+                && !call.isRestarted
+                && call.client
+                    .getOverflowBalancer(pathSelector)
+                    .assignCall(call.result, pathSelector.getActiveRoundTripNanos())
             : scheduler.getNanoTime() - backupPreferenceEndNanos < 0;
     return prefersBackup ? getPool(backup) : activePool;
-  }
-
-  /** A copy proceeds in order, so a detour that is slower than the direct link must get less. */
-  private boolean shouldOverflow(ConnectionPool detourPool, long roundTripNanos) {
-    long nowNanos = scheduler.getNanoTime();
-    return detourPool.getCallCount() < activePool.getCallCount()
-        && activePool.getLongestWaitNanos(nowNanos)
-            > Math.max(
-                roundTripNanos + OVERFLOW_QUEUE_NANOS, detourPool.getLongestWaitNanos(nowNanos));
   }
 
   void keepConnected() {
