@@ -1,6 +1,13 @@
 // Drives Chromium through the console's forms, and through faults of the cluster behind it.
 import assert from "node:assert/strict";
-import { CreateBucketCommand, DeleteBucketCommand, PutObjectCommand } from "@aws-sdk/client-s3";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import {
+  CreateBucketCommand,
+  DeleteBucketCommand,
+  PutBucketNotificationConfigurationCommand,
+  PutObjectCommand,
+} from "@aws-sdk/client-s3";
 import {
   Bucket,
   clipFile,
@@ -9,6 +16,7 @@ import {
   openPage,
   runCommand,
   runDevCommand,
+  TIMEOUT_MILLIS,
   takeScreenshot,
   writer,
 } from "./browser-harness.js";
@@ -19,6 +27,17 @@ async function waitForRefresh(page) {
   // The second request starts after the first answer has been shown.
   await page.waitForRequest(/\/api\/status/);
   await page.waitForRequest(/\/api\/status/);
+}
+
+/** Waits for a row of the table in `selector` whose rendered text matches `pattern`. */
+async function waitForRow(page, selector, pattern) {
+  const deadline = Date.now() + TIMEOUT_MILLIS;
+  while (true) {
+    const rows = await page.locator(`${selector} tr`).allInnerTexts();
+    if (rows.some((row) => pattern.test(row))) return;
+    assert.ok(Date.now() < deadline, `None of rows=${JSON.stringify(rows)} matches ${pattern}`);
+    await page.waitForTimeout(200);
+  }
 }
 
 async function locateObject(page, bucket, key) {
@@ -78,6 +97,63 @@ async function checkLayout(page) {
   }
   await takeScreenshot(page, "narrow.png");
   await page.setViewportSize({ width: 1280, height: 900 });
+}
+
+/** Fills a bucket whose webhook fails, and calls `runChecks` while the lag grows. */
+async function checkUsageAndEvents(page, runChecks) {
+  let statusCode = 503;
+  const webhook = createServer((_, response) => response.writeHead(statusCode).end());
+  await once(webhook.listen(0, "127.0.0.1"), "listening");
+  try {
+    const url = `http://127.0.0.1:${webhook.address().port}/`;
+    const target = runCommand("notification-target", "add", "hook", "--webhook", url, "--json");
+    const rule = { QueueArn: JSON.parse(target).arn, Events: ["s3:ObjectCreated:*"] };
+    await writer.send(new CreateBucketCommand({ Bucket: "watched" }));
+    await writer.send(
+      new PutBucketNotificationConfigurationCommand({
+        Bucket: "watched",
+        NotificationConfiguration: { QueueConfigurations: [rule] },
+      }),
+    );
+    for (const Key of ["first", "second"]) {
+      await writer.send(new PutObjectCommand({ Bucket: "watched", Key, Body: "x".repeat(1500) }));
+    }
+    await waitForRow(page, "#usage", /^watched\s+2\s+2\s+3\.0 kB$/);
+    await runChecks();
+    await waitForRow(page, "#subscribers", /^watched → hook\s+late.*status=503\s+\d\s+\d/s);
+    statusCode = 200;
+    await waitForRow(page, "#subscribers", /^watched → hook\s+delivering\s+0\s+0 s$/);
+  } finally {
+    webhook.close();
+    webhook.closeAllConnections();
+  }
+}
+
+/** This cluster has one home, so the standby is added to the status. */
+async function checkStandby(page) {
+  assert.ok(await page.getByRole("heading", { name: "Standbys" }).isHidden());
+  let standby = {
+    bucket: Bucket,
+    primary: "sin",
+    standby: "fra",
+    state: "FOLLOWING",
+    row_lag_s: 0.3,
+    byte_lag_s: 4,
+    awaited_bytes: 2e6,
+    primary_awaited_bytes: 5e3,
+  };
+  await page.route(/\/api\/status/, async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, standbys: [standby] } });
+  });
+  await waitForRow(
+    page,
+    "#standbys",
+    /^clips: sin → fra\s+following\s+sin still reads 5\.0 kB from fra\s+0\.3 s\s+4 s\s+2\.0 MB$/,
+  );
+  standby = { ...standby, state: "UNREACHABLE", byte_lag_s: null, awaited_bytes: null };
+  await waitForRow(page, "#standbys", /unreachable.*0\.3 s\s+–\s+–$/s);
+  await page.unrouteAll({ behavior: "wait" });
 }
 
 async function checkUploadBeforeStatus(page, url) {
@@ -176,7 +252,7 @@ async function checkPausedNode(page) {
     assert.equal(status.links.find((link) => link.from === "usw").transferred_bytes, null);
     const groupsLed = page.locator("#nodes tr", { hasText: "usw-2" }).locator("td").nth(3);
     assert.doesNotMatch(await groupsLed.innerText(), /\d/);
-    const linkRate = page.locator("#links tr", { hasText: "usw → sin" }).locator("td").nth(2);
+    const linkRate = page.locator("#links tr", { hasText: "usw → sin" }).locator("td").nth(3);
     await linkRate.getByText("bps").waitFor();
   } finally {
     runDevCommand("resume", "usw-2");
@@ -271,7 +347,8 @@ try {
   await checkUploadBeforeStatus(page, url);
   await page.getByLabel("Upload in").selectOption("usw");
   await page.getByLabel("Play from").selectOption("fra");
-  await checkLocate(page);
+  await checkUsageAndEvents(page, () => checkLocate(page));
+  await checkStandby(page);
   await checkLayout(page);
   await checkDoubleClickAtPhoneWidth(page);
   await checkCutLink(page, "fra", "sin");

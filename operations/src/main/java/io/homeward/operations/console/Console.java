@@ -24,6 +24,7 @@ public final class Console {
           "main.js",
           "overview.js",
           "standbys.js",
+          "subscribers.js",
           "usage.js");
 
   private Console() {}

@@ -53,6 +53,12 @@ export function createTable(headings, firstNumberColumn, rows) {
   );
 }
 
+/** Shows a table in the element `id`, and hides that element's section while `rows` is empty. */
+export function showOptionalTable(id, headings, firstNumberColumn, rows) {
+  document.getElementById(id).parentElement.hidden = rows.length === 0;
+  replaceContent(id, createTable(headings, firstNumberColumn, rows));
+}
+
 export function createDefinitions(entries) {
   return createElement(
     "dl",

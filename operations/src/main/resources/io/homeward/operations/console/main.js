@@ -4,6 +4,7 @@ import { setOptions } from "./elements.js";
 import { showLocation } from "./location.js";
 import { showOutage, showOverview } from "./overview.js";
 import { showStandbys } from "./standbys.js";
+import { showSubscribers } from "./subscribers.js";
 import { refreshUsage } from "./usage.js";
 
 const REFRESH_MILLIS = 2000;
@@ -14,6 +15,7 @@ async function refreshOverview() {
   const [status, uploads] = await Promise.all([getJson("/api/status"), getJson("/api/uploads")]);
   showOverview(status, uploads);
   showStandbys(status.standbys);
+  showSubscribers(status.subscribers);
   updateDemoRegions(status);
   const { bucket } = locateForm.elements;
   setOptions(bucket.list, uploads.buckets);

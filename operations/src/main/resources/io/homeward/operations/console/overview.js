@@ -121,6 +121,16 @@ function describeRegion(name, status, uploads) {
   );
 }
 
+function describePath(link) {
+  if (link.is_up === false) {
+    return createBadge("bad", "down");
+  }
+  if (link.path === "DETOUR") {
+    return createBadge("warning", `via ${link.transit_region}`);
+  }
+  return link.is_up ? "direct" : formatNumber(null);
+}
+
 function describeLink(link) {
   const rate = recordCounters(
     `link ${link.from} ${link.to}`,
@@ -128,7 +138,8 @@ function describeLink(link) {
   ).getRate(COUNTER_WINDOW_SECONDS);
   return [
     `${link.from} → ${link.to}`,
-    link.is_up === false ? createBadge("bad", "down") : formatNumber(link.round_trip_millis, " ms"),
+    describePath(link),
+    formatNumber(link.is_up === false ? null : link.round_trip_millis, " ms"),
     formatBandwidth(rate),
     formatNumber(link.queue_millis, " ms"),
   ];
@@ -191,8 +202,8 @@ export function showOverview(status, uploads) {
   replaceContent(
     "links",
     createTable(
-      ["Direction", "Round trip", "Copies and reads", "Queueing"],
-      1,
+      ["Direction", "Path", "Round trip", "Copies and reads", "Queueing"],
+      2,
       status.links.map(describeLink),
     ),
   );

@@ -1,27 +1,33 @@
-import { createBadge, createTable, replaceContent } from "./elements.js";
+import { createBadge, createElement, showOptionalTable } from "./elements.js";
 import { formatBytes, formatDuration } from "./format.js";
 
 const BADGE_KINDS = { FOLLOWING: "accent", SEEDING: "warning" };
 
+function describeState({ state, primary, standby, primary_awaited_bytes: byteCount }) {
+  const note = `${primary} still reads ${formatBytes(byteCount)} from ${standby}`;
+  return createElement(
+    "div",
+    "",
+    createBadge(BADGE_KINDS[state] ?? "bad", state.toLowerCase().replace("_", " ")),
+    byteCount > 0 ? createElement("p", "muted", note) : "",
+  );
+}
+
 function describeStandby(standby) {
   return [
-    standby.bucket,
-    `${standby.primary} → ${standby.standby}`,
-    createBadge(BADGE_KINDS[standby.state] ?? "bad", standby.state.toLowerCase().replace("_", " ")),
+    `${standby.bucket}: ${standby.primary} → ${standby.standby}`,
+    describeState(standby),
     formatDuration(standby.row_lag_s),
+    formatDuration(standby.byte_lag_s),
     formatBytes(standby.awaited_bytes),
   ];
 }
 
-/** Shows the section only while a bucket has a standby. */
 export function showStandbys(standbys) {
-  document.getElementById("standbys").parentElement.hidden = standbys.length === 0;
-  replaceContent(
+  showOptionalTable(
     "standbys",
-    createTable(
-      ["Bucket", "Regions", "State", "Row lag", "Awaited"],
-      3,
-      standbys.map(describeStandby),
-    ),
+    ["Bucket", "State", "Row lag", "Byte lag", "Awaited"],
+    2,
+    standbys.map(describeStandby),
   );
 }
