@@ -218,6 +218,18 @@ async function checkCutLink(page, first, second) {
   await downRows.first().waitFor({ state: "detached" });
 }
 
+async function checkDetour(page) {
+  await waitForRow(page, "#links", /^usw → sin\s+direct/);
+  runDevCommand("link", "sin", "usw", "--down");
+  try {
+    await waitForRow(page, "#links", /^usw → sin\s+via fra/);
+    await waitForRow(page, "#links", /^usw → fra\s+direct/);
+    await takeScreenshot(page, "detour.png");
+  } finally {
+    runDevCommand("link", "sin", "usw", "--up");
+  }
+}
+
 async function checkDemoFailures(page) {
   const status = page.locator("#demo-status");
   const uploadButton = page.getByRole("button", { name: "Upload" });
@@ -360,6 +372,7 @@ try {
   await checkReloadInPartition(browser, page, url);
   await checkCopyProgress(page);
   await checkDrainTime(page);
+  await checkDetour(page);
   assert.deepEqual(problems, []);
 } finally {
   await browser.close();
