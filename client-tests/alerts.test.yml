@@ -49,6 +49,17 @@ tests:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: An index file on a was damaged or not writable.}
       - {alertname: HomewardIndexDiskFault, eval_time: 65m, exp_alerts: []}
+  - name: Only a lasting slowness is reported
+    interval: 1m
+    input_series:
+      - {series: 'homeward_node_slow{instance="a",resource="index_disk"}', values: 1 0 1x10}
+    alert_rule_test:
+      - {alertname: HomewardNodeSlow, eval_time: 6m, exp_alerts: []}
+      - alertname: HomewardNodeSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, resource: index_disk}
+            exp_annotations: {summary: The index_disk of a is much slower than on its peers.}
   - name: Dropped lines of the access log are reported for a while
     interval: 1m
     input_series:

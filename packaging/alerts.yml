@@ -126,6 +126,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "A storage disk of {{ $labels.instance }} is absent, hangs or returns errors."}
+      - alert: HomewardNodeSlow
+        expr: homeward_node_slow > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.resource }} of {{ $labels.instance }} is much slower than on its peers."}
       - alert: HomewardAccessLogIncomplete
         expr: increase(homeward_s3_access_log_dropped_lines_total[15m]) > 0
         labels: {severity: ticket}

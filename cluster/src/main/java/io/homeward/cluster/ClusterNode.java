@@ -20,6 +20,7 @@ import io.homeward.cluster.group.LocalGroups;
 import io.homeward.cluster.group.OrphanedLogEraser;
 import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.health.Heartbeats;
+import io.homeward.cluster.health.SlownessDetector;
 import io.homeward.cluster.map.FeatureUpgrade;
 import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapCopy;
@@ -84,6 +85,7 @@ public final class ClusterNode implements AutoCloseable {
   private final MapGossip gossip;
   private final MapUpdater updater;
   private final HealthTable health;
+  private final SlownessDetector slowness;
   private final Topology topology;
   private final NodeAnnouncer announcer;
   private final FeatureUpgrade upgrade;
@@ -124,6 +126,7 @@ public final class ClusterNode implements AutoCloseable {
     var transfers = new MapTransfers(copy, client);
     health = new HealthTable(self.getRegion());
     view = new MapGroupClient(copy, transfers, health, client);
+    slowness = new SlownessDetector(self.getId(), self.getRegion(), view, health, scheduler);
     updater = new MapUpdater(view, scheduler, random);
     deletionRecorder = new DeletionRecorder(view, updater);
     var trust = new MapTrust(environment);
@@ -214,7 +217,9 @@ public final class ClusterNode implements AutoCloseable {
         new MapMaintenance(
             settings, health, topology, deleter, accessKeys, enforcer, standbys, failover);
     var balancer =
-        new LeaderBalancer(self.getId(), view, health, groups, reachability, scheduler, random);
+        new LeaderBalancer(
+            self.getId(), view, health, slowness, groups, reachability, scheduler, random);
+    subscriptions.add(slowness.start());
     subscriptions.add(
         scheduler.scheduleRepeatedly(
             MAINTENANCE_PERIOD,
@@ -267,6 +272,10 @@ public final class ClusterNode implements AutoCloseable {
 
   public HealthTable getHealth() {
     return health;
+  }
+
+  public SlownessDetector getSlowness() {
+    return slowness;
   }
 
   public Topology getTopology() {
@@ -324,6 +333,8 @@ public final class ClusterNode implements AutoCloseable {
             copy.getFeatureVersion() >= FeatureVersion.V4
                 ? groups.pollLeaderRequestRate(scheduler.getNanoTime())
                 : 0)
+        .addAllDelays(
+            copy.getFeatureVersion() >= FeatureVersion.V4 ? slowness.getDelays() : List.of())
         .addAllLedGroupIds(groups.getLedGroupIds());
   }
 }

@@ -6,6 +6,7 @@ import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.MapAuthorizer;
 import io.homeward.cluster.health.ClockSynchronizer;
+import io.homeward.cluster.health.SlownessDetector;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.UpgradeBarrier;
@@ -14,6 +15,7 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.common.SerialScheduler;
+import io.homeward.common.WaitStage;
 import io.homeward.common.WallClock;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.raft.RaftHost;
@@ -22,6 +24,7 @@ import io.homeward.operations.LocalRoles;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsNode;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.NodeResource;
 import io.homeward.protocol.operations.MasterKeyState;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.rpc.Peer;
@@ -115,6 +118,7 @@ public final class NodeRuntime implements AutoCloseable {
         shutdown.add("read connections", loop.reader().warmLocalConnections());
       }
     }
+    monitorDisks(services);
     ClusterServices clusterServices =
         services
             .cluster()
@@ -154,6 +158,23 @@ public final class NodeRuntime implements AutoCloseable {
   public void close() {
     isStopping = true;
     shutdown.run();
+  }
+
+  private void monitorDisks(NodeServices services) {
+    SlownessDetector slowness = services.cluster().getSlowness();
+    if (config.hasRole(NodeRole.INDEX)) {
+      slowness.addDisk(
+          NodeResource.NODE_RESOURCE_INDEX_DISK,
+          List.of(WaitStage.LOG_SYNC.register(services.meters())));
+    }
+    if (services.storageDirectories().isPresent()) {
+      slowness.addDisk(
+          NodeResource.NODE_RESOURCE_STORAGE_DISK,
+          List.of(
+              WaitStage.JOURNAL_SYNC.register(services.meters()),
+              WaitStage.REPLICA_SYNC.register(services.meters())));
+    }
+    slowness.registerGauges(services.meters());
   }
 
   private boolean areAllReady(

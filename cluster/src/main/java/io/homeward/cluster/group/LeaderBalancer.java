@@ -3,6 +3,7 @@ package io.homeward.cluster.group;
 import static io.homeward.cluster.view.ClusterSnapshot.MAP_GROUP_ID;
 
 import io.homeward.cluster.health.HealthTable;
+import io.homeward.cluster.health.SlownessDetector;
 import io.homeward.cluster.topology.GroupPlacements;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
@@ -11,6 +12,7 @@ import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.cluster.Role;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,10 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands over this node's leaderships: all of them before it leaves or restarts, those whose voters
- * cannot call it, and otherwise one at a time. A busy home spreads its leaders evenly. A calm one
- * with few shards gathers them, because leaders on one node share packets, syncs and wake-ups. See
- * journal/decisions/gathered-leaders.md. Runs on one scheduler.
+ * Hands over this node's leaderships: all of them before it leaves or restarts or while it is slow,
+ * those whose voters cannot call it, and otherwise one at a time. A busy home spreads its leaders
+ * evenly. A calm one with few shards gathers them, because leaders on one node share packets, syncs
+ * and wake-ups. See journal/decisions/gathered-leaders.md. Runs on one scheduler.
  */
 public final class LeaderBalancer {
   private enum Goal {
@@ -51,9 +53,16 @@ public final class LeaderBalancer {
   /** A home with more shards is built for a load that one node should not receive even briefly. */
   private static final int MAX_GATHERED_SHARD_COUNT = 4;
 
+  /** Covers the detection of a slowness that begins with a leadership. */
+  private static final Duration NEW_LEADER_DURATION = Duration.ofSeconds(8);
+
+  /** A slowness that has followed the leadership from another node is caused by the load. */
+  private static final Duration INHERITED_SLOWNESS_DURATION = Duration.ofMinutes(5);
+
   private final int nodeId;
   private final ClusterView view;
   private final HealthTable health;
+  private final SlownessDetector slowness;
   private final LocalGroups groups;
   private final InboundReachability reachability;
   private final Scheduler scheduler;
@@ -61,11 +70,16 @@ public final class LeaderBalancer {
   private final Map<Integer, Long> lastChangeNanosByNodeId = new HashMap<>();
   private long gatherAfterNanos;
   private int busyRoundCount;
+  private int previousLedGroupCount;
+  private long lastElectionNanos;
+  private boolean wasSlow;
+  private long leadWhileSlowUntilNanos;
 
   public LeaderBalancer(
       int nodeId,
       ClusterView view,
       HealthTable health,
+      SlownessDetector slowness,
       LocalGroups groups,
       InboundReachability reachability,
       Scheduler scheduler,
@@ -73,11 +87,14 @@ public final class LeaderBalancer {
     this.nodeId = nodeId;
     this.view = view;
     this.health = health;
+    this.slowness = slowness;
     this.groups = groups;
     this.reachability = reachability;
     this.scheduler = scheduler;
     this.random = random;
     gatherAfterNanos = scheduler.getNanoTime();
+    lastElectionNanos = gatherAfterNanos;
+    leadWhileSlowUntilNanos = gatherAfterNanos;
     health.addListener(scheduler, this::recordChange);
   }
 
@@ -85,15 +102,15 @@ public final class LeaderBalancer {
     List<Integer> ledGroupIds = groups.getLedGroupIds();
     reachability.probeVoters(ledGroupIds);
     Goal goal = chooseGoal();
-    if (!canLead(nodeId)) {
-      ledGroupIds.forEach(groupId -> offerLeadership(groupId, Long.MAX_VALUE));
+    if (isTooSlowToLead(ledGroupIds.size()) || !canLead(nodeId)) {
+      ledGroupIds.forEach(groupId -> handOverLeadership(groupId, goal));
       return;
     }
     List<Integer> unreachableGroupIds =
         ledGroupIds.stream().filter(reachability::isUnreachableInGroup).toList();
     if (!unreachableGroupIds.isEmpty()) {
       LOG.warn("Most voters of groupIds={} cannot call this node's RPC port", unreachableGroupIds);
-      unreachableGroupIds.forEach(groupId -> offerLeadership(groupId, Long.MAX_VALUE));
+      unreachableGroupIds.forEach(groupId -> handOverLeadership(groupId, goal));
       return;
     }
     List<Integer> ledShardIds = ledGroupIds.stream().filter(id -> id != MAP_GROUP_ID).toList();
@@ -109,9 +126,42 @@ public final class LeaderBalancer {
     }
   }
 
+  /** Call it once in each round. */
+  private boolean isTooSlowToLead(int ledGroupCount) {
+    long nowNanos = scheduler.getNanoTime();
+    if (ledGroupCount > previousLedGroupCount) {
+      lastElectionNanos = nowNanos;
+      // The last report of a slow predecessor may be older than its slowness.
+      recordChange(nodeId);
+    }
+    previousLedGroupCount = ledGroupCount;
+    boolean isSlow = SlownessDetector.isSlowLeader(slowness.getDelays());
+    if (isSlow
+        && !wasSlow
+        && nowNanos - lastElectionNanos < NEW_LEADER_DURATION.toNanos()
+        && isAnotherIndexNodeSlow()) {
+      leadWhileSlowUntilNanos = nowNanos + INHERITED_SLOWNESS_DURATION.toNanos();
+    }
+    wasSlow = isSlow;
+    return isSlow && nowNanos - leadWhileSlowUntilNanos >= 0;
+  }
+
+  private boolean isAnotherIndexNodeSlow() {
+    return view.getSnapshot().getActiveNodes(getRegion(), Role.ROLE_INDEX).stream()
+        .anyMatch(node -> node.getId() != nodeId && isSlow(node.getId()));
+  }
+
+  private boolean isSlow(int peerNodeId) {
+    return SlownessDetector.isSlowLeader(health.getDelays(peerNodeId));
+  }
+
+  private String getRegion() {
+    return view.getSnapshot().findNode(nodeId).map(Node::getRegion).orElse("");
+  }
+
   private Goal chooseGoal() {
     ClusterSnapshot snapshot = view.getSnapshot();
-    String region = snapshot.findNode(nodeId).map(Node::getRegion).orElse("");
+    String region = getRegion();
     long rate =
         snapshot.getNodes(region).stream()
             .mapToLong(node -> health.getLeaderRequestRate(node.getId()))
@@ -132,9 +182,17 @@ public final class LeaderBalancer {
         : Goal.STAY;
   }
 
+  /** Gathered leaders move together, since each further transfer would delay commits again. */
+  private void handOverLeadership(int groupId, Goal goal) {
+    if (goal == Goal.GATHER && groupId != MAP_GROUP_ID) {
+      gatherLeadership(groupId, /* ownShardCount= */ -1);
+    } else {
+      offerLeadership(groupId, Long.MAX_VALUE);
+    }
+  }
+
   /** Hands over to the voter with the most shards, or with as many and a lower id. */
   private void gatherLeadership(int shardId, int ownShardCount) {
-
     Comparator<Integer> attraction =
         Comparator.<Integer>comparingLong(id -> id == nodeId ? ownShardCount : countLedShards(id))
             .thenComparing(Comparator.reverseOrder());
@@ -170,10 +228,16 @@ public final class LeaderBalancer {
   }
 
   private Stream<Integer> listTargets(GroupStatus status) {
-    return status.voterNodeIds().stream()
-        .filter(voter -> voter != nodeId && status.targetVoterNodeIds().contains(voter))
-        .filter(voter -> !status.unavailableNodeIds().contains(voter))
-        .filter(voter -> health.getHealth(voter).isAlive() && canLead(voter) && isSettled(voter));
+    List<Integer> targets =
+        status.voterNodeIds().stream()
+            .filter(voter -> voter != nodeId && status.targetVoterNodeIds().contains(voter))
+            .filter(voter -> !status.unavailableNodeIds().contains(voter))
+            .filter(
+                voter -> health.getHealth(voter).isAlive() && canLead(voter) && isSettled(voter))
+            .toList();
+    // A node that leaves or restarts needs a successor, even a slow one.
+    boolean acceptsSlowTarget = !canLead(nodeId) && targets.stream().allMatch(this::isSlow);
+    return targets.stream().filter(voter -> acceptsSlowTarget || !isSlow(voter));
   }
 
   private void transferLeadership(int groupId, int targetNodeId) {

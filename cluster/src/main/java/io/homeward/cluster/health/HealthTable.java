@@ -9,6 +9,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.RegionReport;
+import io.homeward.protocol.cluster.ResourceDelay;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class HealthTable implements ClusterHealth {
       NodeHealth health,
       List<Integer> ledGroupIds,
       int leaderRequestRate,
+      List<ResourceDelay> delays,
       Map<Integer, Integer> failureSecondsByGroupId) {}
 
   private final String ownRegion;
@@ -63,6 +65,12 @@ public final class HealthTable implements ClusterHealth {
   public int getLeaderRequestRate(int nodeId) {
     Entry entry = entries.get(nodeId);
     return entry == null || !entry.health().isAlive() ? 0 : entry.leaderRequestRate();
+  }
+
+  /** Returns what a live node's {@link SlownessDetector} had measured at its last heartbeat. */
+  public List<ResourceDelay> getDelays(int nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry == null || !entry.health().isAlive() ? List.of() : entry.delays();
   }
 
   /** Returns whether the node is alive, and no disk has recently failed one of its replicas. */
@@ -204,6 +212,7 @@ public final class HealthTable implements ClusterHealth {
             health,
             node.getLedGroupIdsList(),
             node.getLeaderRequestRate(),
+            node.getDelaysList(),
             node.getFailureSecondsByGroupIdMap()));
     if (previous.liveness() != liveness || previous.bootId() != health.bootId()) {
       if (previous.isAlive() && liveness == Liveness.DOWN) {

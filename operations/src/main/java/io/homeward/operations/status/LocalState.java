@@ -65,6 +65,7 @@ public final class LocalState {
             .setCapacityBytes(disk.capacityBytes())
             .setFreeBytes(disk.freeBytes())
             .addAllStorageFaults(disk.faults())
+            .addAllSlowResources(cluster.getSlowness().describeSlowResources())
             .addAllLostCommitShardIds(roles.lossDetector().listLostShardIds())
             .setDivergedCopyCount((int) readGauge(GroupHost.DIVERGED_GAUGE_NAME))
             .setStoredBytes(disk.storedBytes())
