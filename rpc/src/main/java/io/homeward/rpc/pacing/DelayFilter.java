@@ -1,5 +1,6 @@
 package io.homeward.rpc.pacing;
 
+import io.homeward.common.load.SlidingMinimum;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;

@@ -169,6 +169,10 @@ final class LinkCoordinator {
       bytesPerSecond = fixedBitsPerSecond.getAsLong() / 8.0;
       return;
     }
+    if (senders.hasCommonQueue()) {
+      // The senders see the start and the end of one long queue at different times.
+      unequalQueuesNanos = nowNanos - UNEQUAL_QUEUES_RETENTION_NANOS;
+    }
     if (!senders.hasUnequalQueues()) {
       equalQueuesNanos = nowNanos;
     } else if (nowNanos - equalQueuesNanos > MIN_UNEQUAL_QUEUES_NANOS) {

@@ -34,6 +34,11 @@ final class LinkSender {
 
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(20);
 
+  private static final Duration READ_HORIZON = REPORT_INTERVAL.dividedBy(2);
+
+  /** A sender that ran out of bytes before its next report would leave its share unused. */
+  private static final Duration COPY_HORIZON = REPORT_INTERVAL;
+
   /** On a slow link, probes are this far apart in a sender's share, so that they take 1% of it. */
   private static final double MIN_BYTES_PER_PROBE = 10_000;
 
@@ -202,10 +207,10 @@ final class LinkSender {
   }
 
   private ShareRequest createRequest(long nowNanos) {
-    double readDemand = getDemand(reads, nowNanos);
-    double bulkDemand = isRateFixed || prober.hasOutcome() ? getDemand(copies, nowNanos) : 0;
+    double readDemand = getDemand(reads, READ_HORIZON, nowNanos);
+    double bulkDemand = isRateFixed || prober.hasOutcome() ? getDemand(copies, COPY_HORIZON, nowNanos) : 0;
     double forwardedDemand =
-        isRateFixed || prober.hasOutcome() ? getDemand(forwardedCopies, nowNanos) : 0;
+        isRateFixed || prober.hasOutcome() ? getDemand(forwardedCopies, COPY_HORIZON, nowNanos) : 0;
     long intervalNanos = nowNanos - reportedNanos;
     long sentByteCount =
         reads.getSentBytes()
@@ -255,9 +260,9 @@ final class LinkSender {
     return request.build();
   }
 
-  /** Returns the rate that sends all waiting bytes in half a report interval. */
-  private static double getDemand(PacedTraffic traffic, long nowNanos) {
-    return traffic.getWaitingBytes(nowNanos) * 2e9 / REPORT_INTERVAL.toNanos();
+  /** Returns the rate that sends all waiting bytes within {@code horizon}. */
+  private static double getDemand(PacedTraffic traffic, Duration horizon, long nowNanos) {
+    return traffic.getWaitingBytes(nowNanos) * 1e9 / horizon.toNanos();
   }
 
   private double getLimit(long nowNanos) {

@@ -16,7 +16,8 @@ final class PacedTraffic {
   /** A write takes this long at the node's rate. A small packet may have to wait for it. */
   private static final double WRITE_SECONDS = 0.002;
 
-  private static final int MIN_WRITE_BYTES = 2 << 10;
+  /** Fits one packet. */
+  private static final int MIN_WRITE_BYTES = 1400;
 
   /** A late thread makes up for this many writes. */
   private static final double MAX_BURST_WRITES = 3;

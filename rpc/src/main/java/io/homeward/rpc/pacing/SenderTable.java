@@ -33,6 +33,9 @@ final class SenderTable {
 
   private static final double UNEQUAL_QUEUE_SECONDS = 0.003;
 
+  private static final double MIN_COMMON_QUEUE_SECONDS = 0.02;
+  private static final double MAX_COMMON_QUEUE_RATIO = 1.2;
+
   private record Report(
       ShareRequest request, long createdNanos, long listeningNanos, double meanRate) {}
 
@@ -94,16 +97,26 @@ final class SenderTable {
             findQuantile(ascending, TAIL_QUANTILE).request.getQueueSeconds()));
   }
 
-  /**
-   * Returns whether one sender meets a much longer queue than another. Idle ones probe too rarely.
-   */
+  /** Returns whether one sender meets a much longer queue than another. */
   boolean hasUnequalQueues() {
-    DoubleSummaryStatistics queues =
-        reportsByNodeId.values().stream()
+    DoubleSummaryStatistics queues = summarizeQueues();
+    return queues.getMax() - 2 * queues.getMin() > UNEQUAL_QUEUE_SECONDS;
+  }
+
+  /** Returns whether several senders all meet the same long queue. */
+  boolean hasCommonQueue() {
+    DoubleSummaryStatistics queues = summarizeQueues();
+    return queues.getCount() > 1
+        && queues.getMin() > MIN_COMMON_QUEUE_SECONDS
+        && queues.getMax() < MAX_COMMON_QUEUE_RATIO * queues.getMin();
+  }
+
+  /** Leaves out idle senders, which probe too rarely. */
+  private DoubleSummaryStatistics summarizeQueues() {
+    return reportsByNodeId.values().stream()
             .filter(each -> each.request.hasQueueSeconds() && each.request.getSentBytes() > 0)
             .mapToDouble(each -> each.request.getQueueSeconds())
             .summaryStatistics();
-    return queues.getMax() - 2 * queues.getMin() > UNEQUAL_QUEUE_SECONDS;
   }
 
   private static Report findQuantile(List<Report> ascending, double quantile) {

@@ -1,16 +1,16 @@
-package io.homeward.rpc.pacing;
+package io.homeward.common.load;
 
 import java.util.ArrayDeque;
 
 /** The lowest of the values recorded lately. */
-final class SlidingMinimum {
+public final class SlidingMinimum {
   private record Entry(double value, long nanos) {}
 
   /** Ascending in both time and value. */
   private final ArrayDeque<Entry> candidates = new ArrayDeque<>();
 
   /** Also drops the values that are older than {@code windowNanos}. */
-  void record(double value, long nowNanos, long windowNanos) {
+  public void record(double value, long nowNanos, long windowNanos) {
     while (!candidates.isEmpty() && candidates.getLast().value() >= value) {
       candidates.removeLast();
     }
@@ -21,7 +21,7 @@ final class SlidingMinimum {
   }
 
   /** At least one value must have been recorded. */
-  double getMinimum() {
+  public double getMinimum() {
     return candidates.getFirst().value();
   }
 }
