@@ -35,7 +35,9 @@ start_cluster() {
   cluster_directory=$(mktemp -d "${WORK_DIRECTORY:-${TMPDIR:-/tmp}}/homeward-benchmark.XXXXXX")
   trap stop_cluster EXIT
   if [[ ${PROFILE:-} != dev ]]; then
-    launcher+=("HOMEWARD_NODE_JAVA_OPTIONS=$(list_production_options) ${HOMEWARD_NODE_JAVA_OPTIONS:-}")
+    # Nodes that are added or restarted later get them too.
+    HOMEWARD_NODE_JAVA_OPTIONS="$(list_production_options) ${HOMEWARD_NODE_JAVA_OPTIONS:-}"
+    export HOMEWARD_NODE_JAVA_OPTIONS
     options=(--set "network.event_loop_count=${EVENT_LOOPS:-4}" "${options[@]}")
   fi
   [[ -z ${SERVER_CPUS:-} ]] || launcher+=(taskset --cpu-list "$SERVER_CPUS")
