@@ -1,5 +1,6 @@
 package io.homeward.gateway.admission;
 
+import io.homeward.common.load.SlidingMinimum;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
 import io.homeward.common.load.DecayingSum;
@@ -47,6 +48,12 @@ final class Flow {
   private static final double YIELDING_SHARE_FACTOR = 0.125;
 
   /**
+   * Jitter exceeds that margin all the time. So while a flow that yields starts most of its
+   * requests, it is slowed only by a delay that has lasted this long.
+   */
+  private static final long STANDING_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /**
    * A flow that yields has a small limit, at which random arrivals alone cause refusals. So it
    * returns to queueing unless it is refused this share.
    */
@@ -55,10 +62,10 @@ final class Flow {
   /** The requests of cost 1 that a flow may start in one pass, which take about 4 ms. */
   private static final int PASS_QUOTA = 32;
 
-  /** The refusals in one pass, per start. They cost CPU time too, and must keep the pass short. */
+  /** The refusals of queued requests in one pass, per start, which must keep the pass short. */
   private static final int REFUSALS_PER_START = 8;
 
-  /** The same while refusals fall behind. Clients then need their answers more than the goodput. */
+  /** The same while refusals saturate the loop. This many refusals also earn one more start. */
   private static final int SATURATED_REFUSALS_PER_START = 32;
 
   /** While shedding, a request that has waited this long is refused beyond the pass's quota. */
@@ -106,6 +113,7 @@ final class Flow {
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
   private final RefusalStormDetector stormDetector = new RefusalStormDetector();
   private final DelayMeter usualDelay = new DelayMeter(Duration.ofMinutes(1));
+  private final SlidingMinimum standingDelay = new SlidingMinimum();
   private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
   private LoopLoad load = LoopLoad.IDLE;
   private int passStartCount;
@@ -113,6 +121,7 @@ final class Flow {
   private long sheddingEndNanos;
   private double delaySeconds;
   private boolean hasDelaySample;
+  private boolean hasExceededRefusalQuota;
   private boolean isNextPassScheduled;
   private boolean isYielding;
   private boolean isServingQueue;
@@ -173,12 +182,30 @@ final class Flow {
     if (!hasWaitingRequests() && canStart()) {
       return CompletableFuture.completedFuture(issuePermit(nowNanos));
     }
-    if (canRefuse(nowNanos) && waitingRequests.size() + 1 > getSheddingQueueLength(nowNanos)) {
-      return CompletableFuture.failedFuture(recordRefusal(nowNanos));
+    if (isShedding(nowNanos) && waitingRequests.size() + 1 > getSheddingQueueLength(nowNanos)) {
+      return CompletableFuture.failedFuture(refuseArrival(nowNanos));
     }
     var waiting = new WaitingRequest(new CompletableFuture<>(), nowNanos);
     waitingRequests.add(waiting);
     return waiting.permit();
+  }
+
+  /**
+   * A refusal in a later pass would cost more: the request would hold its buffer and its
+   * connection, and leave the CPU's caches. So a storm lengthens the pass, whose quota grows with
+   * it.
+   */
+  private Throwable refuseArrival(long nowNanos) {
+    int refusalQuota = REFUSALS_PER_START * getPassQuota();
+    // The count may include an earlier pass, until the quota is exhausted.
+    hasExceededRefusalQuota |=
+        !isWithinQuota(passRefusalCount, refusalQuota) && passRefusalCount >= 2 * refusalQuota;
+    Throwable refusal = recordRefusal(nowNanos);
+    if (passRefusalCount > SATURATED_REFUSALS_PER_START * getPassQuota()
+        && passRefusalCount % SATURATED_REFUSALS_PER_START == 0) {
+      passStartCount = Math.min(passStartCount, getPassQuota() - 1);
+    }
+    return refusal;
   }
 
   /** Adapts the flow to the {@code delayNanos} on its path. */
@@ -195,15 +222,21 @@ final class Flow {
     usualDelay.addSample(
         Math.min(delayNanos, isOverloaded ? usualDelay.getNanos(nowNanos) : MAX_USUAL_DELAY_NANOS),
         nowNanos);
+    double limitingSeconds =
+        isYielding ? Math.max(delaySeconds, load.writes().getDelaySeconds()) : delaySeconds;
+    standingDelay.record(limitingSeconds, nowNanos, STANDING_DELAY_NANOS);
+    boolean ignoresBriefDelays =
+        isYielding && limit.isSet() && !isShedding(nowNanos) && admitsMostArrivals(nowNanos);
     limit.update(
-        isYielding ? Math.max(delaySeconds, load.writes().getDelaySeconds()) : delaySeconds,
+        ignoresBriefDelays ? standingDelay.getMinimum() : limitingSeconds,
         getTarget(nowNanos),
         load.isBusy() ? arrivals.getRate(nowNanos) : 0,
         hasExcess,
         elapsedSeconds,
         nowNanos);
     stormDetector.update(
-        hasRefusalBacklog(nowNanos), admissions.getRate(nowNanos), elapsedSeconds, nowNanos);
+        hasExceededRefusalQuota || hasRefusalBacklog(nowNanos), admissions.getRate(nowNanos), elapsedSeconds, nowNanos);
+    hasExceededRefusalQuota = false;
     if (hasWaitingRequests() && isQueueTooLong(nowNanos)) {
       startShedding(nowNanos);
     }
@@ -333,15 +366,17 @@ final class Flow {
 
   private Throwable recordRefusal(long nowNanos) {
     passRefusalCount++;
-    if (!isYielding
-        || admissions.getRate(nowNanos)
-            < (1 - MIN_YIELDING_REFUSED_SHARE) * arrivals.getRate(nowNanos)) {
+    if (!isYielding || !admitsMostArrivals(nowNanos)) {
       startShedding(nowNanos);
     }
     if (passStartCount >= getPassQuota() && limit.allowsRequest()) {
       stormDetector.recordLoopRefusal(nowNanos);
     }
     return refusalCounter.countRefusal();
+  }
+
+  private boolean admitsMostArrivals(long nowNanos) {
+    return admissions.getRate(nowNanos) >= (1 - MIN_YIELDING_REFUSED_SHARE) * arrivals.getRate(nowNanos);
   }
 
   private RequestPermit issuePermit(long nowNanos) {

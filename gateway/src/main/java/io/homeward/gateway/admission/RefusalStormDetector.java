@@ -32,7 +32,7 @@ final class RefusalStormDetector {
     loopRefusals.add(1, nowNanos);
   }
 
-  /** {@code hasBacklog} is whether requests wait that should have been refused by now. */
+  /** {@code hasBacklog} is whether more requests are due for a refusal than fit a short pass. */
   void update(boolean hasBacklog, double admissionRate, double elapsedSeconds, long nowNanos) {
     backlogSeconds = hasBacklog ? backlogSeconds + elapsedSeconds : 0;
     stormSeconds = isStorm ? stormSeconds + elapsedSeconds : 0;

@@ -6,7 +6,6 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.objectapi.RequestKind;
-import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -94,6 +93,23 @@ class RequestAdmissionTest {
   }
 
   @Test
+  void shieldsUploadsFromListingsOnAFixedNumberOfConnections() {
+    var bystander = new Client("bystander", RequestKind.WRITE, 1000);
+    runFor(20);
+    var lister = new Client("lister", RequestKind.LISTING, 0);
+    for (int i = 0; i < 60; i++) {
+      lister.sendRepeatedly(loops.getFirst());
+    }
+    runFor(5);
+
+    bystander.restart(1000);
+    lister.restart(0);
+    runFor(20);
+    assertThat(bystander.refusedCount + lister.refusedCount).isZero();
+    assertThat(bystander.getExcessMillis(99)).isLessThan(60);
+  }
+
+  @Test
   void refusesNoNewReadsBesideUploadsBetweenBriefStalls() {
     capacity = 4 * CAPACITY;
     var uploader = new Client("uploader", RequestKind.WRITE, 500);
@@ -108,7 +124,6 @@ class RequestAdmissionTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "refused listings")
   void refusesNoNewListingsBesideUploadsOnHostWithJitter() {
     capacity = 20 * CAPACITY;
     new Client("key", RequestKind.WRITE, 200).loopCount = 1;
