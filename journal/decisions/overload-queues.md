@@ -108,3 +108,14 @@ after the other, with the same generator. `1b577fb` lacks the later changes mark
   uploads' mean delay stays near the target while the tail grows.
 - **Listings, in one of three later runs.** With the later changes the uploads' p99 was +49, +74 and +175,
   against +36, +60 and +49 alone.
+
+## Listings under jitter
+
+A new flow of listings may add 7 ms to the uploads' delay. Jitter and stalls exceeded that all the time, so its limit fell to two requests, and it shed.
+
+| The delay that lowers its limit | Model, jitter | Model, storms |
+|---|---|---|
+| The lowest of 700 ms, until it sheds | No refusal | 212 to 3,108 of the bystander's uploads refused at the onset |
+| The same, while fewer than 24 wait | 1,766 refusals with one of five seeds, after a stall | None refused |
+| The same, while it starts 60% of its requests | No refusal, six seeds | None refused. Beside 60 connections that list without a pause, the uploads' p99 is +50 to +65 ms instead of +32. |
+| **That, over 500 ms** | No refusal, six seeds | +44 to +48 ms, with 12% more listings |

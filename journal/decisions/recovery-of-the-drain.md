@@ -45,3 +45,39 @@ would need datagrams and a way to learn that a link lies.
 One run of the same command after both changes: 2, 2, 3, 32, 94 and 89%, and a steady 92.3%. So the rate returns after 4.2 s instead of 5.9, but
 **the steady rate has not improved.** It was 95 to 99% from the ninth to the fourteenth second, and about 91% afterwards. Whether the cap
 engaged then was not traced.
+
+## The steady rate again
+
+A trace of the coordinator, five times a second, on 12 cores of a busy machine, showed two losses.
+
+- **The cap had engaged behind one queue,** during the first overshoot: a sender that had just joined noticed the queue later than the others.
+  With one of five senders idle, the granted rate was then 81 to 86%. A queue of over 20 ms that all senders meet within 20% now ends the cap.
+- **Senders asked for twice what they could use.** Their demand was their bytes over half a report interval. Two sources had most of the workers'
+  windows, and three kept running dry, so 99% were granted and 87 to 93% sent. Copies now ask for their bytes over a whole interval.
+
+| One run each | Each second, % | Steady |
+|---|---|---|
+| Before | 2, 7, 82, 74, 90, 90, 97, 94 | 92.3% |
+| Both changes; not measured separately | 2, 2, 10, 88, 69, 85, 93, 94, then 96 to 100 | 96.7% |
+
+Writes on a slow link now have 1,400 bytes instead of 2,048. That lowered the mean p99 queue of `RATE_10_MBPS` over 14 seeds from 11.4 to 11.2 ms.
+
+**The recovery is still missed.** In the trace, probes of 0.8% need 1 to 1.5 s to carry 2% more than the plateau, and the climb takes 1.5 s, in which the
+senders wait for the workers' windows. The overshoot then leaves the capacity at 84%, and a second probe takes 2 s. Larger first probes would lengthen the queue
+of every slow link. Letting the capacity rise during a growing queue without loss changed the lost link time by −0.3 to +0.1 s in the model, and was removed.
+
+## A full queue under jitter
+
+With 40 ms of jitter, probes gain 25 to 45% so that jitter cannot end them, and each fills the queue. Eight seeds; the link falls from 100 to 20 Mbps, and later heals.
+
+| Variant | Seeds with a p99 queue below 60 ms | Cost |
+|---|---|---|
+| Unchanged | 0 | None: 85 to 91% from 15 s after the healing |
+| The gain starts at 0 after every queue, and returns within 8 s | 8 | 19 to 69% of the link after a start |
+| Only after a loss and a later long queue at the same capacity | 8 | Seven seeds stay at 20% after the healing, because jitter renews the evidence |
+| The delay filter's window grows with the noise, to 300 ms | 4 | One seed at 48% after a start |
+| The last two together | 7 | All heal, but under jitter of 5 ms on saturated CPUs, a tenfold rise reaches a mean of 83% instead of 92% |
+| The same, from a higher noise on | 8 | Four seeds at 30 to 53% after the healing |
+
+None was kept. A queue of 60 ms is within that jitter, so every variant that avoids it sometimes takes jitter for the link's limit. The drain's rate is a promise, and
+commits on such hosts are late anyway.

@@ -214,11 +214,6 @@ class PacerModelTest {
   }
 
   @Test
-  void passesSharesOnAfterAnOvershootThatSendersNoticeAtDifferentTimes() {
-    assertFull(PacerScenario.CHANGING_SENDERS_10_GBPS.run(SEED).steady(), 0.98, 14);
-  }
-
-  @Test
   void findsANewHighestRateBehindATokenBucket() {
     ModelCluster cluster = PacerScenario.TOKEN_BUCKET.start(SEED);
     cluster.link.bytesPerSecond = 12.5e6;

@@ -1,10 +1,10 @@
 package io.homeward.gateway.admission;
 
-import io.homeward.common.load.SlidingMinimum;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
 import io.homeward.common.load.DecayingSum;
 import io.homeward.common.load.DelayMeter;
+import io.homeward.common.load.SlidingMinimum;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import java.time.Duration;
@@ -235,7 +235,10 @@ final class Flow {
         elapsedSeconds,
         nowNanos);
     stormDetector.update(
-        hasExceededRefusalQuota || hasRefusalBacklog(nowNanos), admissions.getRate(nowNanos), elapsedSeconds, nowNanos);
+        hasExceededRefusalQuota || hasRefusalBacklog(nowNanos),
+        admissions.getRate(nowNanos),
+        elapsedSeconds,
+        nowNanos);
     hasExceededRefusalQuota = false;
     if (hasWaitingRequests() && isQueueTooLong(nowNanos)) {
       startShedding(nowNanos);
@@ -376,7 +379,8 @@ final class Flow {
   }
 
   private boolean admitsMostArrivals(long nowNanos) {
-    return admissions.getRate(nowNanos) >= (1 - MIN_YIELDING_REFUSED_SHARE) * arrivals.getRate(nowNanos);
+    return admissions.getRate(nowNanos)
+        >= (1 - MIN_YIELDING_REFUSED_SHARE) * arrivals.getRate(nowNanos);
   }
 
   private RequestPermit issuePermit(long nowNanos) {

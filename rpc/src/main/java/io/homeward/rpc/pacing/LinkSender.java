@@ -208,7 +208,8 @@ final class LinkSender {
 
   private ShareRequest createRequest(long nowNanos) {
     double readDemand = getDemand(reads, READ_HORIZON, nowNanos);
-    double bulkDemand = isRateFixed || prober.hasOutcome() ? getDemand(copies, COPY_HORIZON, nowNanos) : 0;
+    double bulkDemand =
+        isRateFixed || prober.hasOutcome() ? getDemand(copies, COPY_HORIZON, nowNanos) : 0;
     double forwardedDemand =
         isRateFixed || prober.hasOutcome() ? getDemand(forwardedCopies, COPY_HORIZON, nowNanos) : 0;
     long intervalNanos = nowNanos - reportedNanos;

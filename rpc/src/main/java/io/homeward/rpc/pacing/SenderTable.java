@@ -114,9 +114,9 @@ final class SenderTable {
   /** Leaves out idle senders, which probe too rarely. */
   private DoubleSummaryStatistics summarizeQueues() {
     return reportsByNodeId.values().stream()
-            .filter(each -> each.request.hasQueueSeconds() && each.request.getSentBytes() > 0)
-            .mapToDouble(each -> each.request.getQueueSeconds())
-            .summaryStatistics();
+        .filter(each -> each.request.hasQueueSeconds() && each.request.getSentBytes() > 0)
+        .mapToDouble(each -> each.request.getQueueSeconds())
+        .summaryStatistics();
   }
 
   private static Report findQuantile(List<Report> ascending, double quantile) {

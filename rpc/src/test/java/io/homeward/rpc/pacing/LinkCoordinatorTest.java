@@ -1,0 +1,73 @@
+package io.homeward.rpc.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.rpc.ShareRequest;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class LinkCoordinatorTest {
+  private static final long LINK_BYTES_PER_SECOND = 100_000_000;
+  private static final Duration INTERVAL = Duration.ofMillis(20);
+
+  private long nowNanos;
+
+  /** The coordinator only reads the clock. */
+  private final Scheduler scheduler = Reflection.newProxy(Scheduler.class, (_, _, _) -> nowNanos);
+
+  private final LinkCoordinator coordinator =
+      new LinkCoordinator(LINK_BYTES_PER_SECOND, OptionalLong.empty(), scheduler);
+  private final long[] grantedRates = new long[2];
+  private long sequence;
+
+  @Test
+  void withholdsAnIdleSendersShareAfterUnequalQueues() {
+    reportQueues(0.04, 0);
+    reportQueues(0, 0);
+
+    assertThat(getFractionOfSoleSender()).isLessThan(0.7);
+  }
+
+  @Test
+  void passesAnIdleSendersShareOnOnceAllHaveMetTheSameQueue() {
+    reportQueues(0.04, 0);
+    reportQueues(0.04, 0.04);
+    reportQueues(0, 0);
+
+    assertThat(getFractionOfSoleSender()).isGreaterThan(0.9);
+  }
+
+  /** Both senders use their rates for 400 ms. */
+  private void reportQueues(double firstSeconds, double secondSeconds) {
+    for (int round = 0; round < 20; round++) {
+      nowNanos += INTERVAL.toNanos();
+      sequence++;
+      sendReport(0, LINK_BYTES_PER_SECOND, firstSeconds);
+      sendReport(1, LINK_BYTES_PER_SECOND, secondSeconds);
+    }
+  }
+
+  private double getFractionOfSoleSender() {
+    nowNanos += INTERVAL.toNanos();
+    sequence++;
+    sendReport(0, /* demand= */ 0, 0);
+    sendReport(1, LINK_BYTES_PER_SECOND, 0);
+    return grantedRates[1] / coordinator.getBytesPerSecond();
+  }
+
+  private void sendReport(int senderIndex, long demand, double queueSeconds) {
+    ShareRequest request =
+        ShareRequest.newBuilder()
+            .setSequence(sequence)
+            .setIntervalNanos(INTERVAL.toNanos())
+            .setSentBytes(grantedRates[senderIndex] * INTERVAL.toMillis() / 1000)
+            .setBulkDemand(demand)
+            .setQueueSeconds(queueSeconds)
+            .build();
+    grantedRates[senderIndex] =
+        coordinator.assignShare(senderIndex + 1, request).getBulkBytesPerSecond();
+  }
+}
