@@ -91,6 +91,17 @@ class DetourSimulationTest {
     }
 
     @Test
+    void findsAForwarderWhileAllButTwoArePaused() {
+      measureWaits(Duration.ofSeconds(4), () -> setDown(true, true));
+      measureWaits(
+          Duration.ofSeconds(8),
+          () ->
+              listNodes(THIRD_REGION).stream()
+                  .skip(2)
+                  .forEach(node -> node.pause(Duration.ofMinutes(1))));
+    }
+
+    @Test
     void keepsTheDirectPathWhenTheTransitRegionOrAllOfHomeFails() {
       Runnable pauseTransitRegion =
           () -> listNodes(THIRD_REGION).forEach(node -> node.pause(Duration.ofSeconds(12)));

@@ -45,6 +45,10 @@ public final class PathSelector implements Cancellable {
   private static final long IDLE_PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final int MAX_PROMPT_SEARCH_COUNT = 5;
+
+  /** The searches that start without waiting for a timeout, while no path answers. */
+  private static final int MAX_URGENT_SEARCH_COUNT = 3;
+
   private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long INITIAL_ROUND_TRIP_NANOS = Duration.ofMillis(200).toNanos();
   private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
@@ -70,6 +74,7 @@ public final class PathSelector implements Cancellable {
   private OptionalLong directRecoveryNanos = OptionalLong.empty();
   private long probedNanos;
   private long switchedNanos;
+  private int silentRoundCount;
   private int searchCount;
   private int failedSearchCount;
   private boolean isSearching;
@@ -153,7 +158,14 @@ public final class PathSelector implements Cancellable {
   }
 
   private void probePaths() {
-    probedNanos = scheduler.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
+    boolean isUrgent = false;
+    if (silence.hasReadSince(probedNanos)) {
+      silentRoundCount = 0;
+    } else if (nowNanos - probedNanos > getRoundTripNanos(route.active())) {
+      isUrgent = ++silentRoundCount <= MAX_URGENT_SEARCH_COUNT;
+    }
+    probedNanos = nowNanos;
     prober.updateTargets();
     Route probed = route;
     probePath(probed.active());
@@ -162,7 +174,8 @@ public final class PathSelector implements Cancellable {
     }
     if (probed.backup() != null) {
       probePath(probed.backup());
-    } else if (!isSearching) {
+    }
+    if (isUrgent || (probed.backup() == null && !isSearching)) {
       searchForwarder();
     }
   }
@@ -189,7 +202,7 @@ public final class PathSelector implements Cancellable {
     List<Integer> nodeIds =
         context.peers().listPeers(transitRegion).stream()
             .map(Peer::nodeId)
-            .filter(nodeId -> nodeId != route.active().forwarderNodeId())
+            .filter(nodeId -> !route.includes(new NetworkPath(nodeId, transitRegion)))
             .sorted(
                 Comparator.comparingInt(
                     nodeId -> Hashing.murmur3_32_fixed(context.nodeId()).hashInt(nodeId).asInt()))
