@@ -19,12 +19,15 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Sends blocking requests to random endpoints of a region, and records each as an operation. */
 final class RecordingClient implements AutoCloseable {
   static final long FIRST_PART_BYTES = 5 << 20;
 
   /** Small, so that pages often end within the versions of a key. */
+  private static final int MAX_LOCATION_ATTEMPT_COUNT = 3;
+
   private static final int VERSION_PAGE_SIZE = 40;
 
   private final BenchTarget target;
@@ -80,7 +83,10 @@ final class RecordingClient implements AutoCloseable {
    * failover has ended the upload.
    */
   Optional<Operation> putInParts(String region, String key, Content content) {
-    String home = readHome(region);
+    Optional<String> home = readHome(region);
+    if (home.isEmpty()) {
+      return Optional.empty();
+    }
     S3Response created = send(region, new S3Request(HttpMethod.POST, key).withQuery("uploads", ""));
     if (!created.isSuccess()) {
       return Optional.empty();
@@ -110,7 +116,7 @@ final class RecordingClient implements AutoCloseable {
             .withText("<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>");
     var attempt = new Attempt(Operation.Type.PUT, key, region, completion);
     if (attempt.response.body().contains("<Code>NoSuchUpload</Code>")
-        && !readHome(region).equals(home)) {
+        && readHome(region).filter(later -> !later.equals(home.get())).isPresent()) {
       return Optional.empty();
     }
     attempt.isCorrupt = attempt.response.isSuccess() && !attempt.response.body().contains(etag);
@@ -214,12 +220,15 @@ final class RecordingClient implements AutoCloseable {
   }
 
   /**
-   * Returns the answer of GetBucketLocation, which a failover changes, or an empty string if it
-   * fails.
+   * Returns the answer of GetBucketLocation, which a failover changes, unless every attempt fails.
    */
-  private String readHome(String region) {
-    S3Response response = send(region, new S3Request(HttpMethod.GET, "").withQuery("location", ""));
-    return response.isSuccess() ? response.body() : "";
+  private Optional<String> readHome(String region) {
+    return Stream.generate(
+            () -> send(region, new S3Request(HttpMethod.GET, "").withQuery("location", "")))
+        .limit(MAX_LOCATION_ATTEMPT_COUNT)
+        .filter(S3Response::isSuccess)
+        .map(S3Response::body)
+        .findFirst();
   }
 
   private S3Response send(String region, S3Request request) {
