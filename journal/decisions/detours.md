@@ -46,11 +46,26 @@ certain, 300 for the probe and 300 for the repetition.
 The transport sends pending idempotent calls again, instead of failing them. A reader that saw all its
 sources fail at once would mark them as suspect, and might run out of replicas.
 
+Two mistakes showed only in use:
+
+- **A slow link looked cut.** At 1 Mbps behind a backlog, responses waited long enough for a switch, and
+  the whole backlog then went home over the detour, at twice the fees. Copies now have their own route,
+  which leaves the direct link after 8 s without any byte from it, and returns at the first one.
+- **With both forwarders paused**, a gateway refused uploads for 5 s, because each candidate had to time
+  out before the next was tried. While no path answers, three more now start at intervals of 500 ms.
+
 ## Overflow
 
-A copy's read takes the detour if the oldest read on the direct path has waited 100 ms beyond the round
-trip and longer than the oldest on the detour, and the detour has fewer. Choosing by the count alone was rejected on
-paper: a slow detour would hold half of a stream's window, and the stream proceeds in order.
+Measured with `OVERFLOW=true benchmarks/drain.sh 1MB 700MB 180ms 100Mbps` on four busy cores, in per cent of one link:
+
+| Rule | Drain |
+|---|---|
+| For each source: the detour, if it has fewer reads and its oldest is younger | 100 to 170, without a plateau |
+| **For each region: a limit on the detour's reads that makes its latency equal the direct link's** | 172 to 188 for 12 s, then less |
+
+We expected the first rule to split evenly. But a worker has only a few reads at each source, and sends
+them in bursts, so most found nothing to compare with. A slow detour would also have held half of a
+window, and a copy proceeds in order. `OverflowModelTest` covers that case.
 
 Each hop is paced by the coordinator of its own link. Forwarded copies are a third class there, with the
 remainder and at least 5%. Strict priority would stop the copy home whenever a link is cut and the transit region is busy.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,9 +53,10 @@ class DetourTest {
     regions.control.setDown("sin", "usw", true);
     assertArrives(fetchChunk(READ));
     assertThat(regions.control.getTransferredBytes("fra", "usw")).isGreaterThan(CHUNK_BYTES);
-    for (TrafficClass trafficClass : TrafficClass.values()) {
-      assertArrives(fetchChunk(trafficClass));
-    }
+    Stream.of(TrafficClass.values())
+        .map(this::fetchChunk)
+        .toList()
+        .forEach(DetourTest::assertArrives);
 
     regions.control.partition("usw", "sin");
     CompletableFuture<Integer> blockedCall = fetchChunk(READ);
@@ -75,6 +77,20 @@ class DetourTest {
     regions.stopNode(5);
     regions.stopNode(6);
     waitUntilReachable();
+  }
+
+  @Test
+  void keepsCopiesOnALinkThatIsTooSlowForCommits() {
+    regions.enableDetours(LinkSettings.DEFAULTS);
+    await().atMost(TIMEOUT).until(() -> fetchChunk(BULK).join() > 0 && regions.hasBackupPath(1));
+
+    regions.control.setLink("usw", "sin", Duration.ofSeconds(2), 40_000_000);
+    CompletableFuture<Integer> copy = fetchChunk(BULK);
+    await().atMost(TIMEOUT).until(() -> regions.isOnDetour(1));
+
+    assertArrives(copy);
+    assertArrives(fetchChunk(BULK));
+    assertThat(regions.control.getTransferredBytes("fra", "usw")).isLessThan(CHUNK_BYTES);
   }
 
   @Test

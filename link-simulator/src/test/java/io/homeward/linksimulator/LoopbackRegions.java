@@ -143,6 +143,10 @@ final class LoopbackRegions implements AutoCloseable, PeerDirectory {
     return meters.get(nodeId - 1).find(PathSelector.DETOUR_GAUGE_NAME).gauge() != null;
   }
 
+  boolean isOnDetour(int nodeId) {
+    return meters.get(nodeId - 1).get(PathSelector.DETOUR_GAUGE_NAME).gauge().value() > 0;
+  }
+
   int findBusiestForwarder() {
     return Collections.max(
         peers.keySet(),

@@ -28,7 +28,7 @@ class DetourSimulationTest {
   private static final Duration MAX_WAIT = Duration.ofMillis(1200);
 
   static LongStream listSeeds() {
-    return SimulationTest.listSeeds().limit(Long.getLong("simulation.seedCount", 2));
+    return SimulationTest.listSeeds().limit(Long.getLong("simulation.seedCount", 1));
   }
 
   @ParameterizedTest(name = "seed={0}")

@@ -27,13 +27,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Routes one process's calls by the production {@link PathSelector}s. Like the real transport, it
  * repeats or fails the pending calls of a path that has left the route. It has no handshakes.
  */
 public final class SimulatedRouter {
-  private record Attempt(PathSelector selector, NetworkPath path, Runnable onPathFailure) {}
+  private record Attempt(Supplier<Route> getRoute, NetworkPath path, Runnable onPathFailure) {}
 
   private final SimulatedNetwork.Endpoint endpoint;
   private final Scheduler scheduler;
@@ -59,7 +60,9 @@ public final class SimulatedRouter {
   }
 
   Route getRoute(int targetNodeId) {
-    return findSelector(targetNodeId).map(PathSelector::getRoute).orElse(Route.DIRECT);
+    return findSelector(targetNodeId)
+        .map(selector -> selector.getRoute(TrafficClass.CONTROL))
+        .orElse(Route.DIRECT);
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> routeCall(
@@ -71,10 +74,10 @@ public final class SimulatedRouter {
     var result = new CompletableFuture<Envelope<R>>();
     long deadlineNanos = scheduler.getNanoTime() + options.timeout().toNanos();
     boolean isRepeatable = options.isRepeatable() && !request.payload().isReadable();
-    NetworkPath path = selector.getRoute().active();
+    NetworkPath path = selector.getRoute(options.trafficClass()).active();
     var attempt =
         new Attempt(
-            selector,
+            () -> selector.getRoute(options.trafficClass()),
             path,
             () -> {
               if (!isRepeatable) {
@@ -128,7 +131,7 @@ public final class SimulatedRouter {
 
   private void abandonFailedPaths() {
     for (Attempt attempt : List.copyOf(attempts)) {
-      if (!attempt.selector().getRoute().includes(attempt.path())) {
+      if (!attempt.getRoute().get().includes(attempt.path())) {
         attempts.remove(attempt);
         attempt.onPathFailure().run();
       }

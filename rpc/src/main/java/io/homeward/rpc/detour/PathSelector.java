@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.rpc.Peer;
+import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  *   <li>The direct link has answered every probe for {@link #RECOVERY_TIME}.
  * </ul>
  *
+ * <p>A congested link looks like a cut one for a second. So copies, which can wait and cost
+ * transfer fees, stay on the direct link until it has delivered nothing for much longer.
+ *
  * <p>Any thread may call the public methods. See journal/decisions/detours.md.
  */
 public final class PathSelector implements Cancellable {
@@ -44,6 +48,7 @@ public final class PathSelector implements Cancellable {
   /** While nothing has failed, or the search for a forwarder keeps failing. */
   private static final long IDLE_PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final int MAX_SILENT_TICKS_FOR_COPIES = 8;
   private static final int MAX_PROMPT_SEARCH_COUNT = 5;
 
   /** The searches that start without waiting for a timeout, while no path answers. */
@@ -66,6 +71,10 @@ public final class PathSelector implements Cancellable {
   private final AtomicBoolean isProbeRequested = new AtomicBoolean();
   private final Cancellable timer;
   private volatile Route route = Route.DIRECT;
+  private volatile Route copyRoute = Route.DIRECT;
+
+  /** Whether the direct link has delivered bytes since the last tick, while a detour is active. */
+  private volatile boolean hasDirectRead;
 
   /** A node that only serves the region needs no route to it. */
   private volatile boolean hasRequests;
@@ -74,6 +83,7 @@ public final class PathSelector implements Cancellable {
   private OptionalLong directRecoveryNanos = OptionalLong.empty();
   private long probedNanos;
   private long switchedNanos;
+  private int directSilentTickCount;
   private int silentRoundCount;
   private int searchCount;
   private int failedSearchCount;
@@ -90,8 +100,8 @@ public final class PathSelector implements Cancellable {
     timer = scheduler.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
 
-  public Route getRoute() {
-    return route;
+  public Route getRoute(TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.BULK ? copyRoute : route;
   }
 
   public long getActiveRoundTripNanos() {
@@ -111,6 +121,8 @@ public final class PathSelector implements Cancellable {
   public void recordRead(NetworkPath path, long nowNanos) {
     if (path.equals(route.active())) {
       silence.recordRead(nowNanos);
+    } else if (path.isDirect()) {
+      hasDirectRead = true;
     }
   }
 
@@ -137,6 +149,7 @@ public final class PathSelector implements Cancellable {
   }
 
   private void runTick() {
+    countDirectSilence();
     isMonitoring =
         hasRequests
             && context.isEnabled().getAsBoolean()
@@ -149,6 +162,20 @@ public final class PathSelector implements Cancellable {
         && (!isSettled || scheduler.getNanoTime() - probedNanos >= IDLE_PROBE_INTERVAL_NANOS)) {
       probePaths();
     }
+  }
+
+  /**
+   * Counts only ticks in which the detour has delivered, so a stall or a partition counts for
+   * nothing.
+   */
+  private void countDirectSilence() {
+    if (hasDirectRead || route.active().isDirect()) {
+      hasDirectRead = false;
+      directSilentTickCount = 0;
+    } else if (silence.hasReadSince(scheduler.getNanoTime() - TICK_INTERVAL.toNanos())) {
+      directSilentTickCount++;
+    }
+    publishRoute(route);
   }
 
   private List<String> listTransitRegions() {
@@ -273,6 +300,7 @@ public final class PathSelector implements Cancellable {
   }
 
   private void recordDirectResponse(long delayNanos) {
+    hasDirectRead = true;
     long nowNanos = scheduler.getNanoTime();
     if (directRecoveryNanos.isEmpty() || delayNanos > MAX_PROBE_DELAY_NANOS) {
       directRecoveryNanos = OptionalLong.of(nowNanos);
@@ -301,10 +329,15 @@ public final class PathSelector implements Cancellable {
   }
 
   private void publishRoute(Route newRoute) {
-    if (newRoute.equals(route)) {
+    Route newCopyRoute =
+        newRoute.active().isDirect() || directSilentTickCount >= MAX_SILENT_TICKS_FOR_COPIES
+            ? newRoute
+            : new Route(NetworkPath.DIRECT, newRoute.active());
+    if (newRoute.equals(route) && newCopyRoute.equals(copyRoute)) {
       return;
     }
     route = newRoute;
+    copyRoute = newCopyRoute;
     roundTripSamples.keySet().removeIf(path -> !path.isDirect() && !newRoute.includes(path));
     listTransitRegions().stream().filter(measuredRegions::add).forEach(this::registerGauge);
     context.onRouteChange().run();

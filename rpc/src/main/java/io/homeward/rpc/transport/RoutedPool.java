@@ -107,10 +107,10 @@ final class RoutedPool implements ConnectionPool.Listener {
     if (!isRegionKnown) {
       node.getPeers().findPeer(nodeId).ifPresent(peer -> setRegion(peer.region()));
     }
-    if (selector == null || pinnedPath != null || selector.getRoute().equals(route)) {
+    if (selector == null || pinnedPath != null || selector.getRoute(trafficClass).equals(route)) {
       return;
     }
-    route = selector.getRoute();
+    route = selector.getRoute(trafficClass);
     activePool.stopKeepingConnected();
     activePool = getPool(route.active());
     if (isKeptConnected) {
@@ -188,7 +188,7 @@ final class RoutedPool implements ConnectionPool.Listener {
     if (wasReady && path.equals(route.active())) {
       onReadyConnectionClosed.run();
     }
-    if (selector != null && !path.isDirect() && selector.getRoute().includes(path)) {
+    if (selector != null && !path.isDirect() && selector.getRoute(trafficClass).includes(path)) {
       if (path.equals(route.active())) {
         backupPreferenceEndNanos = scheduler.getNanoTime() + BACKUP_PREFERENCE_NANOS;
       }
