@@ -8,6 +8,7 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.WritePurpose;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes new replicas of an extent. It runs in the targets' region, best on one of the targets:
@@ -40,9 +41,20 @@ public interface ExtentCopier {
    * intact, and reconstructs otherwise.
    *
    * @param liveEndOffset the logical end of the last live range; ignored if there is a packing
+   * @param isThrottled while it holds, the copy takes only the capacity that clients leave
    */
   CompletableFuture<Void> rebuildReplicas(
-      ExtentLocation source, long liveEndOffset, List<Replica> targets, WritePurpose purpose);
+      ExtentLocation source,
+      long liveEndOffset,
+      List<Replica> targets,
+      WritePurpose purpose,
+      BooleanSupplier isThrottled);
+
+  /** Rebuilds at full speed. */
+  default CompletableFuture<Void> rebuildReplicas(
+      ExtentLocation source, long liveEndOffset, List<Replica> targets, WritePurpose purpose) {
+    return rebuildReplicas(source, liveEndOffset, targets, purpose, () -> false);
+  }
 
   /**
    * Like {@link #rebuildReplicas} for an open extent: copies the longest prefix that the reachable

@@ -14,6 +14,7 @@ import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.relocation.placement.PlacementRecords;
 import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.api.TaskPriority;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.CopySource;
 import io.homeward.storage.ExtentCopier;
@@ -23,10 +24,12 @@ import io.homeward.storage.StorageException.Reason;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +62,9 @@ final class TaskRunner {
   private final MeterRegistry registry;
   private final Map<LeaseRef, CompletableFuture<?>> copiesByLease = new LinkedHashMap<>();
   private final Map<LeaseRef, CopySource> sourcesByLease = new LinkedHashMap<>();
+
+  /** The running tasks that are not urgent. A renewal may end that. */
+  private final Set<LeaseRef> throttledLeases = new HashSet<>();
 
   TaskRunner(
       Scheduler scheduler,
@@ -96,6 +102,9 @@ final class TaskRunner {
         "%016x".formatted(lease.getExtentId()),
         task.getLease().getKind(),
         getSize(task));
+    if (!TaskPriority.isUrgent(task.getRank())) {
+      throttledLeases.add(lease);
+    }
     CompletableFuture<CompleteTask> copy = copy(task, lease);
     return copy.thenCompose(
             completion -> placements.recordOnTargets(task, completion).thenApply(_ -> completion))
@@ -105,6 +114,7 @@ final class TaskRunner {
             outcome -> {
               copiesByLease.remove(lease);
               sourcesByLease.remove(lease);
+              throttledLeases.remove(lease);
               recordOutcome(task, copy, outcome);
               return outcome;
             });
@@ -127,6 +137,7 @@ final class TaskRunner {
 
   private void handleRenewal(CatalogResponse response) {
     response.getEndedLeasesList().forEach(this::cancelCopy);
+    response.getUrgentLeasesList().forEach(throttledLeases::remove);
     for (ExtentLocation repaired : response.getLocationsList()) {
       sourcesByLease.values().forEach(source -> source.updateReplicas(repaired));
     }
@@ -165,7 +176,11 @@ final class TaskRunner {
           track(
               reference,
               copier.rebuildReplicas(
-                  source, task.getSealedLength(), lease.getTargetsList(), lease.getPurpose()),
+                  source,
+                  task.getSealedLength(),
+                  lease.getTargetsList(),
+                  lease.getPurpose(),
+                  () -> throttledLeases.contains(reference)),
               _ -> completion.build());
       case TASK_KIND_COPY_PREFIX ->
           track(

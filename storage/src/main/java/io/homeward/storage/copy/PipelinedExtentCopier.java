@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -213,7 +214,11 @@ public final class PipelinedExtentCopier implements ExtentCopier {
 
   @Override
   public CompletableFuture<Void> rebuildReplicas(
-      ExtentLocation source, long liveEndOffset, List<Replica> targets, WritePurpose purpose) {
+      ExtentLocation source,
+      long liveEndOffset,
+      List<Replica> targets,
+      WritePurpose purpose,
+      BooleanSupplier isThrottled) {
     Placement placement = source.getPlacement();
     long length = placement.hasPacking() ? placement.getPacking().getPackedLength() : liveEndOffset;
     List<Unit> units =
@@ -228,7 +233,8 @@ public final class PipelinedExtentCopier implements ExtentCopier {
               () -> reader.getPlacementReader().readRangeMap(source, ReadPriority.BACKGROUND)));
     }
     var result = new CompletableFuture<Void>();
-    runTransfer(source, targets, purpose, units, result, null);
+    Transfer transfer = Transfer.createCopy(client, source.getExtentId(), targets, purpose, units);
+    runTransfer(source, transfer.throttleWhile(isThrottled), result, null);
     return result;
   }
 

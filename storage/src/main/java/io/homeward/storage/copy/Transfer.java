@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -45,6 +46,7 @@ final class Transfer {
   /** Completes once the last started unit has been sent or dropped. */
   private CompletableFuture<?> lastSend = CompletableFuture.completedFuture(null);
 
+  private BooleanSupplier isThrottled = () -> false;
   private int nextUnitIndex;
   private long nextOffset;
   private int syncedUnitCount;
@@ -109,6 +111,16 @@ final class Transfer {
   /** Completes when every target has synced. Cancelling it stops the transfer. */
   CompletableFuture<Void> getResult() {
     return result;
+  }
+
+  /** Subjects the transfer to the {@link RepairThrottle} while {@code condition} holds. */
+  Transfer throttleWhile(BooleanSupplier condition) {
+    isThrottled = condition;
+    return this;
+  }
+
+  boolean isThrottled() {
+    return isThrottled.getAsBoolean();
   }
 
   WritePurpose getPurpose() {

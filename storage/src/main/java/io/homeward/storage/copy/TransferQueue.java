@@ -35,7 +35,11 @@ final class TransferQueue implements CopyQueue {
 
   private static final int MAX_SHARE_COUNT = 5;
 
+  /** A throttled transfer is slow, so other workers should get the next extents. */
+  private static final int MAX_THROTTLED_BACKLOG_BYTES = 16 << 20;
+
   private final Scheduler scheduler;
+  private final RepairThrottle throttle;
   private final LongSupplier maxWindowBytes;
   private final List<Transfer> transfers = new ArrayList<>();
   private Runnable demandListener = () -> {};
@@ -49,6 +53,7 @@ final class TransferQueue implements CopyQueue {
   TransferQueue(Scheduler scheduler, LongSupplier maxWindowBytes) {
     this.scheduler = scheduler;
     this.maxWindowBytes = maxWindowBytes;
+    throttle = new RepairThrottle(scheduler, this::startUnits);
   }
 
   boolean hasTransfers() {
@@ -74,6 +79,13 @@ final class TransferQueue implements CopyQueue {
 
   @Override
   public boolean needsMoreCopies() {
+    if (transfers.stream()
+            .filter(Transfer::isThrottled)
+            .mapToLong(Transfer::getRemainingBytes)
+            .sum()
+        >= MAX_THROTTLED_BACKLOG_BYTES) {
+      return false;
+    }
     long shareBytes = getShareBytes();
     return transfers.stream()
             .mapToLong(transfer -> Math.min(transfer.getRemainingBytes(), shareBytes))
@@ -129,8 +141,7 @@ final class TransferQueue implements CopyQueue {
       long unitBytes = transfer.getNextUnitBytes();
       long startNanos = scheduler.getNanoTime();
       inFlightBytes += unitBytes;
-      transfer
-          .startNextUnit()
+      (transfer.isThrottled() ? throttle.startUnit(transfer) : transfer.startNextUnit())
           .thenAcceptAsync(isSynced -> finishUnit(unitBytes, startNanos, isSynced), scheduler);
     }
   }
@@ -147,7 +158,11 @@ final class TransferQueue implements CopyQueue {
   /** Returns the first transfer below its share, or else the one that exceeds it least. */
   private Optional<Transfer> selectTransfer() {
     long shareBytes = getShareBytes();
-    List<Transfer> candidates = transfers.stream().filter(Transfer::hasNextUnit).toList();
+    List<Transfer> candidates =
+        transfers.stream()
+            .filter(Transfer::hasNextUnit)
+            .filter(transfer -> throttle.mayStartUnit() || !transfer.isThrottled())
+            .toList();
     return candidates.stream()
         .filter(transfer -> transfer.getInFlightBytes() < shareBytes)
         .findFirst()

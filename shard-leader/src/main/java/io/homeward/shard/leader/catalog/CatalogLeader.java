@@ -13,6 +13,7 @@ import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
 import io.homeward.protocol.extents.CompleteTask;
+import io.homeward.protocol.extents.LeaseList;
 import io.homeward.protocol.extents.RegisterExtents;
 import io.homeward.protocol.extents.ReplicaKeyList;
 import io.homeward.shard.api.ExtentBackoff;
@@ -127,7 +128,7 @@ public final class CatalogLeader implements AutoCloseable {
                       .build());
       case CHECK_REDUNDANCY -> redundancy.checkRedundancy(request.getCheckRedundancy());
       case ACQUIRE_TASK -> acquireTask(request.getAcquireTask());
-      case RENEW_LEASES -> completedFuture(leases.renew(request.getRenewLeases()));
+      case RENEW_LEASES -> completedFuture(renewLeases(request.getRenewLeases()));
       case REPORT_OPEN_EXTENTS -> streams.handleReports(request.getReportOpenExtents());
       case ADVANCE_STREAM -> streams.advanceStream(request.getAdvanceStream());
       case COMPLETE_TASK -> completeTask(request.getCompleteTask());
@@ -236,6 +237,14 @@ public final class CatalogLeader implements AutoCloseable {
         .getExtentsBuilderList()
         .forEach(spec -> spec.setNonce(environment.random().nextLong() | 1));
     return changed.build();
+  }
+
+  private CatalogResponse renewLeases(LeaseList renewal) {
+    CatalogResponse.Builder response = leases.renew(renewal).toBuilder();
+    renewal.getLeasesList().stream()
+        .filter(lease -> leases.isHeld(lease) && tasks.isRebuildUrgent(lease.getExtentId()))
+        .forEach(response::addUrgentLeases);
+    return response.build();
   }
 
   private CompletableFuture<CatalogResponse> acquireTask(AcquireTask acquire) {

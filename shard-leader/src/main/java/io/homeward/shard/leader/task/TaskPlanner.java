@@ -140,6 +140,18 @@ public final class TaskPlanner {
     return createTimedTask(row, Action.PREEMPT, 0);
   }
 
+  /**
+   * Returns the copy home of a pending extent that waits for a throttled {@code repair}. It ranks
+   * below all other copies, so it only uses a link that would be idle.
+   */
+  Optional<Task> planCopyHomeBeforeRepair(ExtentRow row, Task repair) {
+    return repair.action() == Action.REPAIR
+            && !TaskPriority.isUrgent(repair.rank())
+            && !ExtentRows.getRegion(row).equals(homeRegion)
+        ? createTask(row, Action.RELOCATE, TaskPriority.MOVE, List.of())
+        : Optional.empty();
+  }
+
   /** A pending extent tries the headroom of full disks only once, since it can go home instead. */
   private boolean canRepairInPlace(ExtentRow row, List<Replica> failed) {
     boolean mayUseHeadroom =

@@ -53,6 +53,10 @@ public final class TaskScheduler {
   private final WorkerHints hints;
   private final NodeStates nodes;
   private final TaskQueue queue = new TaskQueue();
+
+  /** The copies home of extents whose task in {@link #queue} is a throttled repair. */
+  private final TaskQueue unrepairedCopies = new TaskQueue();
+
   private final ExtentBackoff backoff;
   private final Map<Long, AwaitedRepair> awaitedRepairsByExtentId = new HashMap<>();
   private final Map<Route, Long> blockedUntilNanosByRoute = new HashMap<>();
@@ -98,6 +102,19 @@ public final class TaskScheduler {
     reschedule(extentId);
   }
 
+  /** Returns whether the extent has a running rebuild, and is awaited or survives no loss. */
+  public boolean isRebuildUrgent(long extentId) {
+    ExtentRow row = log.getLocalState().findExtent(extentId).orElse(null);
+    if (row == null || row.getLease().getKind() != TaskKind.TASK_KIND_REBUILD) {
+      return false;
+    }
+    boolean isPrefixRepair =
+        row.getLease().getRepairsHomePrefix() && row.getLocation().hasHomePrefix();
+    return awaitedRepairsByExtentId.containsKey(extentId)
+        || nodes.countSpareReplicas(isPrefixRepair ? ExtentRows.createHomePrefixRow(row) : row)
+            <= 0;
+  }
+
   boolean takeRefillRequest() {
     return queue.takeRefillRequest();
   }
@@ -106,11 +123,16 @@ public final class TaskScheduler {
     long nowNanos = environment.getNanoTime();
     awaitedRepairsByExtentId.values().removeIf(awaited -> awaited.untilNanos() - nowNanos < 0);
     queue.takeDue(nowNanos, 4 * MAX_ENTRIES_PER_STEP).forEach(this::reschedule);
-    for (Route route : queue.listRoutes()) {
+    sendHints(queue);
+    sendHints(unrepairedCopies);
+  }
+
+  private void sendHints(TaskQueue tasks) {
+    for (Route route : tasks.listRoutes()) {
       if (isOpen(route)) {
-        queue
+        tasks
             .findFirst(route)
-            .ifPresent(first -> hints.remind(route, first.order(), queue.getSize(route)));
+            .ifPresent(first -> hints.remind(route, first.order(), tasks.getSize(route)));
       }
     }
   }
@@ -140,6 +162,31 @@ public final class TaskScheduler {
       }
       if (++unleasedCount == MAX_ENTRIES_PER_STEP && !route.isLocal() && nodes.isReadable(row)) {
         blockRoute(route);
+      }
+    }
+    return onlyUrgent || queue.getSize(route) > 0
+        ? CompletableFuture.completedFuture(createResponse(route).build())
+        : acquireUnrepairedCopy(route, workerNodeId);
+  }
+
+  /** An extent that gets no lease here still has its repair queued. */
+  private CompletableFuture<CatalogResponse> acquireUnrepairedCopy(Route route, int workerNodeId) {
+    for (int step = 0; step < MAX_ENTRIES_PER_STEP && isOpen(route); step++) {
+      TaskQueue.Entry first = unrepairedCopies.findFirst(route).orElse(null);
+      if (first == null) {
+        break;
+      }
+      unrepairedCopies.remove(first.extentId());
+      ExtentRow row = log.getLocalState().findExtent(first.extentId()).orElse(null);
+      if (row == null) {
+        continue;
+      }
+      Optional<Task> copy = plan(row).flatMap(task -> planner.planCopyHomeBeforeRepair(row, task));
+      Optional<TaskLease> lease =
+          copy.flatMap(task -> leasePlanner.planLease(row, task, workerNodeId));
+      if (lease.isPresent()) {
+        queue.remove(first.extentId());
+        return grant(row, copy.orElseThrow(), lease.get());
       }
     }
     return CompletableFuture.completedFuture(createResponse(route).build());
@@ -221,7 +268,10 @@ public final class TaskScheduler {
   private CatalogResponse.Builder createResponse(Route route) {
     CatalogResponse.Builder response = CatalogResponse.newBuilder();
     if (isOpen(route)) {
-      queue.findFirst(route).ifPresent(first -> response.setNextRank(first.order()));
+      queue
+          .findFirst(route)
+          .or(() -> unrepairedCopies.findFirst(route))
+          .ifPresent(first -> response.setNextRank(first.order()));
     }
     return response;
   }
@@ -230,6 +280,7 @@ public final class TaskScheduler {
     long extentId = ExtentRows.getId(row);
     boolean wasQueued = queue.contains(extentId);
     queue.remove(extentId);
+    unrepairedCopies.remove(extentId);
     Task task = plan(row).orElse(null);
     if (task == null || task.delayMillis() > HORIZON.toMillis()) {
       return;
@@ -243,6 +294,7 @@ public final class TaskScheduler {
       queue.defer(extentId, nowNanos + delayNanos);
     } else if (task.needsWorker()) {
       queue.add(task);
+      planner.planCopyHomeBeforeRepair(row, task).ifPresent(unrepairedCopies::add);
       if (!wasQueued && isOpen(task.route())) {
         hints.announce(task.route(), task.rank(), queue.getSize(task.route()));
       }
