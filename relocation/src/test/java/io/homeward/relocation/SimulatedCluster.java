@@ -1,10 +1,7 @@
 package io.homeward.relocation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
@@ -13,20 +10,12 @@ import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.extents.CatalogCommand;
-import io.homeward.protocol.extents.CatalogRequest;
-import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
-import io.homeward.protocol.index.FoundKeys;
-import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.relocation.placement.PlacementStore;
 import io.homeward.relocation.testing.InMemoryPlacementStore;
-import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.RpcMethod;
-import io.homeward.rpc.TrafficClass;
-import io.homeward.rpc.auth.Callers;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.shard.leader.ExtentSettings;
@@ -49,7 +38,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,12 +61,9 @@ final class SimulatedCluster {
           64 << 10);
   static final long CAPACITY_BYTES = 256 << 20;
 
-  private static final int INDEX_NODE_ID = 100;
   private static final int NODES_PER_REGION = 10;
   private static final int SHARD_COUNT = 2;
   private static final Duration DETECTION_DELAY = Duration.ofSeconds(2);
-  private static final CallOptions OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(3));
 
   /** {@code storage} is null until the node has started, and after it is killed. */
   private static final class NodeProcess {
@@ -122,14 +107,15 @@ final class SimulatedCluster {
           }
           return dropFilter.test(message);
         });
-    SimulatedNetwork.Endpoint index = network.addNode(INDEX_NODE_ID, scheduler);
+    SimulatedNetwork.Endpoint index = network.addNode(SimulatedRouter.INDEX_NODE_ID, scheduler);
     var environment =
         new LeaderEnvironment(
             index, createRouter(index), view, health, random, SETTINGS, new SimpleMeterRegistry());
     for (int shardId = 1; shardId <= SHARD_COUNT; shardId++) {
       var shard = new SimulatedShard(shardId, environment);
       shards.put(shardId, shard);
-      index.register(createMethod(shardId), scheduler, (_, request) -> shard.handle(request));
+      index.register(
+          SimulatedRouter.createMethod(shardId), scheduler, (_, request) -> shard.handle(request));
     }
     admin = new ReplicationAdmin(index, createRouter(index), view, health);
     view.getSnapshot().getNodes().forEach(node -> startEmpty(node.getId(), CAPACITY_BYTES));
@@ -146,45 +132,16 @@ final class SimulatedCluster {
     return nodeId <= NODES_PER_REGION || nodeId > 2 * NODES_PER_REGION;
   }
 
-  private static RpcMethod<CatalogRequest, CatalogResponse> createMethod(int shardId) {
-    return new RpcMethod<>(
-        900 + shardId,
-        "test.catalog",
-        Callers.MEMBERS,
-        CatalogRequest.parser(),
-        CatalogResponse.parser());
-  }
-
   ShardRouter createRouter(RpcClient rpc) {
-    return new ShardRouter() {
-      @Override
-      public CompletableFuture<CatalogResponse> callCatalog(int shardId, CatalogRequest request) {
-        return rpc.call(INDEX_NODE_ID, createMethod(shardId), request, OPTIONS);
-      }
-
-      @Override
-      public CompletableFuture<FoundKeys> findDanglingKeys(int shardId, ByteString cursor) {
-        // These shards have no object rows.
-        return completedFuture(FoundKeys.getDefaultInstance());
-      }
-
-      @Override
-      public CompletableFuture<Void> fenceSession(int shardId, long sessionId) {
-        return isFencingPossible
-            ? completedFuture(null)
-            : failedFuture(new IllegalStateException("The shard is unavailable"));
-      }
-
-      @Override
-      public CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId) {
-        return completedFuture(
+    return new SimulatedRouter(
+        rpc,
+        () -> isFencingPossible,
+        (shardId, extentId) ->
             ownedFragments.stream()
                 .filter(each -> each.getExtentId() == extentId)
                 .filter(each -> 1 + each.getOffset() % SHARD_COUNT == shardId)
                 .map(each -> Placements.createRange(each.getOffset(), each.getLength()))
                 .toList());
-      }
-    };
   }
 
   private void reportHealth() {

@@ -1,5 +1,6 @@
 package io.homeward.simulation;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
@@ -11,6 +12,7 @@ import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.gateway.RelayAppendRequest;
@@ -21,6 +23,7 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.storage.Placements;
 import io.homeward.storage.testing.InMemoryDisk;
+import io.homeward.testkit.PacedLinks;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import io.homeward.testkit.SimulatedScheduler;
@@ -36,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Regions of production nodes in virtual time. The seed decides their size. */
 final class SimulatedCluster {
@@ -84,6 +88,10 @@ final class SimulatedCluster {
   final boolean usesNearbyCoding;
   final boolean hasDetours;
   private final Set<List<String>> downLinks = new HashSet<>();
+
+  /** Null while the links' bandwidth has no limit. */
+  @Nullable PacedLinks links;
+
   private ClusterSnapshot newestSnapshot;
 
   static SimulatedCluster createThreeHomes(int featureVersion) {
@@ -135,6 +143,17 @@ final class SimulatedCluster {
     initialMap.getNodesList().forEach(node -> nodes.add(new SimulatedNode(node, this)));
     nodes.forEach(node -> node.start(SimulatedNode.DiskState.CURRENT));
     timeline.scheduleRepeatedly(Duration.ofMillis(100), this::checkDeletedBuckets);
+  }
+
+  /** Limits each direction of each link, and starts the nodes' pacers. */
+  void limitLinks(long bitsPerSecond) {
+    links =
+        new PacedLinks(
+            timeline,
+            initialMap.getNodesList().stream().collect(toMap(Node::getId, Node::getRegion)),
+            bitsPerSecond);
+    network.setTransport(links);
+    nodes.forEach(SimulatedNode::startPacer);
   }
 
   SimulatedNode getNode(int nodeId) {

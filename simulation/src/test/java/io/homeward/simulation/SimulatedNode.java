@@ -104,6 +104,7 @@ final class SimulatedNode {
   final List<Path> indexCopies = new ArrayList<>();
   private final SimulatedCluster cluster;
   private SimulatedScheduler scheduler;
+  private SimulatedNetwork.Endpoint endpoint;
   private InMemoryDisk disk;
   private InMemoryDisk backup;
   private InMemoryMapStore mapStore = new InMemoryMapStore();
@@ -191,6 +192,8 @@ final class SimulatedNode {
       mapStore = new InMemoryMapStore();
     }
     SimulatedNetwork.Endpoint rpc = cluster.network.addNode(self.getId(), scheduler);
+    endpoint = rpc;
+    startPacer();
     var mapCopy = new MapCopy(mapStore, cluster.initialMap);
     if (cluster.hasDetours) {
       rpc.enableDetours(mapCopy);
@@ -217,6 +220,12 @@ final class SimulatedNode {
             (_, failure) ->
                 cluster.violations.check(
                     failure == null, "node=%s failed to start: %s", self.getName(), failure));
+  }
+
+  void startPacer() {
+    if (cluster.links != null) {
+      cluster.links.startPacer(self.getId(), endpoint);
+    }
   }
 
   private void startRoles(SimulatedNetwork.Endpoint rpc, ClusterNode member, StorageNode storage) {

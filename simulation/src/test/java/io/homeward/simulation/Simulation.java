@@ -110,6 +110,11 @@ final class Simulation {
     return withEvents().run() + " " + cluster.invariants.events;
   }
 
+  Simulation withLimitedLinks(long bitsPerSecond) {
+    cluster.limitLinks(bitsPerSecond);
+    return this;
+  }
+
   Simulation withEvents() {
     events = new EventWorkload(cluster);
     usesVersions = mix != FaultInjector.Mix.FAILOVER;

@@ -19,6 +19,7 @@ import io.homeward.rpc.auth.PeerAuthorizer;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.rpc.auth.RefusalException;
 import io.homeward.rpc.detour.NetworkPath;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,23 @@ public final class SimulatedNetwork {
   /** One request or response on its way. */
   public record Message(
       int sourceNodeId, int targetNodeId, String methodName, boolean isRequest, MessageLite body) {}
+
+  /** Holds back a message on a direct path for as long as its bytes take to leave. */
+  @FunctionalInterface
+  public interface Transport {
+    void send(Message message, TrafficClass trafficClass, int payloadBytes, Runnable onSent);
+  }
+
+  /** What a call's request and its response travel on. */
+  private record Channel(NetworkPath path, TrafficClass trafficClass) {}
+
+  /** A payload in flight. Each delivery gets a buffer of its own. */
+  private record Payload(int length, Supplier<ByteBuf> createBuffer) {}
+
+  private static final class SharedZeros {
+    static final ByteBuf BUFFER =
+        Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(new byte[8 << 20]));
+  }
 
   private record Direction(int sourceNodeId, int targetNodeId) {}
 
@@ -55,6 +74,8 @@ public final class SimulatedNetwork {
   private Function<Message, Duration> getExtraDelay = _ -> Duration.ZERO;
   private Predicate<Message> dropFilter = _ -> false;
   private BiPredicate<Integer, Integer> isHopCut = (_, _) -> false;
+  private Transport transport = (_, _, _, onSent) -> onSent.run();
+  private boolean keepsPayloadContents = true;
   private double lossProbability;
   private double duplicateProbability;
   private Duration maxJitter = Duration.ZERO;
@@ -85,6 +106,21 @@ public final class SimulatedNetwork {
   /** Delays single messages beyond their direction's delay, so that others overtake them. */
   public void setExtraDelay(Function<Message, Duration> getExtraDelay) {
     this.getExtraDelay = getExtraDelay;
+  }
+
+  /** By default the bandwidth has no limit. */
+  public void setTransport(Transport transport) {
+    this.transport = transport;
+  }
+
+  /** From now on every payload arrives as zeros, which costs the same at any length. */
+  public void dropPayloadContents() {
+    keepsPayloadContents = false;
+  }
+
+  /** Returns a buffer that needs no release, and must not be written. */
+  public static ByteBuf createZeros(int length) {
+    return SharedZeros.BUFFER.slice(0, length);
   }
 
   /** Sets random faults for all messages between nodes. Jitter reorders messages. */
@@ -135,7 +171,7 @@ public final class SimulatedNetwork {
     blockedDirections.clear();
   }
 
-  private void transmit(NetworkPath path, Message message, Runnable delivery) {
+  private void transmit(Channel channel, Message message, int payloadBytes, Runnable delivery) {
     if (dropFilter.test(message)) {
       return;
     }
@@ -147,6 +183,7 @@ public final class SimulatedNetwork {
         || random.nextDouble() < lossProbability) {
       return;
     }
+    NetworkPath path = channel.path();
     int nextNodeId = path.isDirect() ? message.targetNodeId() : path.forwarderNodeId();
     if (isHopCut.test(message.sourceNodeId(), nextNodeId)) {
       return;
@@ -156,8 +193,16 @@ public final class SimulatedNetwork {
     Duration delay =
         getDelay.apply(message.sourceNodeId(), nextNodeId).plus(getExtraDelay.apply(message));
     int copyCount = random.nextDouble() < duplicateProbability ? 2 : 1;
-    for (int i = 0; i < copyCount; i++) {
-      scheduler.schedule(delay.plusNanos(random.nextLong(maxJitter.toNanos() + 1)), arrival);
+    Runnable propagation =
+        () -> {
+          for (int i = 0; i < copyCount; i++) {
+            scheduler.schedule(delay.plusNanos(random.nextLong(maxJitter.toNanos() + 1)), arrival);
+          }
+        };
+    if (path.isDirect()) {
+      transport.send(message, channel.trafficClass(), payloadBytes, propagation);
+    } else {
+      propagation.run();
     }
   }
 
@@ -169,10 +214,12 @@ public final class SimulatedNetwork {
     }
   }
 
-  private static byte[] consumePayload(Envelope<?> envelope) {
-    byte[] bytes = ByteBufUtil.getBytes(envelope.payload());
+  private Payload consumePayload(Envelope<?> envelope) {
+    int length = envelope.payload().readableBytes();
+    byte[] bytes = keepsPayloadContents ? ByteBufUtil.getBytes(envelope.payload()) : null;
     envelope.payload().release();
-    return bytes;
+    return new Payload(
+        length, () -> bytes == null ? createZeros(length) : Unpooled.copiedBuffer(bytes));
   }
 
   /** The client and server of one process. */
@@ -236,7 +283,8 @@ public final class SimulatedNetwork {
         Envelope<Q> request,
         CallOptions options) {
       var result = new CompletableFuture<Envelope<R>>();
-      byte[] payload = consumePayload(request);
+      var channel = new Channel(path, options.trafficClass());
+      Payload payload = consumePayload(request);
       if (!isConnected() || !isCallable(endpoints.get(targetNodeId))) {
         fail(result, Reason.NOT_SENT, "nodeId=" + targetNodeId + " is unreachable");
         return result;
@@ -246,14 +294,15 @@ public final class SimulatedNetwork {
               options.timeout(), () -> fail(result, Reason.TIMEOUT, method.name()));
       result.whenComplete((_, _) -> timer.cancel());
       transmit(
-          path,
+          channel,
           new Message(nodeId, targetNodeId, method.name(), true, request.message()),
+          payload.length(),
           () -> {
             Endpoint target = endpoints.get(targetNodeId);
             if (target == null) {
               fail(result, Reason.CONNECTION_LOST, "nodeId=" + targetNodeId + " has stopped");
             } else {
-              target.serve(path, this, method, request.message(), payload, result);
+              target.serve(channel, this, method, request.message(), payload, result);
             }
           });
       return result;
@@ -261,11 +310,11 @@ public final class SimulatedNetwork {
 
     @SuppressWarnings("unchecked") // A method's id determines its message types.
     private <Q extends MessageLite, R extends MessageLite> void serve(
-        NetworkPath path,
+        Channel channel,
         Endpoint caller,
         RpcMethod<Q, R> method,
         Q request,
-        byte[] payload,
+        Payload payload,
         CompletableFuture<Envelope<R>> result) {
       var registration = (Registration<Q, R>) registrations.get(method.id());
       if (registration == null) {
@@ -282,14 +331,14 @@ public final class SimulatedNetwork {
                 }
                 return registration
                     .handler()
-                    .handle(caller.nodeId, new Envelope<>(request, Unpooled.copiedBuffer(payload)));
+                    .handle(caller.nodeId, new Envelope<>(request, payload.createBuffer().get()));
               },
               registration.scheduler())
           .thenCompose(response -> response)
           .whenComplete(
               (response, failure) -> {
                 if (failure == null) {
-                  respond(path, caller, method, response, result);
+                  respond(channel, caller, method, response, result);
                 } else if (Futures.unwrap(failure) instanceof AssertionError violation) {
                   scheduler.execute(
                       () -> {
@@ -297,29 +346,31 @@ public final class SimulatedNetwork {
                       });
                 } else {
                   transmit(
-                      path,
+                      channel,
                       new Message(nodeId, caller.nodeId, method.name(), false, request),
+                      /* payloadBytes= */ 0,
                       () -> caller.failRemotely(result, Futures.unwrap(failure)));
                 }
               });
     }
 
     private <R extends MessageLite> void respond(
-        NetworkPath path,
+        Channel channel,
         Endpoint caller,
         RpcMethod<?, R> method,
         Envelope<R> response,
         CompletableFuture<Envelope<R>> result) {
-      byte[] payload = consumePayload(response);
+      Payload payload = consumePayload(response);
       if (isConnected()) {
         transmit(
-            path,
+            channel,
             new Message(nodeId, caller.nodeId, method.name(), false, response.message()),
+            payload.length(),
             () ->
                 caller.nodeScheduler.execute(
                     () ->
                         result.complete(
-                            new Envelope<>(response.message(), Unpooled.copiedBuffer(payload)))));
+                            new Envelope<>(response.message(), payload.createBuffer().get()))));
       }
     }
 

@@ -3,8 +3,9 @@ package io.homeward.testkit;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayDeque;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ public final class SimulatedScheduler implements Scheduler {
 
   /** Runs the timeline's next task. Returns false if there is none. */
   public boolean runNextTask() {
-    Task task = timeline.tasks.poll();
+    Task task = timeline.getNextQueue().poll();
     if (task == null) {
       return false;
     }
@@ -95,7 +96,7 @@ public final class SimulatedScheduler implements Scheduler {
   }
 
   private boolean hasTaskDueBy(long nanos) {
-    Task next = timeline.tasks.peek();
+    Task next = timeline.getNextQueue().peek();
     return next != null && next.dueNanos <= nanos;
   }
 
@@ -140,21 +141,35 @@ public final class SimulatedScheduler implements Scheduler {
   }
 
   private static final class Timeline {
-    final PriorityQueue<Task> tasks =
-        new PriorityQueue<>(
-            Comparator.<Task>comparingLong(task -> task.dueNanos)
-                .thenComparingLong(task -> task.sequence));
+    /** Most delayed tasks are cancelled timeouts. */
+    private static final int MIN_PURGE_SIZE = 8192;
+
+    final Queue<Task> immediateTasks = new ArrayDeque<>();
+    final Queue<Task> delayedTasks = new PriorityQueue<>();
+    int purgeSize = MIN_PURGE_SIZE;
     long nowNanos;
     long nextSequence;
 
     void add(Task task, long dueNanos) {
       task.dueNanos = dueNanos;
       task.sequence = nextSequence++;
-      tasks.add(task);
+      (dueNanos == nowNanos ? immediateTasks : delayedTasks).add(task);
+      if (delayedTasks.size() >= purgeSize) {
+        delayedTasks.removeIf(delayed -> delayed.action == null);
+        purgeSize = Math.max(MIN_PURGE_SIZE, 2 * delayedTasks.size());
+      }
+    }
+
+    Queue<Task> getNextQueue() {
+      Task immediate = immediateTasks.peek();
+      Task delayed = delayedTasks.peek();
+      return immediate == null || (delayed != null && delayed.compareTo(immediate) < 0)
+          ? delayedTasks
+          : immediateTasks;
     }
   }
 
-  private static final class Task implements Cancellable {
+  private static final class Task implements Cancellable, Comparable<Task> {
     final SimulatedScheduler owner;
     @Nullable Runnable action;
     long dueNanos;
@@ -162,6 +177,13 @@ public final class SimulatedScheduler implements Scheduler {
 
     Task(SimulatedScheduler owner) {
       this.owner = owner;
+    }
+
+    @Override
+    public int compareTo(Task other) {
+      return dueNanos == other.dueNanos
+          ? Long.compare(sequence, other.sequence)
+          : Long.compare(dueNanos, other.dueNanos);
     }
 
     @Override
