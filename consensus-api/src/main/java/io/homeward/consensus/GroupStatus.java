@@ -12,6 +12,8 @@ import java.util.List;
  *     voting; in state {@link State#AWAITING_VOTERS}, the voters that have not answered
  * @param divergedNodeIds while no leader can form, the nodes whose logs belong to another history
  *     than the best log. A forced resume erases their replicas.
+ * @param rowBytes the size of the table files
+ * @param commandsPerSecond proposed to this replica, as a mean over about a minute
  */
 public record GroupStatus(
     State state,
@@ -20,7 +22,9 @@ public record GroupStatus(
     List<Integer> voterNodeIds,
     List<Integer> targetVoterNodeIds,
     List<Integer> unavailableNodeIds,
-    List<Integer> divergedNodeIds) {
+    List<Integer> divergedNodeIds,
+    long rowBytes,
+    long commandsPerSecond) {
 
   /** What the replica is doing. */
   public enum State {

@@ -43,6 +43,7 @@ final class DevTopology {
         DevState.HOME_REGION,
         Optional.empty(),
         Optional.of(state.parameters().shardCount()),
+        /* expectedLoad= */ Optional.empty(),
         state.parameters().https() ? Optional.of(List.of("localhost")) : Optional.empty(),
         // Loopback needs no encryption, and a browser would warn about the console's certificate.
         /* adminHttps= */ Optional.of(false),

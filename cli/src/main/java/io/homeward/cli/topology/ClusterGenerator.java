@@ -153,10 +153,7 @@ public final class ClusterGenerator {
         "home_region=%s, but the cluster was created with home_region=%s, which still has nodes",
         topology.homeRegion(),
         homeRegion);
-    long shardCount =
-        initialMap.getShardsList().stream()
-            .filter(shard -> shard.getHomeRegion().equals(homeRegion))
-            .count();
+    int shardCount = countShards(initialMap);
     topology
         .shardCount()
         .ifPresent(
@@ -166,6 +163,19 @@ public final class ClusterGenerator {
                     "shard_count=%s, but the cluster was created with shard_count=%s",
                     requested,
                     shardCount));
+  }
+
+  /** Returns the shard count of the generated cluster. */
+  int readShardCount() throws IOException {
+    return countShards(
+        ClusterMap.parseFrom(Files.readAllBytes(directory.resolve(INITIAL_MAP_NAME))));
+  }
+
+  private static int countShards(ClusterMap initialMap) {
+    return (int)
+        initialMap.getShardsList().stream()
+            .filter(shard -> shard.getHomeRegion().equals(initialMap.getDefaultHomeRegion()))
+            .count();
   }
 
   private void checkUnchangedRoles(Node node, ClusterMap initialMap) throws IOException {
@@ -195,7 +205,7 @@ public final class ClusterGenerator {
             UUID.randomUUID().toString(),
             bundles.stream().map(bundle -> bundle.config().toMapEntry()).toList(),
             topology.homeRegion(),
-            topology.shardCount().orElse(Topology.DEFAULT_SHARD_COUNT),
+            topology.shardCount().orElse(topology.getExpectedLoad().chooseShardCount()),
             List.of(rootKey))
         .toBuilder()
         .addBuckets(

@@ -29,19 +29,29 @@ public final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path directory = directoryOption.getDirectory();
-    ClusterFile cluster =
-        new ClusterGenerator(directory, YamlFiles.read(topologyFile, Topology.class)).generate();
+    Topology topology = YamlFiles.read(topologyFile, Topology.class);
+    var generator = new ClusterGenerator(directory, topology);
+    ClusterFile cluster = generator.generate();
+    int shardCount = generator.readShardCount();
     spec.commandLine()
         .getOut()
         .printf(
             """
             Generated %d nodes in regions %s.
+            %4$s
             Copy %s/nodes/NAME/ to each node, and run there: homeward server --config node.yaml
             Then found a new cluster, once: homeward init --dir %3$s
             Back up %3$s and keep it private: it holds the authority's key and, in cluster.json,
             the admin credentials.
             """,
-            cluster.nodes().size(), String.join(", ", cluster.regions().keySet()), directory);
+            cluster.nodes().size(),
+            String.join(", ", cluster.regions().keySet()),
+            directory,
+            ExpectedLoad.describeCapacity(shardCount));
+    topology
+        .getExpectedLoad()
+        .findShortfall(shardCount)
+        .ifPresent(spec.commandLine().getErr()::println);
     if (cluster.hasPlainAdminEndpoint()) {
       spec.commandLine()
           .getErr()

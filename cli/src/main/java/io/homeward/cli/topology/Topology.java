@@ -16,6 +16,7 @@ import java.util.Set;
  * @param homeRegion the region that founds the cluster map, and the default home of buckets
  * @param bucket the bucket that the cluster starts with
  * @param shardCount index shards per home region; fixed when the cluster is first generated
+ * @param expectedLoad chooses the shard count if that is absent
  * @param httpsNames if present, nodes serve HTTPS with a certificate of the cluster's authority,
  *     valid for their host and these names
  * @param adminHttps whether the admin port has HTTPS even if the S3 port has not. By default it
@@ -27,6 +28,7 @@ public record Topology(
     String homeRegion,
     Optional<String> bucket,
     Optional<Integer> shardCount,
+    Optional<ExpectedLoad> expectedLoad,
     Optional<List<String>> httpsNames,
     Optional<Boolean> adminHttps,
     Optional<List<String>> smallRegions,
@@ -79,6 +81,10 @@ public record Topology(
         nodes.stream().anyMatch(node -> node.region().equals(homeRegion)),
         "no node is in home_region=%s",
         homeRegion);
+  }
+
+  ExpectedLoad getExpectedLoad() {
+    return expectedLoad.orElse(ExpectedLoad.UNKNOWN);
   }
 
   private static void checkRoleCount(

@@ -8,6 +8,8 @@ import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import io.homeward.server.config.YamlFiles;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 class ClusterGeneratorTest {
   private static final String TOPOLOGY =
@@ -152,6 +155,45 @@ class ClusterGeneratorTest {
             () -> generate(firstHome.replace("home_region: sin", "home_region: fra") + secondNodes))
         .hasMessageContaining("created with home_region=sin, which still has nodes");
     assertThat(generate(secondHome).homeRegion()).isEqualTo("fra");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          expected_load: {object_count: 1000}                                    | 4  | false
+          expected_load: {object_count: 15000000000}                             | 60 | false
+          expected_load: {object_count: 1000000, peak_writes_per_second: 60001}  | 7  | false
+          expected_load: {object_count: 99000000000}                             | 64 | true
+          """)
+  void choosesTheShardCountFromTheExpectedLoad(String line, int expectedCount, boolean isShort)
+      throws IOException {
+    String errors = runGenerateCommand(TOPOLOGY + line);
+
+    assertThat(readConfig("sin-1").cluster().readInitialMap().getShardsCount())
+        .isEqualTo(expectedCount);
+    assertThat(errors.contains("expected_load needs")).isEqualTo(isShort);
+  }
+
+  @Test
+  void warnsIfTheExpectedLoadHasOutgrownTheShards() throws IOException {
+    generate(TOPOLOGY);
+
+    assertThat(runGenerateCommand(TOPOLOGY + "expected_load: {object_count: 2000000000}"))
+        .contains("needs 8 shards", "shard_count=4");
+  }
+
+  /** Returns the command's standard error. */
+  private String runGenerateCommand(String topology) throws IOException {
+    Path file = Files.writeString(directory.resolve("topology.yaml"), topology);
+    var errors = new StringWriter();
+    int exitCode =
+        new CommandLine(new GenerateCommand())
+            .setErr(new PrintWriter(errors, true))
+            .execute(file.toString(), "--dir", getOutputDirectory().toString());
+    assertThat(exitCode).as("%s", errors).isZero();
+    return errors.toString();
   }
 
   private ClusterFile generate(String topology) throws IOException {

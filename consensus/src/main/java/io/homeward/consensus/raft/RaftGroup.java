@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.load.DecayingSum;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
@@ -69,12 +70,14 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private final Counter electionCounter;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicLong uncachedReadCount = new AtomicLong();
+  private final DecayingSum recentCommands = new DecayingSum(Duration.ofMinutes(1));
   private GroupOptions options;
   private @Nullable Duration eraseDeadline;
   private Cancellable maintenance = () -> {};
   private volatile boolean isClosing;
   private boolean hasFailed;
-  private boolean exceedsCache;
+  private long rowBytes;
+  private double sampledCommandCount;
 
   RaftGroup(
       HostContext host,
@@ -99,6 +102,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
             .description("Commands proposed to the replica")
             .tag("group", "" + groupId)
             .register(host.meters());
+    sampledCommandCount = commandCounter.count();
     electionCounter =
         Counter.builder("homeward.consensus.elections.won")
             .description("Times that the replica became the leader")
@@ -135,7 +139,9 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   private void runMaintenance() {
     supervisor.checkForStall();
-    exceedsCache = supervisor.getApplier().getStoreSizeBytes() > host.settings().blockCacheBytes();
+    rowBytes = supervisor.getApplier().getStoreSizeBytes();
+    recentCommands.add(commandCounter.count() - sampledCommandCount, scheduler.getNanoTime());
+    sampledCommandCount = commandCounter.count();
     ReplicaInstance<C, R> instance = getLifecycle().findRunning();
     if (instance != null) {
       instance.runMaintenance();
@@ -263,7 +269,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   @Override
   public CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
     // The check costs a read, which a small store would never regain.
-    if (!exceedsCache || !(getLocalState() instanceof RocksKeyValueStore rows)) {
+    if (rowBytes <= host.settings().blockCacheBytes()
+        || !(getLocalState() instanceof RocksKeyValueStore rows)) {
       return CompletableFuture.completedFuture(null);
     }
     List<byte[]> missingKeys = keys.get().stream().filter(key -> !rows.isCached(key)).toList();
@@ -401,7 +408,9 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         listNodeIds(voterState == null ? listVoters() : voterState.listVoters()),
         targetNodeIds,
         unavailableNodeIds,
-        divergedNodeIds);
+        divergedNodeIds,
+        rowBytes,
+        (long) recentCommands.getRate(scheduler.getNanoTime()));
   }
 
   private static List<Integer> listNodeIds(List<Member> members) {

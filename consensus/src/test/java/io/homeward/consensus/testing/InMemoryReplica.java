@@ -215,7 +215,9 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
         voters,
         targets,
         targets.stream().filter(id -> !voters.contains(id) || !log.isRunning(id)).toList(),
-        List.of());
+        List.of(),
+        /* rowBytes= */ 0,
+        /* commandsPerSecond= */ 0);
   }
 
   @Override

@@ -147,6 +147,8 @@ public final class LocalState {
         .addAllVoterNodeIds(status.voterNodeIds())
         .addAllUnavailableNodeIds(status.unavailableNodeIds())
         .addAllDivergedNodeIds(status.divergedNodeIds())
+        .setRowBytes(status.rowBytes())
+        .setCommandsPerSecond(status.commandsPerSecond())
         .build();
   }
 

@@ -109,6 +109,7 @@ public final class StatusCollector {
                 Subscribers.listWarnings(subscribers),
                 HostWarnings.listWarnings(reports),
                 MasterKeyWarnings.listWarnings(reports),
+                ShardLoadWarnings.listWarnings(reports),
                 Versions.listWarnings(reports),
                 SettingsPublisher.listDifferingNodes(snapshot).stream()
                     .map(Warnings::describeDifferingSettings)
