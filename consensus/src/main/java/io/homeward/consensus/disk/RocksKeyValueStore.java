@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Phaser;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
@@ -49,6 +50,8 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   /** Bounds the time that a write spends on finding the range that it has emptied. */
   private static final long WRITE_SKIPPED_ROW_COUNT = 5000;
+
+  private static final int MIN_PREFETCHED_SEEK_COUNT = 32;
 
   private static final double MAX_SCAN_FLUSHES_PER_SECOND = 0.1;
 
@@ -420,6 +423,8 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     /** Only a snapshot's cursor has a limit on skipped rows. */
     private final @Nullable RowSnapshot snapshot;
 
+    private @Nullable SeekPrefetcher prefetcher;
+
     RocksCursor(
         byte[] startKey, byte[] endKey, ReadOptions ownedOptions, @Nullable RowSnapshot snapshot) {
       super(startKey, endKey);
@@ -432,7 +437,27 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
 
     @Override
+    public void announceSeeks(int seekCount, UnaryOperator<byte[]> getNextTarget) {
+      if (snapshot != null && seekCount >= MIN_PREFETCHED_SEEK_COUNT) {
+        prefetcher =
+            new PrefetchThreads(database, users).createPrefetcher(endKey, seekCount, getNextTarget);
+      }
+    }
+
+    @Override
     protected Map.@Nullable Entry<byte[], byte[]> findCeiling(byte[] key) {
+      if (prefetcher == null || !isValid()) {
+        return seekEntry(key);
+      }
+      long startNanos = System.nanoTime();
+      Map.Entry<byte[], byte[]> entry = seekEntry(key);
+      if (entry != null) {
+        prefetcher.recordSeek(getKey(), entry.getKey(), System.nanoTime() - startNanos);
+      }
+      return entry;
+    }
+
+    private Map.@Nullable Entry<byte[], byte[]> seekEntry(byte[] key) {
       byte[] firstKey = snapshot == null ? key : snapshot.knownRanges.skipEmptyKeys(key);
       if (!isBeforeEnd(firstKey)) {
         return null;
@@ -468,6 +493,9 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public void close() {
+      if (prefetcher != null) {
+        prefetcher.stop();
+      }
       iterator.close();
       readOptions.close();
       upperBound.close();

@@ -18,6 +18,7 @@ import io.homeward.protocol.object.UploadInfo;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Reads one shard's share of a listing of objects or uploads. A common prefix costs one seek,
@@ -40,6 +41,9 @@ final class KeyScanner {
     byte[] startKey = query.getStartAfter().isEmpty() ? prefix : getStartKey();
     long minimumNumber = listsUploads ? Fences.readMinimumNumber(store, bucketId) : 0;
     try (var cursor = Rows.openPrefixCursor(store, prefix, startKey)) {
+      if (!listsUploads) {
+        announceSeeks(cursor, query, RowKeys::getObjectKey, this::encodePrefix);
+      }
       while (cursor.isValid() && result.getEntriesCount() < query.getMaxEntryCount()) {
         if (minimumNumber != 0
             && UploadTable.hasEndedInFailover(
@@ -137,6 +141,22 @@ final class KeyScanner {
         return offset;
       }
       input.skipField(tag);
+    }
+  }
+
+  /** Lets {@code cursor} load the rows that follow the common prefixes of {@code query} ahead. */
+  static void announceSeeks(
+      KeyValueCursor cursor,
+      ListQuery query,
+      Function<byte[], String> decodeKey,
+      Function<String, byte[]> encodePrefix) {
+    if (!query.getDelimiter().isEmpty()) {
+      cursor.announceSeeks(
+          query.getMaxEntryCount(),
+          rowKey ->
+              findCommonPrefix(query, decodeKey.apply(rowKey))
+                  .map(prefix -> Keys.getPrefixEnd(encodePrefix.apply(prefix)))
+                  .orElseGet(() -> Keys.getSuccessor(rowKey)));
     }
   }
 

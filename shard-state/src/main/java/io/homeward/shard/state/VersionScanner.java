@@ -47,6 +47,16 @@ final class VersionScanner {
                 store,
                 RowKeys.createVersionPrefix(bucketId, query.getPrefix()),
                 start.versionKey())) {
+      KeyScanner.announceSeeks(
+          objects,
+          query,
+          RowKeys::getObjectKey,
+          prefix -> RowKeys.createObjectKey(bucketId, prefix));
+      KeyScanner.announceSeeks(
+          versions,
+          query,
+          RowKeys::getVersionedKey,
+          prefix -> RowKeys.createVersionPrefix(bucketId, prefix));
       return new VersionScanner(store, bucketId, query, objects, versions).readEntries();
     }
   }

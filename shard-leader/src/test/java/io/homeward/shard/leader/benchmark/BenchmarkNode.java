@@ -149,12 +149,8 @@ final class BenchmarkNode implements AutoCloseable {
   }
 
   boolean hasState(int shardId, GroupStatus.State state) {
-    Replica replica = replicasByShardId.get(shardId);
-    return replica != null
-        && CompletableFuture.supplyAsync(replica.group()::getStatus, replica.scheduler())
-                .join()
-                .state()
-            == state;
+    return replicasByShardId.containsKey(shardId)
+        && callReplica(shardId, ReplicatedGroup::getStatus).state() == state;
   }
 
   /** Does nothing unless this node leads the shard. */
@@ -168,6 +164,13 @@ final class BenchmarkNode implements AutoCloseable {
   void setVoters(int shardId, List<Integer> nodeIds) {
     Replica replica = replicasByShardId.get(shardId);
     Futures.startOn(replica.scheduler(), () -> replica.group().setVoters(nodeIds)).join();
+  }
+
+  /** Runs {@code action} on the scheduler of this node's replica of the shard. */
+  <T> T callReplica(int shardId, Function<ReplicatedGroup<?, ?>, T> action) {
+    Replica replica = replicasByShardId.get(shardId);
+    return CompletableFuture.supplyAsync(() -> action.apply(replica.group()), replica.scheduler())
+        .join();
   }
 
   @Override

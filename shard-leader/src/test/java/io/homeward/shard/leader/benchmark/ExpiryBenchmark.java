@@ -2,37 +2,26 @@ package io.homeward.shard.leader.benchmark;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Verify;
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Iterables;
 import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.ConsensusSettings;
-import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.disk.NodeDisk;
 import io.homeward.consensus.disk.RocksKeyValueStore;
-import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.Command;
-import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.ExpireObjects;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ScanRequest;
 import io.homeward.protocol.index.SetBucketSettings;
-import io.homeward.protocol.index.ShardTime;
-import io.homeward.protocol.index.Write;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.shard.api.ExtentIds;
-import io.homeward.shard.api.SessionIds;
 import io.homeward.shard.state.ExpiryScanner;
 import io.homeward.shard.state.ShardQueries;
-import io.homeward.shard.state.ShardStateMachine;
-import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -44,18 +33,15 @@ public final class ExpiryBenchmark {
   private static final long BUCKET_ID = 7;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final int CHANGED_COUNT = 1_000_000;
-  private static final int COMMANDS_PER_BATCH = 100;
 
   private final RocksKeyValueStore store;
-  private final ShardStateMachine stateMachine =
-      new ShardStateMachine(new ExtentCatalog(1, "sin"), _ -> {});
+  private final OfflineShard shard;
   private final BucketSettings.Builder settings = BucketSettings.newBuilder();
   private long nowMillis = System.currentTimeMillis();
-  private long commandCount;
 
   private ExpiryBenchmark(RocksKeyValueStore store) {
     this.store = store;
-    stateMachine.reloadState(store);
+    shard = new OfflineShard(store, BUCKET_ID);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -84,43 +70,36 @@ public final class ExpiryBenchmark {
   }
 
   private void putObjects(int count, IntFunction<String> getKey) {
-    for (List<Integer> indexes :
-        Iterables.partition(ContiguousSet.closedOpen(0, count), COMMANDS_PER_BATCH)) {
-      KeyValueBatch batch = store.createBatch();
-      for (int index : indexes) {
-        Write.Builder write =
-            Write.newBuilder()
-                .setSessionId(SessionIds.create(1, 1))
-                .setRequestSlot(index % 1000)
-                .setSequence(commandCount + 1)
-                .setDeadline(ShardTime.newBuilder().setTerm(1))
-                .setTracksDates(true)
-                .setBucketId(BUCKET_ID);
-        PutObject.Builder put = write.getPutObjectBuilder().setKey(getKey.apply(index));
-        put.getInfoBuilder()
-            .setSize(20_000)
-            .setMd5(ByteString.copyFromUtf8("%016x".formatted(index * 0x9E3779B97F4A7C15L)));
-        put.addFragmentsBuilder()
-            .setExtentId(ExtentIds.create(1, 1 + commandCount / 1000))
-            .setOffset(commandCount % 1000 * 20_000)
-            .setLength(20_000);
-        applyCommand(batch, Command.newBuilder().setWrite(write));
-      }
-      store.write(batch);
-    }
+    shard.putObjects(
+        count,
+        nowMillis,
+        /* areNew= */ false,
+        index -> {
+          long position = shard.getCommandCount();
+          PutObject.Builder put = PutObject.newBuilder().setKey(getKey.apply((int) index));
+          put.getInfoBuilder()
+              .setSize(20_000)
+              .setMd5(ByteString.copyFromUtf8("%016x".formatted(index * 0x9E3779B97F4A7C15L)));
+          put.addFragmentsBuilder()
+              .setExtentId(ExtentIds.create(1, 1 + position / 1000))
+              .setOffset(position % 1000 * 20_000)
+              .setLength(20_000);
+          return put.build();
+        });
   }
 
   private void expirePrefix(String prefix) {
     nowMillis += 2 * DAY_MILLIS;
     settings
-        .setGeneration(commandCount)
+        .setGeneration(shard.getCommandCount())
         .clearLifecycle()
         .getLifecycleBuilder()
         .addRulesBuilder()
         .setIsEnabled(true)
         .setPrefix(prefix)
         .setExpirationDays(1);
-    writeCommand(
+    shard.writeCommand(
+        nowMillis,
         Command.newBuilder()
             .setSetBucketSettings(
                 SetBucketSettings.newBuilder().setBucketId(BUCKET_ID).setSettings(settings)));
@@ -139,7 +118,10 @@ public final class ExpiryBenchmark {
       }
       scanTime.stop();
       applyTime.start();
-      expiredCount += writeCommand(Command.newBuilder().setExpireObjects(page)).getExpiredCount();
+      expiredCount +=
+          shard
+              .writeCommand(nowMillis, Command.newBuilder().setExpireObjects(page))
+              .getExpiredCount();
       applyTime.stop();
     }
     System.out.printf(
@@ -174,17 +156,5 @@ public final class ExpiryBenchmark {
               return (System.nanoTime() - startNanos) / 1e6;
             })
         .toArray();
-  }
-
-  private CommandResult writeCommand(Command.Builder command) {
-    KeyValueBatch batch = store.createBatch();
-    CommandResult result = applyCommand(batch, command);
-    store.write(batch);
-    return result;
-  }
-
-  private CommandResult applyCommand(KeyValueBatch batch, Command.Builder command) {
-    return stateMachine.applyCommand(
-        batch, new EntryContext(1, ++commandCount, 0, nowMillis), command.build());
   }
 }
