@@ -296,12 +296,14 @@ async function checkUnreachableHolder(page) {
   }
 }
 
-/** Replaces the figures of the status with those of a drain, and then of a steady load. */
+/** Replaces the figures of the status with those of a drain, a steady load, and a detour. */
 async function checkDrainTime(page) {
   const drainTime = page
     .locator("#regions section", { hasText: /^usw/ })
     .locator("dt:text-is('Time to drain') + dd");
-  let backlog = { pending_bytes: 2e9, copied_bytes: 1.999e9, oldest_pending_seconds: 600 };
+  const oldBacklog = { pending_bytes: 2e9, copied_bytes: 1.999e9, oldest_pending_seconds: 600 };
+  let backlog = oldBacklog;
+  let homeLink = {};
   let uploadRate = 0;
   await page.route(/\/api\/status/, async (route) => {
     const status = await (await route.fetch()).json();
@@ -310,6 +312,10 @@ async function checkDrainTime(page) {
       uploaded_bytes_by_node: { "usw-1": seconds * uploadRate },
     });
     for (const link of status.links) link.transferred_bytes_by_node = { "usw-1": seconds * 1e5 };
+    Object.assign(
+      status.links.find((link) => link.from === "usw" && link.to === "sin"),
+      homeLink,
+    );
     await route.fulfill({ json: status });
   });
   await page.reload();
@@ -318,6 +324,11 @@ async function checkDrainTime(page) {
   backlog = { pending_bytes: 4e5, copied_bytes: 0, oldest_pending_seconds: 4 };
   uploadRate = 1e5;
   await drainTime.getByText("keeping up").waitFor();
+  backlog = oldBacklog;
+  uploadRate = 0;
+  homeLink = { path: "DETOUR", transit_region: "fra", transferred_bytes_by_node: { "usw-1": 0 } };
+  await page.reload();
+  await drainTime.getByText(/^\d+ s$/).waitFor();
   await page.unrouteAll({ behavior: "wait" });
 }
 

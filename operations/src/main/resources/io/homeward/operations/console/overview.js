@@ -52,11 +52,18 @@ function describeDiskUse(usage) {
   return createElement("span", "", `${formatBytes(usage.free_bytes)} free`, meter);
 }
 
-/** Returns the bytes that each node of a region has sent to each home region. */
+/**
+ * Returns the bytes that each node of a region has sent to each home region. Those of a detour
+ * count on the link to its transit region.
+ */
 function collectBytesSentHome(name, status) {
+  const links = status.links.filter((link) => link.from === name);
+  const nextRegions = links
+    .filter((link) => status.regions[link.to].is_home)
+    .flatMap((link) => [link.to, link.transit_region]);
   return Object.fromEntries(
-    status.links
-      .filter((link) => link.from === name && status.regions[link.to].is_home)
+    links
+      .filter((link) => nextRegions.includes(link.to))
       .flatMap((link) =>
         Object.entries(link.transferred_bytes_by_node).map(([node, count]) => [
           `${node} ${link.to}`,
