@@ -131,6 +131,7 @@ async function checkUsageAndEvents(page, runChecks) {
 
 /** This cluster has one home, so the standby is added to the status. */
 async function checkStandby(page) {
+  await page.getByText("nodes alive").waitFor();
   assert.ok(await page.getByRole("heading", { name: "Standbys" }).isHidden());
   let standby = {
     bucket: Bucket,
@@ -361,19 +362,31 @@ async function checkServingNodeDown(page) {
 
 const browser = await launchBrowser();
 try {
-  const page = await openPage(browser, {
-    httpCredentials: { username: cluster.access_key, password: cluster.secret_key },
-  });
   const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
+  const openAdminPage = async () => {
+    const newPage = await openPage(browser, {
+      httpCredentials: { username: cluster.access_key, password: cluster.secret_key },
+    });
+    return newPage.on("pageerror", (error) => problems.push(error.message));
+  };
+  const page = await openAdminPage();
   const url = cluster.nodes.find((node) => node.name === SERVING_NODE).admin_endpoint;
   await checkUploadBeforeStatus(page, url);
   await page.getByLabel("Upload in").selectOption("usw");
   await page.getByLabel("Play from").selectOption("fra");
-  await checkUsageAndEvents(page, () => checkLocate(page));
-  await checkStandby(page);
-  await checkLayout(page);
-  await checkDoubleClickAtPhoneWidth(page);
+  await Promise.all([
+    checkUsageAndEvents(page, async () => {
+      await checkLocate(page);
+      await checkLayout(page);
+      await checkDoubleClickAtPhoneWidth(page);
+    }),
+    ...[checkStandby, checkDrainTime].map(async (runCheck) => {
+      const otherPage = await openAdminPage();
+      await otherPage.goto(url);
+      await runCheck(otherPage);
+      await otherPage.close();
+    }),
+  ]);
   await checkCutLink(page, "fra", "sin");
   await checkCutLink(page, "fra", "usw");
   await checkDemoFailures(page);
@@ -382,7 +395,6 @@ try {
   await checkServingNodeDown(page);
   await checkReloadInPartition(browser, page, url);
   await checkCopyProgress(page);
-  await checkDrainTime(page);
   await checkDetour(page);
   assert.deepEqual(problems, []);
 } finally {
