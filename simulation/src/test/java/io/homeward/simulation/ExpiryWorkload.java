@@ -6,7 +6,9 @@ import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.LifecycleRule;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.protocol.object.Tag;
+import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.leader.ExtentSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ final class ExpiryWorkload {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final Random random;
+  private int quietKeyCount;
 
   ExpiryWorkload(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
@@ -48,6 +51,11 @@ final class ExpiryWorkload {
                 .build());
   }
 
+  boolean hasShortDay() {
+    return cluster.getNewestSnapshot().getMap().getSharedSettings().getLifecycleDayMillis()
+        == ExpiryChecker.DAY_MILLIS;
+  }
+
   void startRandomRequest() {
     int choice = random.nextInt(100);
     if (choice < 30) {
@@ -61,6 +69,14 @@ final class ExpiryWorkload {
                   .setObjectTags(client.createAccess(), key, VersionNames.CURRENT, tags));
     } else if (choice < 32) {
       setRules(Stream.generate(this::createRandomRule).limit(random.nextInt(4)).toList());
+    } else if (choice < 34) {
+      // In an unversioned bucket, overwrites of the busy keys could preempt every expiry.
+      String key = "key%d-%d".formatted(random.nextInt(VersionWorkload.KEY_COUNT), quietKeyCount++);
+      int size = random.nextInt(10_000);
+      workload.send(
+          VersionWorkload.BUCKET_NAME,
+          client ->
+              client.putObject(key, size, WriteCondition.getDefaultInstance(), Duration.ZERO));
     }
   }
 

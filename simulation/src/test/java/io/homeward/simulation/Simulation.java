@@ -98,10 +98,7 @@ final class Simulation {
 
     versionWorkload.changesVersioning = isVersioned;
     String summary = runWithVersions();
-    // In an unversioned bucket, overwrites can preempt every expiry of a run.
-    if (isVersioned) {
-      assertThat(cluster.invariants.expiries.changeCount).as("expiries").isPositive();
-    }
+    assertThat(cluster.invariants.expiries.changeCount).as("expiries").isPositive();
     return summary + " expiryCount=" + cluster.invariants.expiries.changeCount;
   }
 
@@ -138,6 +135,8 @@ final class Simulation {
       }
       if (expiryWorkload != null) {
         expiryWorkload.shortenDay();
+        // A crash of the publishing node would leave a day of 24 hours, in which nothing expires.
+        awaitCondition(expiryWorkload::hasShortDay, () -> "The short day was not published");
       }
       if (events != null) {
         await(events.subscribe());

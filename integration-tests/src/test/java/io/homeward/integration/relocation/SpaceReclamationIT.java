@@ -20,41 +20,46 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Released plaintext, as earlier releases have stored it, and secrets leave the disks. */
+/** Released bytes and secrets leave the disks. Each region's fifth gateway stores plaintext. */
 class SpaceReclamationIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(
           "--regions=sin,usw",
-          "--set=encryption.by_default=false",
+          "--set=usw-5:encryption.by_default=false",
+          "--set=sin-5:encryption.by_default=false",
           "--set=extents.grace_period=2s",
           "--set=extents.erase_deadline=10s",
           "--set=storage.cache_retention=5s");
 
   private final ObjectSet objects = new ObjectSet(CLUSTER);
 
-  @Test
-  void reclaimsOverwrittenDeletedAbortedAndUncommittedBytes() {
+  @ParameterizedTest
+  @CsvSource({"usw-1, sin-1", "usw-5, sin-5"})
+  void reclaimsOverwrittenDeletedAbortedAndUncommittedBytes(
+      String nearbyGateway, String homeGateway) {
     waitUntilSettled(CLUSTER);
     long initialBytes = getStoredBytes(CLUSTER, "sin");
-    for (String region : List.of("usw", "sin")) {
-      objects.put(region, region + "-overwritten", 3_000_000);
-      objects.put(region, region + "-deleted", 3_000_000);
-      objects.put(region, region + "-kept", 500_000);
-      abortMultipartUpload(CLUSTER.getClient(region));
-      putWithFailingCondition(CLUSTER.getClient(region), objects.getKey(region + "-kept"));
+    for (String gateway : List.of(nearbyGateway, homeGateway)) {
+      objects.put(gateway, gateway + "-overwritten", 3_000_000);
+      objects.put(gateway, gateway + "-deleted", 3_000_000);
+      objects.put(gateway, gateway + "-kept", 500_000);
+      abortMultipartUpload(CLUSTER.getClient(gateway));
+      putWithFailingCondition(CLUSTER.getClient(gateway), objects.getKey(gateway + "-kept"));
     }
     CLUSTER.waitForDrain();
 
-    for (String region : List.of("usw", "sin")) {
-      objects.put(region, region + "-overwritten", 1000);
-      objects.delete(region, region + "-deleted");
+    for (String gateway : List.of(nearbyGateway, homeGateway)) {
+      objects.put(gateway, gateway + "-overwritten", 1000);
+      objects.delete(gateway, gateway + "-deleted");
     }
-    CLUSTER.kill("usw-1");
+    CLUSTER.kill(nearbyGateway);
 
     // Five home nodes keep three copies.
     long expectedBytes = initialBytes + 3 * 2 * (500_000 + 1000);
@@ -70,7 +75,7 @@ class SpaceReclamationIT {
   @Test
   void erasesOneDeletedThumbnailFromEveryFile() throws IOException {
     for (int i = 0; i < 20; i++) {
-      objects.put("usw", "thumbnail-" + i, 20_000);
+      objects.put("usw-5", "thumbnail-" + i, 20_000);
     }
     String sample = new String(objects.getExpectedContent("thumbnail-7"), 0, 32, ISO_8859_1);
     objects.assertReadableFrom("sin");
@@ -90,9 +95,7 @@ class SpaceReclamationIT {
     String key = objects.getKey("encrypted");
     CLUSTER
         .getClient("usw")
-        .putObject(
-            each -> each.bucket(BUCKET).key(key).serverSideEncryption("AES256"),
-            RequestBody.fromBytes(new byte[20_000]));
+        .putObject(each -> each.bucket(BUCKET).key(key), RequestBody.fromBytes(new byte[20_000]));
     byte[] secret;
     try (var peer = new PeerClient(CLUSTER, "sin-2")) {
       secret = peer.lookUpSecrets(BUCKET, key).getFirst();

@@ -11,6 +11,8 @@ import io.homeward.bench.workload.CheckedWorkload;
 import io.homeward.bench.workload.WorkloadOptions;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,8 +38,6 @@ class GatewayFailureIT {
           "--set", "extents.session_timeout=10s",
           "--set", "extents.grace_period=5s",
           "--set", "extents.erase_deadline=10s",
-          // Only then is every released byte compacted, so that a leaked one shows.
-          "--set", "encryption.by_default=false",
           "--set", "sin:log.debug_loggers=io.homeward.shard.leader.session.SessionRecovery",
           "--set", "usw-2:log.debug_loggers=io.homeward.gateway.upload.Upload",
           "--set", "usw-2:gateway.extent_idle_timeout=1h",
@@ -150,7 +150,16 @@ class GatewayFailureIT {
     deleteAllExcept("video");
     CLUSTER.waitForDrain();
     // A home region of five nodes keeps three copies.
-    waitUntil("compaction", () -> assertThat(sumStoredBytes()).isEqualTo(3L * content.length));
+    long liveBytes = 3L * content.length;
+    // Up to a quarter of an encrypted extent may stay garbage.
+    waitUntil(
+        "compaction", () -> assertThat(sumStoredBytes()).isBetween(liveBytes, liveBytes * 4 / 3));
+    // Beside a copy of the index, every released byte is compacted, so that a leaked one shows.
+    Path indexCopy =
+        Files.createDirectories(
+            CLUSTER.getDataDirectory("sin-3").resolve("consensus/diverged/group-1-example"));
+    waitUntil("the erasure", () -> assertThat(sumStoredBytes()).isEqualTo(liveBytes));
+    Files.delete(indexCopy);
     assertThat(CLUSTER.getObject("usw", "video")).isEqualTo(content);
     assertNoSpaceIsLeaked();
   }
