@@ -3,17 +3,19 @@
 #
 # Sends each load to two gateway-only nodes at the same time, of which one does not encrypt, so that
 # both meet the same noise. Prints the CPU time of each per upload, and that of all nodes.
-# Variables: ROUND_COUNT (3), and those of lib.sh.
+# Variables: ROUND_COUNT (3), SETTING (encryption.by_default=false), which may name another
+# difference of the second gateway, such as s3.access_log=access.log, and those of lib.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
 print_help_if_requested "${1:---help}"
 
+setting=${SETTING:-encryption.by_default=false}
 start_cluster --regions sin --link-bandwidth 5Gbps
 export HOMEWARD_NODE_JAVA_OPTIONS
 HOMEWARD_NODE_JAVA_OPTIONS=$(list_production_options)
 run_homeward dev add sin --count 2 --roles gateway >/dev/null
-run_homeward dev restart sin-7 --set sin-7:encryption.by_default=false >/dev/null
+run_homeward dev restart sin-7 --set "sin-7:$setting" >/dev/null
 
 query_cluster() {
   jq -r "$1" "$cluster_directory/cluster.json"
@@ -41,8 +43,8 @@ measure_round() {
   measure_gateway sin-6 "$@" &
   measure_gateway sin-7 "$@"
   wait $!
-  echo "size=$2 microseconds per upload: $(<"$cluster_directory/sin-6.micros") encrypted," \
-    "$(<"$cluster_directory/sin-7.micros") plaintext; all nodes $(jq --slurp \
+  echo "size=$2 microseconds per upload: $(<"$cluster_directory/sin-6.micros") by default," \
+    "$(<"$cluster_directory/sin-7.micros") with $setting; all nodes $(jq --slurp \
       "$(($(get_cpu_millis "${server_pids[@]}") - start_millis)) * 1000 / (map(.total_upload_count) | add) | round" \
       "$cluster_directory"/sin-[67].json)"
 }

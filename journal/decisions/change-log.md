@@ -44,7 +44,27 @@ At 10,000 uploads/s, ten nodes and both clients overloaded their 12 cores even w
 With 32, webhooks often got only 500 to 3,000 events/s under load, and over 10,000/s once it ended. Committed entries waited 35 to 44 ms to be
 applied, against 10 to 13. The likely cause is the saturated loop of the gathered leaders, of which each refill of the window needs several
 passes; no profile confirms that. The larger window was not adopted: it may have cost uploads, and it multiplies the attempts against a target
-that is down. Versioning and events were not measured apart. The next step is to run `OutboxDelivery` on the target's thread.
+that is down.
+
+### A window that adapts
+
+The window now grows by one with each success while rows wait, up to 512, and returns to 32 at a failure; the failed requests beyond that go back into the queue. So a target
+that is down gets no more attempts than before. With 200 ms per request, `EventDeliveryTest` delivers 6,000 events in 3 s, which the fixed window cannot. A change also waits
+10 ms for others, which share its cursor and its hand-off to the target's thread. That gain was not measured by itself.
+
+Five home nodes and both clients on four cores of a machine with a load average of 170, with the serial collector. These are microseconds of CPU per upload, without the compilers:
+
+| Load | Bucket | All threads | Of these, the shards' loops and the target's thread | Events' p99, per 10 s |
+|---|---|---|---|---|
+| 1,500/s of 1 KB | Plain | 1,075 | 112 | |
+| | Versioned | 1,016 | 124 | |
+| | Versioned, with a webhook | 1,113 | 222 | 101 and 442 ms |
+| 600/s of 20 KB | Plain | 2,087; 2,454 while profiled | 169; 196 | |
+| | Versioned, with a webhook | 2,406; 2,447 | 381; 373 | 40 to 77 ms |
+
+So both add about a tenth, and the webhook nearly all of it. In an overload in which uploads waited 6 s at the median, no event took over 1 s; the cold cluster's first events took up to 11 s.
+The profile is flat: the HTTP client has 3.8% of the samples, writing and trimming the rows on five replicas 2.6%, and `OutboxDelivery` about 1%. Moving that to the target's thread
+was therefore dropped. In a plain bucket, usage counters, settings and the check for subscribers have 0.8% of the samples. 10,000 uploads/s were not measured again.
 
 ## The sequencer
 

@@ -39,3 +39,11 @@ So a command of 48 expiries holds up a shard's commits for 1.3 to 3.3 ms.
 
 `benchmarks/expiry.sh 500000 500`, with all ten nodes and the load on 12 cores of a busy host, in one run: 10,325 expiries per second.
 The uploads' median rose from 185.5 to 190.2 ms. Their p99 was 229.6 ms before and 225.4 ms during the expiry, so noise hid the effect on it.
+
+## Two failures of the simulation that did not repeat
+
+"L3: never expired" was seen once at seed 45, with the condition of expiries removed, on a tree that was not kept. 90 seeds of the nearest commit did not show it. By reading, the test
+had a race with that outcome: one node published the short day a second after the first faults could begin, and a crash before that left a day of 24 hours. The run now waits for it.
+Unversioned runs also write keys that nobody overwrites, so every run must expire something.
+
+With the lease check removed, seed 11 once failed with another message than I6. In 160 seeds of a later tree, every failure was I6. The cause is not known.

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -216,7 +217,7 @@ class EventsIT {
         for (int shardId = 1; shardId <= 2; shardId++) {
           workload.awaitAcknowledgedWrites(30);
           CLUSTER.waitForHealthyGroups();
-          String leader = CLUSTER.getStatus().at("/groups/%d/leader".formatted(shardId)).asText();
+          String leader = awaitLeaderName(shardId);
           CLUSTER.kill(leader);
           workload.awaitAcknowledgedWrites(30);
           CLUSTER.start(leader);
@@ -258,10 +259,7 @@ class EventsIT {
       putText(bucket, "a b");
       client.deleteObject(request -> request.bucket(bucket).key("a b"));
       waitUntil(
-          "a failed delivery",
-          () ->
-              assertThat(listSubscribers(bucket).getFirst().get("last_error").asText())
-                  .contains("topic=clips"));
+          "a failed delivery", () -> assertThat(getLastError(bucket)).contains("topic=clips"));
 
       broker.start();
       putOnePart(bucket, "a b");
@@ -276,9 +274,64 @@ class EventsIT {
       assertThat(eventNames.stream().distinct())
           .containsExactly(
               "ObjectCreated:Put", "ObjectRemoved:Delete", "ObjectCreated:CompleteMultipartUpload");
+      assertDeliveryOverTlsAndSasl(broker, bucket);
       putRules(CLUSTER, bucket);
       runTargetCommand("remove", "kafka").assertSuccess();
     }
+  }
+
+  private void assertDeliveryOverTlsAndSasl(KafkaBroker broker, String bucket) throws IOException {
+    useSecureListener(broker, KafkaBroker.PASSWORD, /* trustsBroker= */ false);
+    waitUntil(
+        "a refused certificate",
+        () -> {
+          // A leader may still have the previous target.
+          putText(bucket, "secure");
+          assertThat(getLastError(bucket)).contains("certification path");
+        });
+    useSecureListener(broker, "wrong", /* trustsBroker= */ true);
+    waitUntil(
+        "a refused password",
+        () -> assertThat(getLastError(bucket)).contains("Authentication failed"));
+    int recordCount = broker.readTopic("clips").size();
+
+    useSecureListener(broker, KafkaBroker.PASSWORD, /* trustsBroker= */ true);
+
+    waitForDelivery(bucket);
+    assertThat(broker.readTopic("clips"))
+        .hasSizeGreaterThan(recordCount)
+        .last()
+        .returns("kafka/secure", ConsumerRecord::key);
+  }
+
+  private void useSecureListener(KafkaBroker broker, String password, boolean trustsBroker)
+      throws IOException {
+    Path file = CLUSTER.getDirectory().resolve("kafka.properties");
+    broker.writeClientProperties(file, password, trustsBroker);
+    runTargetCommand(
+            "add",
+            "kafka",
+            "--replace",
+            "--kafka=" + broker.getSecureAddress(),
+            "--topic=clips",
+            "--kafka-properties=" + file)
+        .assertSuccess();
+  }
+
+  private String getLastError(String bucket) {
+    return listSubscribers(bucket).getFirst().get("last_error").asText();
+  }
+
+  /** On a slow machine, a shard can lose its leader between two calls of {@code status}. */
+  private static String awaitLeaderName(int shardId) {
+    var name = new AtomicReference<String>();
+    waitUntil(
+        "a leader",
+        () -> {
+          name.set(CLUSTER.getStatus().at("/groups/%d/leader".formatted(shardId)).textValue());
+          assertThat(name.get()).isNotNull();
+        });
+    return name.get();
   }
 
   private String createBucket(String name) {

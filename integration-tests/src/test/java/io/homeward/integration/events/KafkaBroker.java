@@ -1,7 +1,11 @@
 package io.homeward.integration.events;
 
 import io.homeward.integration.harness.PortReservation;
+import io.homeward.rpc.tls.CertificateAuthority;
+import io.homeward.rpc.tls.PemCredentials;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +18,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
@@ -22,6 +27,9 @@ import org.apache.kafka.metadata.storage.Formatter;
  * Apache Kafka as one node on loopback. It creates topics on their first use, with one partition.
  */
 final class KafkaBroker implements AutoCloseable {
+  static final String PASSWORD = "s3cret";
+
+  private final CertificateAuthority authority = CertificateAuthority.create();
   private final PortReservation ports = PortReservation.reserve();
   private final KafkaRaftServer server;
 
@@ -31,7 +39,21 @@ final class KafkaBroker implements AutoCloseable {
     var settings = new Properties();
     settings.put("process.roles", "broker,controller");
     settings.put("node.id", "1");
-    settings.put("listeners", "PLAINTEXT://%s,CONTROLLER://%s".formatted(getAddress(), controller));
+    settings.put(
+        "listeners",
+        "PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s"
+            .formatted(getAddress(), getSecureAddress(), controller));
+    PemCredentials credentials = authority.issueServerCertificate(List.of("127.0.0.1"));
+    settings.put("ssl.keystore.type", "PEM");
+    settings.put("ssl.keystore.certificate.chain", credentials.certificate());
+    settings.put("ssl.keystore.key", credentials.privateKey());
+    settings.put("sasl.enabled.mechanisms", "PLAIN");
+    settings.put(
+        "listener.name.sasl_ssl.plain.sasl.jaas.config",
+        "%s required user_homeward=\"%s\";".formatted(PlainLoginModule.class.getName(), PASSWORD));
+    settings.put(
+        "listener.security.protocol.map",
+        "PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT");
     settings.put("controller.listener.names", "CONTROLLER");
     settings.put("controller.quorum.voters", "1@" + controller);
     settings.put("log.dirs", directory.toString());
@@ -48,6 +70,29 @@ final class KafkaBroker implements AutoCloseable {
 
   String getAddress() {
     return "127.0.0.1:" + ports.basePort();
+  }
+
+  /** Needs TLS and SASL. */
+  String getSecureAddress() {
+    return "127.0.0.1:" + (ports.basePort() + 2);
+  }
+
+  /** Writes a client's properties for {@link #getSecureAddress} to {@code file}. */
+  void writeClientProperties(Path file, String password, boolean trustsBroker) throws IOException {
+    var properties = new Properties();
+    properties.put("security.protocol", "SASL_SSL");
+    properties.put("sasl.mechanism", "PLAIN");
+    properties.put(
+        "sasl.jaas.config",
+        "%s required username=\"homeward\" password=\"%s\";"
+            .formatted(PlainLoginModule.class.getName(), password));
+    if (trustsBroker) {
+      properties.put("ssl.truststore.type", "PEM");
+      properties.put("ssl.truststore.certificates", authority.getCredentials().certificate());
+    }
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      properties.store(writer, null);
+    }
   }
 
   void start() {

@@ -1,5 +1,6 @@
 package io.homeward.shard.leader;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.homeward.shard.leader.SimulatedIndex.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,6 +88,40 @@ class EventDeliveryTest {
     scheduler.runFor(Duration.ofSeconds(10));
     assertThat(listKeys(FAILING_ID)).hasSize(6001);
     assertThat(hasChangeRows()).isFalse();
+  }
+
+  /** A busy loop of the shard has the same effect as this delay of the target. */
+  @Test
+  void windowGrowsForABacklogAndShrinksWhileTheTargetIsDown() {
+    var isUp = new AtomicBoolean(true);
+    var attemptCount = new AtomicInteger();
+    cluster.eventPublisher =
+        (target, events) -> {
+          if (target.getId() == HEALTHY_ID) {
+            return CompletableFuture.completedFuture(null);
+          }
+          attemptCount.incrementAndGet();
+          return Futures.sleep(scheduler, Duration.ofMillis(200))
+              .thenRun(
+                  () -> {
+                    checkState(isUp.get(), "refused");
+                    eventsByTargetId.get(FAILING_ID).addAll(events);
+                  });
+        };
+
+    putKeys("first", 6000);
+    assertThat(listKeys(FAILING_ID)).hasSize(6000);
+
+    isUp.set(false);
+    putKeys("second", 6000);
+    scheduler.runFor(Duration.ofSeconds(20));
+    attemptCount.set(0);
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(attemptCount).hasValueBetween(1, 32 * SimulatedIndex.SHARD_COUNT);
+
+    isUp.set(true);
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(listKeys(FAILING_ID)).hasSize(12_000);
   }
 
   @Test

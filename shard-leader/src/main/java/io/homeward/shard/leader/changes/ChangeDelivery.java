@@ -30,8 +30,8 @@ import java.util.function.Function;
  * are independent, so a sink that fails delays no other.
  */
 public final class ChangeDelivery implements Cancellable {
-  private static final OutboxDelivery.Delays DELAYS =
-      new OutboxDelivery.Delays(Duration.ZERO, Duration.ofMillis(100), Duration.ofSeconds(5));
+  private static final Duration TRIM_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
 
   private record Delivery(long attachment, OutboxDelivery<?> outbox) {}
 
@@ -158,7 +158,8 @@ public final class ChangeDelivery implements Cancellable {
     var outbox =
         new ChangeOutbox(
             id, scheduler, group, sink, failure -> handleFailure(id, attachment, failure));
-    deliveries.put(id, new Delivery(attachment, new OutboxDelivery<>(scheduler, outbox, DELAYS)));
+    var delays = new OutboxDelivery.Delays(sink.getReadDelay(), TRIM_DELAY, MAX_RETRY_DELAY);
+    deliveries.put(id, new Delivery(attachment, new OutboxDelivery<>(scheduler, outbox, delays)));
   }
 
   private void stopDelivery(SubscriptionId id) {

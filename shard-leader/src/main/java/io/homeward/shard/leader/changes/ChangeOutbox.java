@@ -53,6 +53,11 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
     return sink.getMaxBatchCount();
   }
 
+  @Override
+  public int getMinBatchCount() {
+    return sink.getMinBatchCount();
+  }
+
   /** A backlog is read on another thread, so that no write waits for the disk. */
   @Override
   public CompletableFuture<Page<ChangeBatch>> readPage(long afterSequence) {

@@ -1,5 +1,6 @@
 package io.homeward.shard.leader.changes;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Receives one subscription's changes from one leader. It is called on the shard's scheduler. */
@@ -9,6 +10,16 @@ public interface ChangeSink {
 
   /** Returns how many batches may be in flight. With 1, they arrive in order. */
   int getMaxBatchCount();
+
+  /** Returns the limit at the start and after a failure. It grows while batches wait for it. */
+  default int getMinBatchCount() {
+    return getMaxBatchCount();
+  }
+
+  /** Returns how long a change may wait for others, which then share its read and hand-offs. */
+  default Duration getReadDelay() {
+    return Duration.ZERO;
+  }
 
   /**
    * The future must complete, on any thread. After a failure the batch is delivered again, unless

@@ -9,6 +9,7 @@ import io.homeward.protocol.index.Subscription;
 import io.homeward.shard.api.EventPublisher;
 import io.homeward.shard.api.EventPublisher.Event;
 import io.homeward.shard.leader.ShardLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Publishes a queue's rows to the notification target, as the cluster map now defines that. */
 final class EventSink implements ChangeSink {
-  private static final int MAX_WEBHOOK_REQUEST_COUNT = 32;
+  private static final int MIN_WEBHOOK_REQUEST_COUNT = 32;
+
+  /** Each request waits twice for the shard's loop, whose passes take 10 ms or more under load. */
+  private static final int MAX_WEBHOOK_REQUEST_COUNT = 512;
+
+  private static final Duration READ_DELAY = Duration.ofMillis(10);
   private static final int MAX_KAFKA_ROW_COUNT = 1024;
 
   private final ClusterView view;
@@ -45,8 +51,18 @@ final class EventSink implements ChangeSink {
   @Override
   public int getMaxBatchCount() {
     return findTarget().filter(NotificationTarget::hasWebhook).isPresent()
-        ? MAX_WEBHOOK_REQUEST_COUNT
+        ? Math.max(MIN_WEBHOOK_REQUEST_COUNT, MAX_WEBHOOK_REQUEST_COUNT / getMaxRowCount())
         : 1;
+  }
+
+  @Override
+  public int getMinBatchCount() {
+    return Math.min(MIN_WEBHOOK_REQUEST_COUNT, getMaxBatchCount());
+  }
+
+  @Override
+  public Duration getReadDelay() {
+    return READ_DELAY;
   }
 
   @Override

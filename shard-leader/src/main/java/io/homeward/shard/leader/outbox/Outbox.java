@@ -17,6 +17,11 @@ public interface Outbox<B> {
   /** Returns how many batches may be in flight. With 1, they are delivered in order. */
   int getMaxBatchCount();
 
+  /** Returns the limit at the start and after a failure. It grows while batches wait for it. */
+  default int getMinBatchCount() {
+    return getMaxBatchCount();
+  }
+
   /** Returns the first batches above {@code afterSequence}, which is 0 in the first call. */
   CompletableFuture<Page<B>> readPage(long afterSequence);
 

@@ -6,9 +6,10 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.shard.leader.outbox.Outbox.Batch;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Delivers the rows of an {@link Outbox} at least once, for one term of a shard's leader, and trims
  * them afterwards. A failing batch is repeated with a backoff. It occupies one of the batches in
- * flight, and holds back the trimming, but not the delivery, of later ones.
+ * flight, and holds back the trimming, but not the delivery, of later ones. That window grows with
+ * each success, and shrinks to its minimum at a failure, so a receiver that is down gets few calls.
  */
 public final class OutboxDelivery<B> implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(OutboxDelivery.class);
@@ -36,12 +38,14 @@ public final class OutboxDelivery<B> implements Cancellable {
   private final Scheduler scheduler;
   private final Outbox<B> outbox;
   private final Delays delays;
-  private final Deque<Batch<B>> unsentBatches = new ArrayDeque<>();
+  private final Queue<Batch<B>> unsentBatches =
+      new PriorityQueue<>(Comparator.comparingLong(Batch::firstSequence));
 
   /** By the first sequence of each batch that is read but not delivered, the last one before it. */
   private final NavigableMap<Long, Long> undeliveredSequences = new TreeMap<>();
 
   private long readSequence;
+  private int extraBatchCount;
 
   /** No row is below it. 0 before the first batch. */
   private long untrimmedSequence;
@@ -70,9 +74,7 @@ public final class OutboxDelivery<B> implements Cancellable {
   }
 
   private void scheduleRead() {
-    if (isReading
-        || !mayHaveUnreadRows
-        || undeliveredSequences.size() >= outbox.getMaxBatchCount()) {
+    if (isReading || !mayHaveUnreadRows || undeliveredSequences.size() >= getWindowSize()) {
       return;
     }
     isReading = true;
@@ -99,17 +101,40 @@ public final class OutboxDelivery<B> implements Cancellable {
     sendBatches();
   }
 
+  private int getWindowSize() {
+    return Math.min(outbox.getMinBatchCount() + extraBatchCount, outbox.getMaxBatchCount());
+  }
+
+  private int countBatchesInFlight() {
+    return undeliveredSequences.size() - unsentBatches.size();
+  }
+
   private void sendBatches() {
-    while (!unsentBatches.isEmpty()
-        && undeliveredSequences.size() - unsentBatches.size() < outbox.getMaxBatchCount()) {
-      Batch<B> batch = unsentBatches.remove();
-      startCall(
-          () -> outbox.deliverBatch(batch.content()), _ -> finishBatch(batch), MIN_RETRY_DELAY);
+    int windowSize = getWindowSize();
+    while (!unsentBatches.isEmpty() && countBatchesInFlight() < windowSize) {
+      sendBatch(unsentBatches.remove(), MIN_RETRY_DELAY);
     }
     scheduleRead();
   }
 
+  private void sendBatch(Batch<B> batch, Duration retryDelay) {
+    attemptCall(
+        () -> outbox.deliverBatch(batch.content()),
+        _ -> finishBatch(batch),
+        () -> {
+          extraBatchCount = 0;
+          if (countBatchesInFlight() > getWindowSize()) {
+            unsentBatches.add(batch);
+          } else {
+            runAfter(retryDelay, () -> sendBatch(batch, doubleDelay(retryDelay)));
+          }
+        });
+  }
+
   private void finishBatch(Batch<B> batch) {
+    if (!unsentBatches.isEmpty() || undeliveredSequences.size() >= getWindowSize()) {
+      extraBatchCount = Math.min(extraBatchCount + 1, outbox.getMaxBatchCount());
+    }
     undeliveredSequences.remove(batch.firstSequence());
     scheduleTrim();
     sendBatches();
@@ -144,6 +169,18 @@ public final class OutboxDelivery<B> implements Cancellable {
   /** Repeats {@code call} until it succeeds. {@code onSuccess} runs in a later task. */
   private <T> void startCall(
       Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess, Duration retryDelay) {
+    attemptCall(
+        call,
+        onSuccess,
+        () -> runAfter(retryDelay, () -> startCall(call, onSuccess, doubleDelay(retryDelay))));
+  }
+
+  private Duration doubleDelay(Duration retryDelay) {
+    return Comparators.min(retryDelay.multipliedBy(2), delays.maxRetryDelay());
+  }
+
+  private <T> void attemptCall(
+      Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess, Runnable onFailure) {
     CompletableFuture.completedFuture(null)
         .thenCompose(_ -> call.get())
         .whenCompleteAsync(
@@ -156,9 +193,7 @@ public final class OutboxDelivery<B> implements Cancellable {
                 return;
               }
               LOG.debug("A call of outbox={} failed", outbox, Futures.unwrap(failure));
-              Duration nextDelay =
-                  Comparators.min(retryDelay.multipliedBy(2), delays.maxRetryDelay());
-              runAfter(retryDelay, () -> startCall(call, onSuccess, nextDelay));
+              onFailure.run();
             },
             scheduler);
   }
