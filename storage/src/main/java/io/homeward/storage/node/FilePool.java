@@ -34,10 +34,11 @@ final class FilePool {
   /** A replica whose journaled bytes start with less is unlikely to grow large. */
   private static final int MIN_FIRST_WRITE_BYTES = 128 << 10;
 
+  /** A pool that no replica has used for this long is emptied. */
   private static final Duration MAX_UNUSED_TIME = Duration.ofSeconds(10);
 
   /** Deleted objects must not linger in a file that only short replicas reuse. */
-  private static final Duration MAX_DELETED_AGE = Duration.ofSeconds(20);
+  private static final Duration MAX_DELETED_AGE = Duration.ofSeconds(30);
 
   /** The bytes of deleted replicas that one file still holds. */
   private static final class StaleBytes {
@@ -52,7 +53,7 @@ final class FilePool {
     }
   }
 
-  private record FreeFile(String name, long size, long pooledNanos, StaleBytes staleBytes) {}
+  private record FreeFile(String name, long size, StaleBytes staleBytes) {}
 
   private final Disk disk;
   private final Scheduler scheduler;
@@ -73,6 +74,8 @@ final class FilePool {
   private long pooledBytes;
 
   private long nextSequence;
+  private long lastUseNanos;
+  private boolean isEmptying;
 
   FilePool(Disk disk, Scheduler scheduler, SpaceReservations space, JournalPolicy policy) {
     this.policy = policy;
@@ -118,11 +121,12 @@ final class FilePool {
     return disk.rename(name, freeName)
         .thenRun(
             () -> {
-              var file = new FreeFile(freeName, size, scheduler.getNanoTime(), staleBytes);
+              var file = new FreeFile(freeName, size, staleBytes);
               if (isExpired(staleBytes)) {
                 deleteFreeFile(file);
               } else {
                 files.add(file);
+                lastUseNanos = scheduler.getNanoTime();
               }
             })
         .exceptionallyCompose(
@@ -145,7 +149,7 @@ final class FilePool {
   /** Starts to free the files and surpluses that are too old. */
   void trimExpiredFiles() {
     for (FreeFile file : List.copyOf(files)) {
-      if (isOlderThan(file.pooledNanos(), MAX_UNUSED_TIME) || isExpired(file.staleBytes())) {
+      if (isExpired(file.staleBytes())) {
         files.remove(file);
         deleteFreeFile(file);
       }
@@ -154,6 +158,17 @@ final class FilePool {
       if (!hasRoomFor(0) || isExpired(Objects.requireNonNull(writer.staleBytes))) {
         writer.waitEnded.complete(null);
       }
+    }
+    if (!isEmptying) {
+      deleteNextUnusedFile();
+    }
+  }
+
+  /** One at a time, so that the others can still be reused if uploads resume. */
+  private void deleteNextUnusedFile() {
+    isEmptying = !files.isEmpty() && (isOlderThan(lastUseNanos, MAX_UNUSED_TIME) || !hasRoomFor(0));
+    if (isEmptying) {
+      deleteFreeFile(files.removeFirst()).whenComplete((_, _) -> deleteNextUnusedFile());
     }
   }
 
@@ -172,9 +187,9 @@ final class FilePool {
         .toList();
   }
 
-  private void deleteFreeFile(FreeFile file) {
+  private CompletableFuture<Void> deleteFreeFile(FreeFile file) {
     FileWriter writer = disk.openWriter(file.name(), Disk.WriteMode.UNSYNCED);
-    trimmer
+    return trimmer
         .trimFile(writer, file.size(), 0)
         .getResult()
         .thenCompose(_ -> writer.delete())
@@ -224,6 +239,7 @@ final class FilePool {
         return overwriteBytes(position, length, encoder);
       }
       FreeFile file = files.removeFirst();
+      lastUseNanos = scheduler.getNanoTime();
       pooledBytes -= file.size();
       staleBytes = file.staleBytes();
       return disk.rename(file.name(), name)

@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -122,7 +124,36 @@ final class Journal {
     }
   }
 
+  /**
+   * Has the replicas with many queued bytes write them to their own files instead. The queue is
+   * long only while the disk is busy, and those bytes are then written once.
+   */
+  private void divertLongRuns() {
+    Map<ReplicaWriter, Integer> byteCounts = new LinkedHashMap<>();
+    for (Submission submission : queue) {
+      byteCounts.merge(
+          submission.writer(), submission.entry().data().readableBytes(), Integer::sum);
+    }
+    byteCounts.values().removeIf(byteCount -> !policy.deservesOwnSync(byteCount));
+    for (int count = byteCounts.isEmpty() ? 0 : queue.size(); count > 0; count--) {
+      Submission submission = queue.remove();
+      if (byteCounts.containsKey(submission.writer())) {
+        submission.entry().data().release();
+      } else {
+        queue.add(submission);
+      }
+    }
+    byteCounts.keySet().forEach(ReplicaWriter::flush);
+  }
+
   private void writeGroup() {
+    if (queue.size() > 1) {
+      divertLongRuns();
+    }
+    if (queue.isEmpty()) {
+      isBusy = false;
+      return;
+    }
     List<Submission> group = new ArrayList<>();
     List<Entry> entries = new ArrayList<>();
     int bodyLength = 0;

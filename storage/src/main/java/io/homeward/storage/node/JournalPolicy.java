@@ -41,6 +41,11 @@ final class JournalPolicy {
     return isDeviceFast && !isJournalRequired;
   }
 
+  /** Returns whether {@code byteCount} bytes of one replica go to its file rather than twice. */
+  boolean deservesOwnSync(int byteCount) {
+    return byteCount > MAX_SHORT_APPEND_BYTES && hasFastDataDisk();
+  }
+
   /** Counts one append of an upload, and returns whether it uses the journal. */
   boolean routeAppend(int byteCount, boolean isSmallUpload, long nowNanos) {
     boolean isShort = byteCount <= MAX_SHORT_APPEND_BYTES;

@@ -23,7 +23,7 @@ class FilePoolTest {
   private static final int SHORT_LENGTH = 300_000;
 
   private final SimulatedStorageCluster cluster =
-      new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withCapacityBytes(512 << 20));
+      new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withCapacityBytes(1 << 30));
   private final byte[] shortData = cluster.createBytes(SHORT_LENGTH);
 
   private InMemoryDisk getDisk() {
@@ -71,6 +71,19 @@ class FilePoolTest {
   }
 
   @Test
+  void keepsSpareFilesWhileReplicasUseThePool() {
+    List.of(writeLongReplica(), writeLongReplica(), writeLongReplica())
+        .forEach(this::deleteReplica);
+    for (int i = 0; i < 3; i++) {
+      cluster.scheduler.runFor(Duration.ofSeconds(8));
+      writeLongReplica();
+    }
+
+    assertThat(getDisk().getMaxFreedBytes()).isZero();
+    assertThat(getDisk().getUsedBytes()).isEqualTo(3 * BlockFormat.getFileSize(LONG_LENGTH));
+  }
+
+  @Test
   void deletesAnUnusedFileInSteps() {
     deleteReplica(writeLongReplica());
     cluster.scheduler.runFor(Duration.ofSeconds(15));
@@ -85,7 +98,7 @@ class FilePoolTest {
     assertThat(cluster.append(extent, SHORT_LENGTH, shortData)).containsOnly(APPEND_STATUS_CLOSED);
     assertThat(cluster.read(NEARBY_CLIENT, extent, 0, SHORT_LENGTH)).isEqualTo(shortData);
 
-    cluster.scheduler.runFor(Duration.ofSeconds(25));
+    cluster.scheduler.runFor(Duration.ofSeconds(35));
 
     assertThat(getDisk().getMaxFreedBytes()).isEqualTo(FileTrimmer.STEP_BYTES);
     verifyOnlyShortReplicaRemains(extent);
@@ -101,7 +114,7 @@ class FilePoolTest {
   @Test
   void erasesDeletedBytesThatShortReplicasKeepReusing() {
     ExtentLocation extent = writeShortReplicaIntoLongFile();
-    for (int i = 0; i < 25; i++) {
+    for (int i = 0; i < 35; i++) {
       cluster.scheduler.runFor(Duration.ofSeconds(1));
       deleteReplica(extent);
       extent = writeReplica(shortData, 1);
@@ -162,7 +175,7 @@ class FilePoolTest {
 
   private void runTrimSteps(int stepCount) {
     long expectedBytes = BlockFormat.getFileSize(LONG_LENGTH) - stepCount * FileTrimmer.STEP_BYTES;
-    for (int i = 0; i < 30_000 && getDisk().getUsedBytes() > expectedBytes; i++) {
+    for (int i = 0; i < 40_000 && getDisk().getUsedBytes() > expectedBytes; i++) {
       cluster.scheduler.runFor(Duration.ofMillis(1));
     }
     assertThat(getDisk().getUsedBytes()).isEqualTo(expectedBytes);

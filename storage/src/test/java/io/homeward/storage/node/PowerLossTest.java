@@ -63,6 +63,19 @@ class PowerLossTest {
         cluster -> cluster.getDisk(NODE).setLatency(InMemoryDisk.FAST_LATENCY));
   }
 
+  /** Appends queue for the journal, and the longer runs leave it for their replicas' files. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedByteWhileAFastDiskIsBusy(long seed) {
+    verifyPowerLosses(
+        seed,
+        StorageSettings.DEFAULTS,
+        cluster -> {
+          cluster.startDirectWrites(NODE);
+          cluster.getDisk(NODE).setLatency(Duration.ofMillis(15));
+        });
+  }
+
   private static void verifyPowerLosses(
       long seed, StorageSettings settings, Consumer<SimulatedStorageCluster> prepareRound) {
     // A small capacity means small journal segments, which are then reused often.

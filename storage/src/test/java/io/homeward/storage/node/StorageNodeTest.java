@@ -130,6 +130,34 @@ class StorageNodeTest {
     assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
   }
 
+  @Test
+  void writesALongQueueOfOneReplicaOnceOnAFastDisk() {
+    cluster.startDirectWrites(NODE);
+    byte[] data = cluster.createBytes(10 * SMALL_SIZE);
+    InMemoryDisk disk = cluster.getDisk(NODE);
+    long oldBytes = disk.getUsedBytes();
+    ExtentLocation other = createExtent();
+    List<CompletableFuture<List<AppendStatus>>> appends = new ArrayList<>();
+    appends.add(cluster.startAppend(other, 0, new byte[SMALL_SIZE]));
+    for (int offset = 0; offset < data.length; offset += SMALL_SIZE) {
+      appends.add(
+          cluster.startAppend(
+              extent, offset, Arrays.copyOfRange(data, offset, offset + SMALL_SIZE)));
+    }
+
+    assertThat(cluster.scheduler.await(Futures.collectAll(appends)))
+        .containsOnly(List.of(APPEND_STATUS_OK));
+    assertThat(disk.getUsedBytes(getOpenFileName(extent))).isGreaterThan(data.length);
+    assertThat(disk.getUsedBytes(getOpenFileName(other))).isZero();
+    assertThat(disk.getUsedBytes() - oldBytes).isLessThan(2L * data.length);
+    cluster.restartAfterPowerLoss(NODE);
+    assertThat(cluster.read(NEARBY_CLIENT, extent, 0, data.length)).isEqualTo(data);
+  }
+
+  private static String getOpenFileName(ExtentLocation extent) {
+    return new FileName.OpenReplica(ReplicaId.of(getKey(extent))).toString();
+  }
+
   /** Appends a small upload to a new replica, and returns whether that went to its own file. */
   private static boolean appendAndCheckFile(SimulatedStorageCluster cluster, int size) {
     ExtentLocation target = createExtent(cluster);
