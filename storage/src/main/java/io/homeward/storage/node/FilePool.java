@@ -238,7 +238,8 @@ final class FilePool {
       if (!isReusing) {
         return overwriteBytes(position, length, encoder);
       }
-      FreeFile file = files.removeFirst();
+      // The latest file is the likeliest to be in the device's write cache still.
+      FreeFile file = files.removeLast();
       lastUseNanos = scheduler.getNanoTime();
       pooledBytes -= file.size();
       staleBytes = file.staleBytes();
