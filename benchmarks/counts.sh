@@ -24,11 +24,20 @@ list_totals() {
   done
 }
 
+# Prints such lines for the block device of directory $1, which other programs may use too.
+list_device_totals() {
+  local file
+  file=/sys/dev/block/$(findmnt --noheadings --raw --first-only --output MAJ:MIN --target "$1")/stat
+  [[ ! -r $file ]] ||
+    awk '{ printf "device_writes %.0f\nwrite_millis %.0f\ndiscarded_bytes %.0f\n", $5, $8, $14 * 512 }' "$file"
+}
+
 # Usage: start_counts DIRECTORY PID...
 start_counts() {
   local directory=$1 IFS=,
   shift
   list_totals "$@" >"$directory/totals-before"
+  list_device_totals "$directory" >>"$directory/totals-before"
   : >"$directory/perf-counts"
   perf_pid=
   if perf stat --event "$PERF_EVENTS" true &>/dev/null; then
@@ -44,10 +53,12 @@ print_counts() {
   local directory=$1 request_count=$2
   shift 2
   if [[ -n $perf_pid ]]; then
-    kill -INT "$perf_pid"
+    # perf fails if a thread ends while it attaches, and its counts are then unknown.
+    kill -INT "$perf_pid" 2>/dev/null || true
     wait "$perf_pid" || true
   fi
   list_totals "$@" >"$directory/totals-after"
+  list_device_totals "$directory" >>"$directory/totals-after"
   awk -v requests="$request_count" -v ticks="$(getconf CLK_TCK)" '
     function format_count(name, divisor) {
       return name in sums ? sprintf("%.2f", sums[name] / requests / divisor) : "unknown"
@@ -59,5 +70,8 @@ print_counts() {
         format_count("context-switches", 1), format_count("raw_syscalls:sys_enter", 1), format_count("syncs", 1),
         format_count("allocated_bytes", 1000), format_count("disk_bytes", 1000)
       printf "%.2f cores stolen\n", sums["steal_ticks"] / ticks / sums["seconds"]
+      if ("device_writes" in sums && sums["device_writes"] > 0)
+        printf "device, per request: %s writes of %.1f ms each, %s KB discarded\n", format_count("device_writes", 1),
+          sums["write_millis"] / sums["device_writes"], format_count("discarded_bytes", 1000)
     }' sign=-1 "$directory/totals-before" sign=1 "$directory/totals-after" sign=0 "$directory/perf-counts"
 }
