@@ -16,7 +16,12 @@ public enum TrafficClass {
   /** Bytes or listings that a reader waits for. Paced, ahead of {@link #BULK}. */
   READ,
   /** Background copies. Paced, with a guaranteed share beside {@link #READ}. */
-  BULK;
+  BULK,
+  /**
+   * Lookups within the home region, since feature version 4. The leaders' loop serves them, which
+   * saves two wake-ups but may wait for a disk, as {@link #CONTROL} must not.
+   */
+  LOOKUP;
 
   /** Returns whether calls may overtake each other, and so may take several paths. */
   public boolean mayReorder() {

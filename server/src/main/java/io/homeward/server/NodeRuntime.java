@@ -255,6 +255,7 @@ public final class NodeRuntime implements AutoCloseable {
     rpc.enableDetours(config.links(), () -> mapCopy.getFeatureVersion() >= FeatureVersion.V4);
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
+      rpc.setServingLoop(TrafficClass.LOOKUP, indexLoop);
       rpc.setDatagramServingLoop(indexLoop);
     }
     if (hasStorageThreads) {

@@ -12,6 +12,7 @@ final class LoopDelays {
 
   // A probe wakes every loop, so while none is delayed, one serves several requests.
   private static final long NEGLIGIBLE_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MIN_NEGLIGIBLE_AGE_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_NEGLIGIBLE_AGE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_SKIPPED_POLL_COUNT = 16;
 
@@ -41,6 +42,7 @@ final class LoopDelays {
   private boolean trySkipPoll(long nowNanos) {
     return delayNanos < NEGLIGIBLE_DELAY_NANOS
         && nowNanos - polledNanos < MAX_NEGLIGIBLE_AGE_NANOS
-        && skippedPollCount.incrementAndGet() <= MAX_SKIPPED_POLL_COUNT;
+        && (skippedPollCount.incrementAndGet() <= MAX_SKIPPED_POLL_COUNT
+            || nowNanos - polledNanos < MIN_NEGLIGIBLE_AGE_NANOS);
   }
 }

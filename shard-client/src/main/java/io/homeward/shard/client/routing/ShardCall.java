@@ -75,7 +75,7 @@ final class ShardCall {
     RequestClass requestClass = RequestClass.classify(request);
     var options =
         new CallOptions(
-            requestClass.getTrafficClass(),
+            route.selectTrafficClass(request, requestClass),
             Duration.ofNanos(deadlineNanos - sentNanos),
             /* isRedundant= */ true);
     scheduleAttempt(

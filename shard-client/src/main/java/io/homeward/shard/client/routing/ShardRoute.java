@@ -2,11 +2,14 @@ package io.homeward.shard.client.routing;
 
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.load.HedgeBudget;
 import io.homeward.common.load.LatencyEstimator;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.ShardLeader;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +26,7 @@ final class ShardRoute {
   private static final long SILENCE_NANOS = Duration.ofMillis(200).toNanos();
 
   private final int shardId;
+  private final String homeRegion;
   private final ClusterHealth health;
   private final QueueDelays queueDelays;
   private final HedgeBudget hedgeBudget =
@@ -33,6 +37,7 @@ final class ShardRoute {
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
+  private boolean hasLookupClass;
   private @Nullable LogPosition lastCommit;
   private @Nullable LogPosition supersededCommit;
   private long lastCommitReceivedNanos;
@@ -44,6 +49,7 @@ final class ShardRoute {
     this.queueDelays = queueDelays;
     this.health = health;
     shardId = shard.getId();
+    homeRegion = shard.getHomeRegion();
     hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
     leaderNodeId = hostNodeIds.getFirst();
   }
@@ -79,7 +85,16 @@ final class ShardRoute {
     return hostNodeIds.stream().filter(nodeId -> !health.isDown(nodeId)).toList();
   }
 
-  void updatePlacement(Shard shard) {
+  TrafficClass selectTrafficClass(ShardRequest request, RequestClass requestClass) {
+    return requestClass == RequestClass.SMALL
+            && hasLookupClass
+            && request.getQuery().getLookup().getReaderRegion().equals(homeRegion)
+        ? TrafficClass.LOOKUP
+        : requestClass.getTrafficClass();
+  }
+
+  void followMap(Shard shard, int featureVersion) {
+    hasLookupClass = featureVersion >= FeatureVersion.V4;
     hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
   }
 
