@@ -18,12 +18,13 @@ leader is the busiest node by design, since [leaders are gathered](gathered-lead
 The process's delay is the lateness of a 100 ms timer, which does not depend on the node's work. The disks' delays come from
 the histograms that the syncs already record, less the stalls of the process.
 
-## What failed, in virtual time
+## What failed
 
 | Attempt | Result | Change |
 |---|---|---|
 | A node's lowest delay of three windows against its peers' highest of three | With all nodes stalling, the leader twice as long, it was marked after 202 s | The peers' highest of six windows |
 | The successor balances at once | With stalls of 450 ms it gave a shard back: the slow node's last heartbeat showed four shards and no slowness | A new leader waits 3 s |
+| A marked node hands over at once | On real processes, one that had recovered won an election and gave a shard to the dead leader, which stopped it for 500 ms | Only while it is slow, and not in its first round |
 
 A slowness that the load causes would follow the leadership around. A successor that becomes slow within 8 s, while another
 index node is still marked, therefore keeps leading for 5 minutes. A plain hold-down for all marked nodes was rejected on paper: it would

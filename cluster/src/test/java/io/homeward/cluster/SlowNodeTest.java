@@ -142,6 +142,20 @@ class SlowNodeTest {
     cluster.waitUntil(() -> listLeaders().equals(List.of(3, 3, 3, 3)), 5);
   }
 
+  @Test
+  void keepsANodeThatIsElectedAfterItsSlownessHasEnded() {
+    Cancellable stalls = stallRepeatedly(() -> 1, 300);
+    runFor(10);
+    stalls.cancel();
+    runFor(3);
+    assertThat(listSlowNodeIds()).containsExactly(1);
+
+    cluster.killNode(2);
+    runFor(20);
+
+    assertThat(listLeaders()).containsOnly(1);
+  }
+
   private void checkThatNoNodeIsSlowFor(int seconds) {
     for (int second = 0; second < seconds; second++) {
       runFor(1);

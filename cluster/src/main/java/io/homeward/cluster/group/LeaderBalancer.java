@@ -102,7 +102,16 @@ public final class LeaderBalancer {
     List<Integer> ledGroupIds = groups.getLedGroupIds();
     reachability.probeVoters(ledGroupIds);
     Goal goal = chooseGoal();
-    if (isTooSlowToLead(ledGroupIds.size()) || !canLead(nodeId)) {
+    boolean isNewLeader = ledGroupIds.size() > previousLedGroupCount;
+    previousLedGroupCount = ledGroupIds.size();
+    if (isNewLeader) {
+      lastElectionNanos = scheduler.getNanoTime();
+      // The last report of a slow predecessor may be older than its slowness.
+      recordChange(nodeId);
+      // For one election timeout, Raft also takes a dead predecessor for a live voter.
+      return;
+    }
+    if (isTooSlowToLead() || !canLead(nodeId)) {
       ledGroupIds.forEach(groupId -> handOverLeadership(groupId, goal));
       return;
     }
@@ -126,15 +135,9 @@ public final class LeaderBalancer {
     }
   }
 
-  /** Call it once in each round. */
-  private boolean isTooSlowToLead(int ledGroupCount) {
+  /** Also records when the slowness begins. */
+  private boolean isTooSlowToLead() {
     long nowNanos = scheduler.getNanoTime();
-    if (ledGroupCount > previousLedGroupCount) {
-      lastElectionNanos = nowNanos;
-      // The last report of a slow predecessor may be older than its slowness.
-      recordChange(nodeId);
-    }
-    previousLedGroupCount = ledGroupCount;
     boolean isSlow = SlownessDetector.isSlowLeader(slowness.getDelays());
     if (isSlow
         && !wasSlow
@@ -143,7 +146,7 @@ public final class LeaderBalancer {
       leadWhileSlowUntilNanos = nowNanos + INHERITED_SLOWNESS_DURATION.toNanos();
     }
     wasSlow = isSlow;
-    return isSlow && nowNanos - leadWhileSlowUntilNanos >= 0;
+    return slowness.isSlowLeaderNow() && nowNanos - leadWhileSlowUntilNanos >= 0;
   }
 
   private boolean isAnotherIndexNodeSlow() {

@@ -110,13 +110,20 @@ public final class SlownessDetector {
         .toList();
   }
 
+  /** Unlike {@link #isSlowLeader}, this ends with the slowness. Call it on the scheduler. */
+  public boolean isSlowLeaderNow() {
+    return resources.values().stream()
+        .anyMatch(resource -> resource.isSlowNow && affectsLeaders(resource.kind));
+  }
+
+  private static boolean affectsLeaders(NodeResource kind) {
+    return kind != NodeResource.NODE_RESOURCE_STORAGE_DISK;
+  }
+
   /** Returns whether a node with {@code nodeDelays} would slow down the groups that it leads. */
   public static boolean isSlowLeader(List<ResourceDelay> nodeDelays) {
     return nodeDelays.stream()
-        .anyMatch(
-            delay ->
-                delay.getIsSlow()
-                    && delay.getResource() != NodeResource.NODE_RESOURCE_STORAGE_DISK);
+        .anyMatch(delay -> delay.getIsSlow() && affectsLeaders(delay.getResource()));
   }
 
   private void scheduleTick() {
@@ -193,6 +200,7 @@ public final class SlownessDetector {
     List<IntervalMean> syncMeans = List.of();
     volatile boolean isSlow;
     volatile String description = "";
+    boolean isSlowNow;
     long lastSlowNanos;
 
     MonitoredResource(NodeResource kind) {
@@ -206,7 +214,8 @@ public final class SlownessDetector {
           ownNanos < getMinSlowDelay(kind).toNanos()
               ? OptionalLong.empty()
               : findMedianOfPeersNanos(kind);
-      if (peerNanos.isPresent() && ownNanos >= MIN_RATIO * peerNanos.getAsLong()) {
+      isSlowNow = peerNanos.isPresent() && ownNanos >= MIN_RATIO * peerNanos.getAsLong();
+      if (isSlowNow) {
         description = describeDelay(ownNanos, peerNanos.getAsLong());
         if (!isSlow) {
           LOG.warn("This node is slow: {}", description);

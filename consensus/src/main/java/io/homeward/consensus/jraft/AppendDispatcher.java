@@ -88,7 +88,11 @@ final class AppendDispatcher {
   private void selectStreams(Round round, List<Member> targets, long nowNanos) {
     List<Member> voters = round.source().listVoters();
     List<FollowerStream> candidates = new ArrayList<>();
+    int firstVoterId = Integer.MAX_VALUE;
     for (Member target : new LinkedHashSet<>(targets)) {
+      if (voters.contains(target)) {
+        firstVoterId = Math.min(firstVoterId, target.getNodeId());
+      }
       (voters.contains(target) ? candidates : dueStreams).add(getStream(target));
     }
     int eagerCount = voters.size() / 2;
@@ -96,6 +100,9 @@ final class AppendDispatcher {
       dueStreams.addAll(candidates);
       return;
     }
+    // It campaigns first if this leader fails, and could not win with a log that is behind.
+    FollowerStream successor = streamsByNodeId.get(firstVoterId);
+    candidates.forEach(stream -> stream.setPreferred(stream.equals(successor)));
     candidates.sort(Comparator.comparingLong(stream -> stream.estimateCostNanos(nowNanos)));
     for (int rank = 0; rank < candidates.size(); rank++) {
       candidates.get(rank).setEager(rank < eagerCount);

@@ -27,6 +27,7 @@ final class FollowerStream {
   private long appendLatencyNanos;
   private long heartbeatLatencyNanos;
   private boolean isEager;
+  private boolean isPreferred;
 
   /** {@code onEagerFailure} runs when a message fails that a majority may have depended on. */
   FollowerStream(Scheduler scheduler, Runnable onEagerFailure) {
@@ -38,12 +39,19 @@ final class FollowerStream {
     this.isEager = isEager;
   }
 
+  /** A preferred follower replaces an eager one without a margin. */
+  void setPreferred(boolean isPreferred) {
+    this.isPreferred = isPreferred;
+  }
+
   /** Returns the cost by which followers are ranked. It grows while a message is unanswered. */
   long estimateCostNanos(long nowNanos) {
     long waitNanos =
         sendNanosByMessage.isEmpty() ? 0 : nowNanos - sendNanosByMessage.firstEntry().getValue();
     long latencyNanos = Longs.max(waitNanos, appendLatencyNanos, heartbeatLatencyNanos);
-    return isEager ? latencyNanos : SWITCH_FACTOR * latencyNanos + SWITCH_MARGIN_NANOS;
+    return isEager || isPreferred
+        ? latencyNanos
+        : SWITCH_FACTOR * latencyNanos + SWITCH_MARGIN_NANOS;
   }
 
   void holdMessage(AppendMessage message) {

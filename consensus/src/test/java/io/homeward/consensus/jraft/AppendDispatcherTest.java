@@ -88,6 +88,32 @@ class AppendDispatcherTest {
   }
 
   @Test
+  void prefersTheFirstCandidateOfAnElectionOnceItIsFastAgain() {
+    sendRound(FOLLOWERS, createAppend(2));
+    sent.stream().filter(each -> each.nodeId() != 2).forEach(AppendDispatcherTest::accept);
+    List<Sent> lateMessages = List.copyOf(sent);
+    sent.clear();
+    sendRound(FOLLOWERS, createAppend(3));
+    assertThat(sent).map(Sent::nodeId).doesNotContain(2);
+    lateMessages.forEach(AppendDispatcherTest::accept);
+
+    for (int index = 4; index < 100; index++) {
+      // Every follower answers after the same time.
+      scheduler.runFor(Duration.ofNanos(500_000));
+      acceptAll();
+      sendRound(FOLLOWERS, createAppend(index));
+    }
+
+    acceptAll();
+    for (int index = 100; index < 105; index++) {
+      sendRound(FOLLOWERS, createAppend(index));
+      assertThat(sent).map(Sent::nodeId).contains(2);
+      scheduler.runFor(Duration.ofNanos(500_000));
+      acceptAll();
+    }
+  }
+
+  @Test
   void mergesNeitherAcrossAGapNorAcrossTerms() {
     List<AppendEntriesRequest> expected =
         List.of(createAppend(2), createAppend(4), createAppend(5).toBuilder().setTerm(9).build());
