@@ -26,11 +26,13 @@ import io.homeward.shard.client.PendingWrite;
 import io.homeward.shard.client.PendingWrite.Resolution;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,6 +162,50 @@ class CommitProtocolTest {
     scheduler.runFor(Duration.ofSeconds(4));
 
     assertThat(sentCount.get()).isLessThan(2400);
+  }
+
+  @Test
+  void sendsCommitsAboutTwiceWhileTheShardIsSilent() {
+    var sentCount = new AtomicInteger();
+    cluster.network.setExtraDelay(
+        message -> {
+          if (message.sourceNodeId() == client.nodeId
+              && message.body() instanceof ShardRequest request
+              && request.getCommand().hasWrite()) {
+            sentCount.incrementAndGet();
+          }
+          return Duration.ZERO;
+        });
+    cluster.processes.get(cluster.consensus.getLeaderNodeId(shardId)).pause(Duration.ofSeconds(2));
+
+    var answers = startPutsEveryMillisecond(1000);
+
+    scheduler.await(answers);
+    assertThat(sentCount.get()).isLessThan(2300);
+  }
+
+  @Test
+  void commitsUnderLoadAfterLeaderAndFirstRelayArePaused() {
+    int leaderIndex = HOME_NODE_IDS.indexOf(cluster.consensus.getLeaderNodeId(shardId));
+    List<Integer> rotation =
+        Stream.concat(HOME_NODE_IDS.stream(), HOME_NODE_IDS.stream()).skip(leaderIndex).toList();
+    rotation.subList(0, 2).forEach(id -> cluster.processes.get(id).pause(Duration.ofMinutes(1)));
+    scheduler.schedule(
+        Duration.ofMillis(600), () -> cluster.consensus.electLeader(shardId, rotation.get(3)));
+
+    var answers = startPutsEveryMillisecond(1000);
+    scheduler.runFor(Duration.ofMillis(1000));
+
+    assertThat(answers).isCompleted();
+  }
+
+  private CompletableFuture<List<ObjectInfo>> startPutsEveryMillisecond(int putCount) {
+    List<CompletableFuture<ObjectInfo>> answers = new ArrayList<>();
+    for (int i = 0; i < putCount; i++) {
+      answers.add(client.startPut(client.createPut("key", "value")).answer());
+      scheduler.runFor(Duration.ofMillis(1));
+    }
+    return Futures.collectAll(answers);
   }
 
   @Test

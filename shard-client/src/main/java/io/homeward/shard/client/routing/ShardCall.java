@@ -151,7 +151,8 @@ final class ShardCall {
 
   private void handleTimer() {
     long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, nowNanos)) {
+    boolean isRelayed = attemptCount > 1 && holderNodeId != NO_NODE;
+    if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
       timedAttemptCount++;
       sendAttempt();
     } else {

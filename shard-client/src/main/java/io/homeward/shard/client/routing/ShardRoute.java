@@ -172,11 +172,14 @@ final class ShardRoute {
 
   /**
    * Returns whether a request that {@code nodeId} has not answered may be sent again now. Hedges
-   * add to a slow node's load, so they have a budget. Requests to a silent node are always hedged.
+   * add to a slow node's load, so they have a budget. A silent node is exempt, unless the request
+   * {@code isRelayed} and the whole shard is silent: its relay waits for the leader, as another
+   * would.
    */
-  boolean tryHedge(int nodeId, long nowNanos) {
+  boolean tryHedge(int nodeId, boolean isRelayed, long nowNanos) {
     Long answerNanos = answerNanosByNodeId.get(nodeId);
-    if (answerNanos == null || nowNanos - answerNanos > SILENCE_NANOS) {
+    if ((answerNanos == null || nowNanos - answerNanos > SILENCE_NANOS)
+        && (!isRelayed || clock.getSilenceNanos(nowNanos) <= SILENCE_NANOS)) {
       return true;
     }
     if (!hedgeBudget.allowsHedge()) {
