@@ -27,12 +27,12 @@ import io.homeward.shard.client.PendingWrite.Resolution;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -187,14 +187,14 @@ class CommitProtocolTest {
   @Test
   void commitsUnderLoadAfterLeaderAndFirstRelayArePaused() {
     int leaderIndex = HOME_NODE_IDS.indexOf(cluster.consensus.getLeaderNodeId(shardId));
-    List<Integer> rotation =
-        Stream.concat(HOME_NODE_IDS.stream(), HOME_NODE_IDS.stream()).skip(leaderIndex).toList();
+    List<Integer> rotation = new ArrayList<>(HOME_NODE_IDS);
+    Collections.rotate(rotation, -leaderIndex);
     rotation.subList(0, 2).forEach(id -> cluster.processes.get(id).pause(Duration.ofMinutes(1)));
     scheduler.schedule(
         Duration.ofMillis(600), () -> cluster.consensus.electLeader(shardId, rotation.get(3)));
 
     var answers = startPutsEveryMillisecond(1000);
-    scheduler.runFor(Duration.ofMillis(1000));
+    scheduler.runFor(Duration.ofSeconds(1));
 
     assertThat(answers).isCompleted();
   }

@@ -39,6 +39,7 @@ public final class ShardThreads {
   private long sampleCpuNanos;
   private long sampleBusyNanos;
   private boolean isSeparated;
+  private long previousLeaderCount;
   private int calmSampleCount;
   private int busySampleCount;
 
@@ -72,7 +73,12 @@ public final class ShardThreads {
 
   private void placeSchedulers(Predicate<Scheduler> hasLeader) {
     boolean isBusy = measureLoad() > MAX_SHARED_LOAD;
-    calmSampleCount = isBusy ? 0 : calmSampleCount + 1;
+    long leaderCount = schedulers.stream().filter(hasLeader).count();
+    // A new leader meets the backlog of its election, with code that is not compiled yet.
+    boolean hasNewLeader = leaderCount > previousLeaderCount;
+    previousLeaderCount = leaderCount;
+    isSeparated |= hasNewLeader;
+    calmSampleCount = isBusy || hasNewLeader ? 0 : calmSampleCount + 1;
     busySampleCount = isBusy ? busySampleCount + 1 : 0;
     isSeparated =
         isSeparated ? calmSampleCount < CALM_SAMPLE_COUNT : busySampleCount >= BUSY_SAMPLE_COUNT;

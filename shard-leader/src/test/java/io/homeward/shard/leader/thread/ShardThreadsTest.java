@@ -1,5 +1,7 @@
 package io.homeward.shard.leader.thread;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
@@ -25,9 +27,13 @@ class ShardThreadsTest {
             () -> cpuNanos.addAndGet(isBusy.get() ? Duration.ofMinutes(1).toNanos() : 0));
     Scheduler leader = threads.getSchedulers().getFirst();
     Scheduler follower = threads.getSchedulers().getLast();
+    long startNanos = System.nanoTime();
     threads.start(leader::equals);
 
     awaitLoop(leader, sharedLoop);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .as("the time for which a new leader keeps its own loop")
+        .isGreaterThan(Duration.ofSeconds(4));
     awaitLoop(follower, loops.getScheduler(2));
     isBusy.set(true);
     awaitLoop(leader, loops.getScheduler(1));
