@@ -19,12 +19,33 @@ A bucket must change its home without losing a write, while gateways have outdat
 
 ## A forced failover
 
-- **The lease is a linearizable read of the map.** A lease from any majority of the voters would need no leader, but each voter would have to store
-  fences outside the log, and ask its region after a restart. The read needs no new call or stored state. Its price: a map without a leader for 25 s stops
-  the buckets that have a standby. So only clusters whose map survives a region use leases.
+- **The lease comes from the map's leader or a majority of its voters.** At first only a linearizable read granted it, so a map without a leader
+  stopped every bucket with a standby after 25 s. Raft elects a leader whenever a majority is connected, so the case that matters is restarted voters, which
+  have no vote. That rules out a quorum read of their logs. A voter instead compares map copies, and the promotion's 34 s start once a quorum has saved the attempt.
+  - A restarted voter first fetches the newest copy that a majority of its region has. Without that, one empty disk would give a cut-off home its lease back.
+  - While a voter moves, a quorum lacks at most two of the six hosts. Three of the new five could all have missed the move's end and the attempt.
+  - Not closed: a voter that has logged a move of voters, but applies nothing for 34 s while it answers calls, counts for the earlier placement.
 - **It is checked once, before the request.** The promise concerns requests that begin after the promotion, and a request begins before its check.
 - **The former primary keeps its queue.** Removing the subscriber would have released the held ranges, which the new primary awaits.
 - **Pending extents are found by asking every storage node.** They keep each pending extent's placement for interim repair anyway, so awaited rows need no hints.
+
+## A former primary's writes
+
+| Option | Outcome |
+|---|---|
+| List them from its change queue | Proportional to the loss, and has changes of tags. Rejected: the queue is gone if the standby was detached, which is when most is lost. |
+| List all versions that only it has | Includes those that the new primary has deleted since. |
+| The same, above the standby's last position | Chosen. The abandonment records those positions. |
+| Recover by copying to another prefix or bucket | Needs the customer's key, changes version ids, and escapes prefix-scoped policies. |
+| Insert the row with its own number, and await its bytes | Chosen. Every later write has a higher number, so it is idempotent and overwrites none. |
+
+Lost deletes are only listed: a former primary with rolled-back disks would otherwise delete good objects.
+
+## The wait of a planned failover
+
+Three changes remove sequential round trips: the swap tries the local map before it reads the leader's, the first inspection overlaps the fence, and a
+gateway's refused requests share overlapping reads of the map instead of repeating their commit. They were measured only together. The longest request
+in `FailoverSimulationTest` takes 0.89 s.
 
 ## Wrong guesses
 

@@ -35,6 +35,19 @@ knew any longer. A copy made by an S3 client lags by the time that its bytes tak
   0.3.0 gets a local secret instead of a third kind of extent.
 - Copiers are assigned by shard, without leases. A duplicate loses a compare-and-set and releases its ranges.
 
+## Lost bytes of a standby
+
+Another backfill would have needed no new call, but takes as long as seeding for one lost extent. Sending a flagged change through the stream would have put
+extent ids into change rows. Instead the standby's leader exports the damaged versions from the primary, and logs that they are awaited again. That is safe
+outside the stream: if the primary destroys a version meanwhile, it holds the ranges until the standby has destroyed it too. The command names its attachment, so
+a failover in between refuses it. The repair takes the primary's secret, since either home may have encrypted plaintext.
+
+## Copies
+
+They first used the clients' read path: one call per object, through the regional cache, in the traffic class of large row batches. They are now background reads, and
+those of one extent that start within 2 ms share a call. The window is one second of the copier's own rate. A fixed large one would let reads on a slow link time out
+behind each other.
+
 ## Wrong guesses
 
 - A key's head row holds its newest marker without the attachment, so the sweep destroyed every newest marker.

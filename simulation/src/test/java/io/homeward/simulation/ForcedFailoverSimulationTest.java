@@ -177,6 +177,8 @@ class ForcedFailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(4));
 
     // It returns with an empty disk, on the side of sin and its two voters.
+    // A restarted voter has no vote, so neither side has a majority.
+    cluster.consensus.setAvailable(ClusterSnapshot.MAP_GROUP_ID, false);
     voter.crash();
     IntPredicate isInside =
         nodeId -> nodeId == voter.self.getId() || cluster.getRegion(nodeId).equals("sin");
