@@ -88,7 +88,8 @@ The catalog records whether it has ever had an unmarked extent, so a cluster fou
 
 The first version waited two minutes for journals and reused files. That was slow, and by reading also unsound: a busy journal reuses a segment
 without overwriting its end, and a replica in a reused file can stay open for longer. Now each node deletes the segments and pooled files that existed when the
-replicas were deleted, and reports the reused files until they are overwritten or sealed. The caches also drop the reads that were running.
+replicas were deleted, and reports the reused files until they are overwritten or sealed. Deletions that are running or have failed count too, and the caches drop the reads that were running.
+Without the steps for journals and reused files, `ErasureSimulationTest` found the plaintext in three seeds of three.
 
 A cluster of ten nodes without plaintext took 4 to 5 s. With the wait, one upgraded from 0.3.0 took 128 s.
 

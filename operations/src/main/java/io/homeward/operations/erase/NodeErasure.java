@@ -135,7 +135,7 @@ public final class NodeErasure {
     return response.getStaleFileCount() == 0
         ? State.DONE
         : State.createWaiting(
-            "%d journal segments or reused files may hold deleted plaintext"
+            "%d journal segments, reused or undeletable files may hold deleted plaintext"
                 .formatted(response.getStaleFileCount()),
             response);
   }

@@ -69,6 +69,11 @@ public interface Disk {
     return List.of();
   }
 
+  /** Counts the unfinished deletions that have failed, or that began by {@code nanos}. */
+  default long countOverdueDeletions(long nanos) {
+    return 0;
+  }
+
   /** Has {@link #listFaults} report {@code fault} until the file {@code name} is deleted. */
   default void recordFileFault(String name, String fault) {}
 

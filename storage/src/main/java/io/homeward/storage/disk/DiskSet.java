@@ -142,6 +142,13 @@ public final class DiskSet implements Disk {
   }
 
   @Override
+  public long countOverdueDeletions(long nanos) {
+    return devices.stream()
+        .mapToLong(device -> device.deletions.countOverdueDeletions(nanos))
+        .sum();
+  }
+
+  @Override
   public List<String> listFaults() {
     return devices.stream()
         .flatMap(
@@ -277,7 +284,9 @@ public final class DiskSet implements Disk {
   private CompletableFuture<Void> deleteFile(Device device, String name) {
     device.fileFaults.remove(name);
     return device.deletions.runDeletion(
-        name, () -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
+        name,
+        scheduler.getNanoTime(),
+        () -> device.disk.delete(name).thenRun(() -> devicesByFile.remove(name, device)));
   }
 
   private CompletableFuture<Void> failLater(String message) {
@@ -353,7 +362,9 @@ public final class DiskSet implements Disk {
           .device()
           .deletions
           .runDeletion(
-              name, () -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
+              name,
+              scheduler.getNanoTime(),
+              () -> getTarget().writer().delete().thenRun(() -> devicesByFile.remove(name)));
     }
   }
 }

@@ -15,11 +15,13 @@ final class PendingDeletions {
 
   private static final class Deletion {
     final Supplier<CompletableFuture<Void>> operation;
+    final long startNanos;
     boolean isRunning;
     int failureCount;
     @Nullable Throwable lastFailure;
 
-    Deletion(Supplier<CompletableFuture<Void>> operation) {
+    Deletion(Supplier<CompletableFuture<Void>> operation, long startNanos) {
+      this.startNanos = startNanos;
       this.operation = operation;
     }
   }
@@ -27,8 +29,9 @@ final class PendingDeletions {
   private final Map<String, Deletion> deletionsByName = new LinkedHashMap<>();
 
   /** Returns the outcome of the first attempt. {@link #retryDeletions} repeats a failed one. */
-  CompletableFuture<Void> runDeletion(String name, Supplier<CompletableFuture<Void>> operation) {
-    var deletion = new Deletion(operation);
+  CompletableFuture<Void> runDeletion(
+      String name, long nowNanos, Supplier<CompletableFuture<Void>> operation) {
+    var deletion = new Deletion(operation, nowNanos);
     deletionsByName.put(name, deletion);
     return attemptDeletion(name, deletion);
   }
@@ -45,6 +48,12 @@ final class PendingDeletions {
         attemptDeletion(name, deletion);
       }
     }
+  }
+
+  long countOverdueDeletions(long nanos) {
+    return deletionsByName.values().stream()
+        .filter(deletion -> deletion.failureCount > 0 || deletion.startNanos - nanos <= 0)
+        .count();
   }
 
   /** Describes the oldest deletion that keeps failing. */

@@ -362,8 +362,9 @@ final class ReplicaStore {
   StaleFiles eraseStaleFiles(long nanos) {
     scheduler.checkOwnership("the replicas");
     List<Long> byteCounts = filePool.eraseFilesFreedBy(nanos);
+    int segmentCount = journal.eraseSegmentsCreatedBy(nanos);
     return new StaleFiles(
-        byteCounts.size() + journal.eraseSegmentsCreatedBy(nanos),
+        byteCounts.size() + segmentCount + (int) disk.countOverdueDeletions(nanos),
         byteCounts.stream().mapToLong(Long::longValue).sum());
   }
 

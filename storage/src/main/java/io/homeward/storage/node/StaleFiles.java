@@ -1,7 +1,8 @@
 package io.homeward.storage.node;
 
 /**
- * The journal segments and reused files that may still hold bytes of deleted replicas.
+ * The journal segments, reused files and unfinished deletions that may still hold bytes of deleted
+ * replicas.
  *
  * @param byteCount falls while the reused files are being overwritten
  */

@@ -444,6 +444,26 @@ class MultipleDisksTest {
   }
 
   @Test
+  void erasureWaitsForADeletionThatIsRunningOrHasFailed() {
+    appendSuccessfully(0, 0, 200_000);
+    store.sealReplica(new ReplicaId(1, 0));
+    runTicks(10);
+    InMemoryDisk disk = disks.get(findDiskIndex(0));
+    disk.setFailingDeletions(true);
+    store.deleteReplica(new ReplicaId(1, 0));
+    long deletedNanos = scheduler.getNanoTime();
+
+    assertThat(store.eraseStaleFiles(deletedNanos).fileCount()).isPositive();
+    runTicks(1);
+    assertThat(store.eraseStaleFiles(deletedNanos).fileCount()).isPositive();
+
+    disk.setFailingDeletions(false);
+    runTicks(2);
+    assertThat(store.eraseStaleFiles(deletedNanos).fileCount()).isZero();
+    assertThat(disk.getUsedBytes()).isZero();
+  }
+
+  @Test
   void aRepeatedDeletionSparesANewFileWithItsName() {
     appendSuccessfully(0, 0, LARGE_BYTES);
     InMemoryDisk disk = disks.get(findDiskIndex(0));
