@@ -74,6 +74,17 @@ class DetourSimulationTest {
     }
 
     @Test
+    void noticesACutThatFollowsAFalseAlarm() {
+      Runnable pauseHomeAndCut =
+          () -> {
+            listNodes(HOME_REGION).forEach(node -> node.pause(Duration.ofMillis(150)));
+            cluster.timeline.schedule(Duration.ofMillis(200), () -> setDown(true, false));
+          };
+      assertThat(measureWaits(Duration.ofSeconds(3), pauseHomeAndCut).getLast())
+          .isLessThanOrEqualTo(MAX_WAIT);
+    }
+
+    @Test
     void staysOnTheDetourWhileTheLinkFlaps() {
       for (int index = 0; index < 12; index++) {
         boolean isDown = index % 2 == 0;

@@ -259,7 +259,7 @@ public final class PathSelector implements Cancellable {
         .computeIfAbsent(path, _ -> EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT))
         .add(nowNanos - sentNanos);
     if (path.equals(route.active())) {
-      silence.recordRead(nowNanos);
+      silence.recordProbeResponse(nowNanos);
       silence.setRoundTripNanos(getRoundTripNanos(path));
       return;
     }

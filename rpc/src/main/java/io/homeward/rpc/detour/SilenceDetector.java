@@ -29,12 +29,14 @@ final class SilenceDetector {
 
   private volatile long roundTripNanos;
   private volatile long readNanos;
+  private volatile long reportedNanos;
 
   /** {@code onSilence} runs on the scheduler of a request, repeatedly while the silence lasts. */
   SilenceDetector(long roundTripNanos, long nowNanos, Runnable onSilence) {
     this.roundTripNanos = roundTripNanos;
     this.onSilence = onSilence;
     readNanos = nowNanos;
+    reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
     IntStream.range(0, SLOT_COUNT).forEach(i -> requestNanos.set(i, nowNanos - roundTripNanos));
   }
 
@@ -64,6 +66,11 @@ final class SilenceDetector {
     }
   }
 
+  /** Like {@link #recordRead}, but exact even on a path that is shorter than the resolution. */
+  void recordProbeResponse(long nowNanos) {
+    readNanos = nowNanos;
+  }
+
   boolean hasReadSince(long nanos) {
     return readNanos - nanos > 0;
   }
@@ -87,13 +94,17 @@ final class SilenceDetector {
 
   private void checkSilence(Scheduler scheduler) {
     isTimerArmed.set(false);
-    OptionalLong waitNanos = findLongestWaitNanos(scheduler.getNanoTime());
+    long nowNanos = scheduler.getNanoTime();
+    OptionalLong waitNanos = findLongestWaitNanos(nowNanos);
     if (waitNanos.isEmpty() || !isTimerArmed.compareAndSet(false, true)) {
       return;
     }
     long remainingNanos = getTimeoutNanos() - waitNanos.getAsLong();
-    scheduleCheck(scheduler, remainingNanos > 0 ? remainingNanos : REPORT_INTERVAL_NANOS);
-    if (remainingNanos <= 0) {
+    scheduleCheck(scheduler, remainingNanos > 0 ? remainingNanos : MARGIN_NANOS);
+    // Bytes since the last report have made its probes inconclusive.
+    if (remainingNanos <= 0
+        && (hasReadSince(reportedNanos) || nowNanos - reportedNanos >= REPORT_INTERVAL_NANOS)) {
+      reportedNanos = nowNanos;
       onSilence.run();
     }
   }
