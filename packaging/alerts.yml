@@ -24,10 +24,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The link from {{ $labels.from }} to {{ $labels.to }} is down."}
       - alert: HomewardLinkOnDetour
-        expr: max by (target_region, transit_region) (homeward_link_detour) == 1
+        expr: max by (from, to) (homeward_cluster_link_detour) == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A direct link to {{ $labels.target_region }} is cut; run homeward status."}
+        annotations: {summary: "The direct link from {{ $labels.from }} to {{ $labels.to }} is cut."}
       - alert: HomewardExtentsLost
         expr: max(homeward_cluster_lost_extents) > 0
         labels: {severity: page}

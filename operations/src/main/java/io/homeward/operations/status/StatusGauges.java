@@ -148,6 +148,11 @@ public final class StatusGauges {
           "1 if the two regions exchange messages",
           Tags.of("from", link.from(), "to", link.to()),
           link.isUp());
+      addFlag(
+          "link.detour",
+          "1 if nodes of the first region reach the second through a third",
+          Tags.of("from", link.from(), "to", link.to()),
+          link.detourNodeCount() > 0);
     }
   }
 
