@@ -39,3 +39,33 @@ also close late: those of a bare JVM with the server's heap closed 69 to 140 ms 
 
 **A pause takes longer than before.** Two followers are now [lazy](index-threads.md), so their logs are behind and
 their turns probably pass in vain. We did not measure that separately.
+
+## The waits after an election
+
+Under load the waits went on for seconds after the election, and once a pause failed 64% of the uploads for 10 s, on a busy machine.
+`benchmarks/faults.sh` reproduces it with 4,000 uploads/s of 1 KB on 12 cores and tmpfs.
+
+We first suspected deadlines of the old term, and then cold congestion windows. Neither applies: the first are translated, and datagrams have none.
+A profile of the successor showed **code that had never run**. Its C2 compiler was busy for all 4 s, creating the leaders' services took 140 ms,
+and one thread needed about a second for the backlog. Three things added to that:
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| While the shard was silent, a commit went to one replica after another, and each passed it on | A relayed commit is repeated only within the hedge budget, unless the shard answers others | In virtual time, 2.05 instead of 3.65 messages per commit during a pause of 2 s |
+| A new leader moved to the thread that reads the datagrams within 250 ms | It keeps its own thread for 5 s | Not measured separately |
+| A lazy follower's turn passed in vain, for 35 ms each | The first candidate becomes eager whenever it is as fast as another | Not measured separately |
+
+Also considered: a follower that refuses a stale candidate could campaign at once. It was not built, since two eager followers would then split the vote.
+
+| Longest wait beyond the round trip, ms | Before | After, one run | Target |
+|---|---|---|---|
+| Paused leader | 1,325; 1,392 under a profiler; up to 2,760 on a busier machine | 751 | 700 |
+| Killed leader | 855, with a [wrong transfer](slow-nodes.md) | 323 | 300 |
+
+**Both still miss.** The successor leads 140 to 190 ms after a kill, and a commit that reached the old leader just before then takes one more half round trip in each direction.
+Warming the followers' code would need them to serve real requests, and was not tried.
+
+A paused or killed nearby node changed the p99 on the other gateways by less than 1 ms in the same setting, and no upload failed.
+
+On 32 quiet cores at 6,000 uploads/s of 20 KB, before these changes, a kill cost 382 and 706 ms. That run says little more, because its p99 was 1,568 ms without any fault,
+probably from the shared disk.

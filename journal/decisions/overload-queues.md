@@ -119,3 +119,26 @@ A new flow of listings may add 7 ms to the uploads' delay. Jitter and stalls exc
 | The same, while fewer than 24 wait | 1,766 refusals with one of five seeds, after a stall | None refused |
 | The same, while it starts 60% of its requests | No refusal, six seeds | None refused. Beside 60 connections that list without a pause, the uploads' p99 is +50 to +65 ms instead of +32. |
 | **That, over 500 ms** | No refusal, six seeds | +44 to +48 ms, with 12% more listings |
+
+## Refusals on arrival
+
+Beyond 256 or 1,024 refusals per pass, requests were queued, and refused in a later pass. In a profile of one saturated core, collections took 9%,
+new receive buffers 4%, and moving connections between loops 5%. A shedding flow now refuses on arrival, and every 32 further refusals earn a start.
+
+One run each, on 32 quiet cores. The spike is 15,000 uploads/s for 15 s, with two retries.
+
+| Bottleneck | Measure | Before | After |
+|---|---|---|---|
+| A gateway on one core, 8 KB; it carries about 3,500/s | Goodput, per second | 1,100 | 2,200 |
+| | Last refusal after the spike | 25 s | 25 s |
+| | Attempts that failed otherwise | 11,700 | 10,100 |
+| Ten nodes on 8 cores, 20 KB; they carry about 6,000/s | Goodput, per second | 4,700 | 5,200 |
+| | Last refusal after the spike | 4 s | 5 s |
+| | Attempts that failed otherwise | 35,600 | 89,200 |
+
+In a repetition of the second case on another machine, all such failures were the generator's `cannot connect`, in the first 5 s. It may open 20,000 files, and the
+gateways hold up to 4,096 requests per loop before they shed. Whether the rise is due to this change is unknown.
+
+**The first case cannot meet its target this way.** `send` and `recv` alone took 16% of the core, against about 60% for whole refusals. The spike's 225,000 uploads, each refused three
+times at about 30 µs, need 20 s of the core with no goodput at all. Skipping the signature check on a connection that was just refused would save a ninth of a refusal, and a
+pre-encoded response about as much. Neither was built.

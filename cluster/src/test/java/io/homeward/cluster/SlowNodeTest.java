@@ -133,6 +133,19 @@ class SlowNodeTest {
   }
 
   @Test
+  void replacesASuccessorThatRecoversAndBecomesSlowAgain() {
+    Cancellable stalls = stallRepeatedly(() -> Math.max(1, listLeaders().getFirst()), 300);
+    runFor(20);
+    stalls.cancel();
+    runFor(40);
+    assertThat(listLeaders()).containsOnly(2);
+
+    stallRepeatedly(() -> 2, 300);
+
+    cluster.waitUntil(() -> !listLeaders().contains(2), 5);
+  }
+
+  @Test
   void replacesASecondLeaderThatBecomesSlowLater() {
     stallRepeatedly(() -> 1, 300);
     runFor(20);

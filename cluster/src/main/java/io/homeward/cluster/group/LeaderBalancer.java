@@ -145,6 +145,9 @@ public final class LeaderBalancer {
         && isAnotherIndexNodeSlow()) {
       leadWhileSlowUntilNanos = nowNanos + INHERITED_SLOWNESS_DURATION.toNanos();
     }
+    if (!isSlow) {
+      leadWhileSlowUntilNanos = nowNanos;
+    }
     wasSlow = isSlow;
     return slowness.isSlowLeaderNow() && nowNanos - leadWhileSlowUntilNanos >= 0;
   }

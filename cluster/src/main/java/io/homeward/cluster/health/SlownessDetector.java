@@ -33,7 +33,7 @@ public final class SlownessDetector {
   private static final Duration MIN_WINDOW = Duration.ofMillis(750);
 
   /** The smallest ratio of a slow resource's delay to the median of the peers. */
-  private static final int MIN_RATIO = 5;
+  private static final int MIN_RATIO = 8;
 
   private static final int MIN_PEER_COUNT = 2;
 
