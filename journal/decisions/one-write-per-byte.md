@@ -121,7 +121,7 @@ blocks, disks and coding about 2.3 ms.
 | All through the journal | 2.34, 2.23 | +25, +53 | 163, 163 |
 
 So at this rate direct writes save only disk bytes. At 10,000/s they cut those to 111 to 115 KB, and 18 to 36% of the uploads still fail, as
-with 0.3.0: a sync then takes 53 to 82 ms on average. Why the disk stalls at about 1 GB/s was not established.
+with 0.3.0: a sync then takes 53 to 82 ms on average. [disk-stalls.md](disk-stalls.md) has the causes.
 
 The scrubber's longer pauses were removed again. Their gain was never measured, and their timing exposed
 [a stall of compactions](../bugs/compactions-stall-in-a-filled-headroom.md).
