@@ -69,3 +69,8 @@ A paused or killed nearby node changed the p99 on the other gateways by less tha
 
 On 32 quiet cores at 6,000 uploads/s of 20 KB, before these changes, a kill cost 382 and 706 ms. That run says little more, because its p99 was 1,568 ms without any fault,
 probably from the shared disk.
+
+## A rolling restart
+
+`rolling-restart.sh --rate 1200 --size 1KB` on 12 cores and tmpfs, one run: no upload failed, and the p99 was +116 ms against +12 without the restart, so **the target of +50 is missed**.
+The run covered 145 of the restart's 165 s. Its cause was not traced. Restarted nodes compile their code on the cores that all share, and gathered leaders move to a node that has never led.
