@@ -7,7 +7,7 @@ Commit, lookup and listing p99 at 100 million objects should be within 5 ms of t
 
 ## Method
 
-The steps of `benchmarks/index.sh`, run one at a time: one process, four shards with **one voter each**
+The steps of an earlier `benchmarks/index.sh`, run one at a time: one process, four shards with **one voter each**
 (five copies did not fit the disk), fsync on, a 256 MiB block cache, 60-byte keys. Objects are loaded
 in key order, at 103,000/s. Each round evicts the index from the page cache, runs each operation for
 10 s as a warm-up and then for 10 s measured, at uniformly random keys. The warm-up refills part of
@@ -85,6 +85,42 @@ eviction, the commit p99 was 10.1, 5.7 and 5.7 ms with it, and 5.7, 5.3 and 5.6 
 and 17 ms against 22, 11 and 23 ms, which was not diagnosed. That index's filters fit the cache. The change is
 meant for filters that exceed the memory, and should be removed unless it gains there.
 
-## Open
+## One shard of 100 million objects
 
-A listing with a delimiter makes its seeks one after another, each a disk read when cold.
+The sections above had four shards of 25 million in key order. `ShardLoader` now fills one shard through the state machine, without a log, in 16.5 minutes. It puts nine in ten objects in key
+order and the rest in random order, which leaves every level with the whole key range. The tables took 90 bytes per object.
+
+Commits and lookups ran together at 5,000/s each, after an eviction of the page cache. The machine and its disk were shared, with a load average of 50 to 300 on 32 cores, and identical
+intervals of 10 s had a p99 from 4 to over 400 ms. So **only the calm intervals say anything, and only as upper bounds.** Runs in which a small shard beside it also took hundreds of ms are left out.
+
+| Phase | Commit p99, ms | Lookup p99, ms |
+|---|---|---|
+| 1 million objects, two calm intervals | 3.2, 3.6 | 2.3, 2.5 |
+| 100 million, the three calmest intervals | 4.5, 4.8, 4.9 | 3.6, 4.2, 4.0 |
+| Other intervals | 10 to 408 | 8.5 to 64 |
+| The erasure cycle, 23 intervals | 4.9 to 53, median 12 | 3.5 to 54, median 7 |
+| An expiry scan, beside 10 and 9 without it | 12, 29 | 11, 28 |
+| 3,400 and 4,800 expiries/s, in the same run | 29, 22 | 24, 20 |
+| A rebuild of 60 s into the same process and disk, between 4.9 and 21 without it | 145, then 31 to 44 | 165, then 5 to 40 |
+
+The rebuild and the expiries miss the 5 ms, and no cause was isolated. The rebuild's copy is not throttled, and syncs whole tables of 64 MB on the disk of the leader's log, which separate machines would not share.
+An expiry page waits for a read barrier and a commit, so one shard expires about 4,800 objects/s: enough for its share of 12,000 among four.
+In two of the busiest runs, most commits of the first 10 s after a cold start failed, in one of them also on the small shard.
+
+### Parallel seeks for a delimiter
+
+| Option | Outcome |
+|---|---|
+| A row for each directory | It would add a read and a write to every put and delete. Not built. |
+| Split the range at table boundaries | 1,000 prefixes span only one or two tables. Not built. |
+| One thread that runs ahead and hands out groups | Its own 100 seeks would take most of the 50 ms. Not built. |
+| **Search the trie of key prefixes on 16 threads, only to load blocks** | Chosen. The cursor still produces the result alone. |
+
+| 1,000 common prefixes, 10 listings/s, four evictions each | p50, ms | Slowest of 100 |
+|---|---|---|
+| One seek at a time | 105, 86, 106, 105 | 165 to 175 |
+| With `SeekPrefetcher` | 42, 44, 41, 40 | 131, 134, 150, 409 |
+| 1 million objects, cached | 18, 19 | 23, 67 |
+
+Both rows of the large shard followed an erasure cycle, which leaves fewer levels; before it, the prefetcher's p50 was 42 to 45. So the median meets 50 ms and the tail does not.
+The cursor's own cached seeks take 18 ms. With many shards on a node, their scans already run in parallel, and the gain will be smaller.
