@@ -25,6 +25,7 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.leader.IndexSettings;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,6 +139,8 @@ class EncryptionSimulationTest {
             /* hasMixedDeadlines= */ false,
             FeatureVersion.V3,
             SimulatedCluster.Layout.TWO_REGIONS);
+    // Every upload must complete, so a new leader whose clock is minutes ahead must not expire it.
+    cluster.indexSettings = IndexSettings.DEFAULTS;
     var upgrade = new HeldUpgrade(cluster);
     cluster.delayRules.add(
         message -> {

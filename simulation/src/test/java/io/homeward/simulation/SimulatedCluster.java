@@ -21,6 +21,7 @@ import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.leader.IndexSettings;
 import io.homeward.storage.Placements;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.PacedLinks;
@@ -91,6 +92,9 @@ final class SimulatedCluster {
 
   /** Null while the links' bandwidth has no limit. */
   @Nullable PacedLinks links;
+
+  /** Change it before the timeline runs. The nodes' clocks differ by more than its expiry. */
+  IndexSettings indexSettings = SimulatedNode.INDEX_SETTINGS;
 
   private ClusterSnapshot newestSnapshot;
 

@@ -315,7 +315,12 @@ final class SimulatedNode {
             cluster.removedFence,
             indexCopies);
     new IndexNode(
-            self.getId(), groupHost, member.getGroups(), List.of(loop), readLoops, INDEX_SETTINGS)
+            self.getId(),
+            groupHost,
+            member.getGroups(),
+            List.of(loop),
+            readLoops,
+            cluster.indexSettings)
         .start(rpc);
   }
 }
