@@ -108,3 +108,8 @@ was rejected: every later run would have to repeat it, and scripts would pass it
 
 Gateways report the ids of their keys, the ids that reads have needed in vain, and whether their file still has every loaded key. A list of used keys in
 the map would also find a key that all gateways have lost before the first read fails. But nothing knows when a key's last object is gone, so it could never shrink.
+
+## The cost, measured again
+
+On four cores of a machine with a load average of 40 to 150, `CipherBenchmark` took 0.15 to 0.21 s per GB. `encryption-cost.sh` was too noisy there to confirm it. At 5 MB, three rounds of 30 uploads gave 0.20,
+0.52 and 0.76 s per GB, and three of 120 gave 0.63, -0.06 and 0.09. At 20 KB and 300/s, encryption added -0.3%, 1.4% and 0.4% to all nodes' CPU.
