@@ -40,6 +40,9 @@ final class Journal {
   /** A segment that is not overwritten this soon is deleted, so deleted objects do not linger. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofSeconds(10);
 
+  /** While one group's write stalls, the queue is pruned after each such amount of new bytes. */
+  private static final int PRUNING_INTERVAL_BYTES = 4 << 20;
+
   private record Submission(
       ReplicaWriter writer, Entry entry, Runnable onSynced, long queuedNanos) {}
 
@@ -76,6 +79,7 @@ final class Journal {
   private final List<Segment> segments = new ArrayList<>();
   private long nextSequence;
   private long lastGroupNanos;
+  private long unprunedBytes;
 
   /** Whether a group is being written, or scheduled to be. */
   private boolean isBusy;
@@ -108,9 +112,29 @@ final class Journal {
   /** Runs {@code onSynced} or makes {@code writer} flush. Takes ownership of the entry's data. */
   void submit(ReplicaWriter writer, Entry entry, Runnable onSynced) {
     queue.add(new Submission(writer, entry, onSynced, scheduler.getNanoTime()));
+    unprunedBytes += entry.data().readableBytes();
+    if (unprunedBytes >= PRUNING_INTERVAL_BYTES) {
+      pruneQueue();
+    }
     if (!isBusy) {
       isBusy = true;
       scheduleGroup();
+    }
+  }
+
+  /**
+   * Drops the entries that their replica's file has overtaken. Their appends are acknowledged, so
+   * no limit counts their memory any more.
+   */
+  private void pruneQueue() {
+    unprunedBytes = 0;
+    for (int count = queue.size(); count > 0; count--) {
+      Submission submission = queue.remove();
+      if (submission.writer().needsJournalEntry(submission.entry().getEndOffset())) {
+        queue.add(submission);
+      } else {
+        submission.entry().data().release();
+      }
     }
   }
 
@@ -147,6 +171,7 @@ final class Journal {
   }
 
   private void writeGroup() {
+    pruneQueue();
     if (queue.size() > 1) {
       divertLongRuns();
     }

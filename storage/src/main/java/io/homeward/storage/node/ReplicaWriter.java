@@ -153,6 +153,11 @@ final class ReplicaWriter {
     return append.result;
   }
 
+  /** Returns false once the file has the bytes before {@code endOffset}, or is being deleted. */
+  boolean needsJournalEntry(long endOffset) {
+    return !isDiscarded && endOffset > flushedLength;
+  }
+
   /** Appends {@code data}, which it then owns, and which an old journal segment holds. */
   void appendReplayed(ByteBuf data) {
     addToBuffer(data).isJournaled = true;
