@@ -51,9 +51,14 @@ measure_interval "before the repair"
 # The load takes about 6 s to start and warm up, so it is measured from the repair's start.
 sleep $((repair_start_seconds - 6 > SECONDS ? repair_start_seconds - 6 - SECONDS : 0))
 (
-  while (($(count_under_replicated_extents) > 0)); do sleep 2; done
+  extent_count=1
+  while ((extent_count > 0)); do
+    sleep 2
+    extent_count=$(count_under_replicated_extents)
+  done
   echo "The repair took $((SECONDS - repair_start_seconds)) s"
 ) &
 repair_pid=$!
 while kill -0 "$repair_pid" 2>/dev/null; do measure_interval "during the repair"; done
+wait "$repair_pid"
 measure_interval "after the repair"

@@ -28,3 +28,17 @@ node fails or a commit waits.
   would then work on the same oldest extents, and the newer ones would stay under-replicated.
 - **It exposed a livelock of compactions on a full home,** which the earlier build also showed at 2 of 10 seeds. That was fixed separately.
 
+## On real processes
+
+`benchmarks/repair.sh` ran on 12 cores of a shared machine with one disk and a load average of 80 to over 200. The killed node held over 5 GB. Each cell has the p99 of successive intervals of 10 s, in ms. No request failed.
+
+| Build | Phase | GET at home | PUT at home | PUT nearby, 180 ms away |
+|---|---|---|---|---|
+| Without the throttle | Before | 14, 21, 17 | 19, 46, 19 | 203, 230, 202 |
+| | The two intervals around the repair, which took under 24 s | 34, 14 | 145, 19 | 319, 200 |
+| With it | Before | 204, 40 | 87, 55 | 278, 226 |
+| | During | 30, 96, 54, 34, 13 | 43, 103, 63, 39, 22 | 219, 277, 234, 218, 209 |
+
+**These runs show neither the 10 ms nor a miss:** intervals without repair differ by far more. Another run with the throttle, on a saturated machine, had 14 to 1,996 ms before and 46 to 3,299 during the repair.
+They do show the cost. On this busy disk the throttled repair had not finished when either run was stopped, after 86 s and about 100 s; in the second it had finished 4 minutes later.
+The script still has to run on a quiet machine.
