@@ -15,7 +15,8 @@ Each case ran once, on the commit of its time, unless noted.
 | `check` called the documented `NoSuchUpload` of an upload that spans a failover a wrong answer | One in 2,708 operations | Fixed. The first fix excused that answer whenever a GetBucketLocation failed, and was tightened. |
 | With both of a node's forwarders paused, it got 503 for about 5 s | Three requests | Fixed: none of 100 failed |
 | The console's time to drain omitted the bytes of a detour through a region that is no home | By reading | Fixed |
-| A completion that is repeated after a failover gets `NoSuchUpload`, although it succeeded | Two failovers | Open |
+| A completion that is repeated after a failover gets `NoSuchUpload`, although it succeeded | Two failovers | Documented as a limit |
+| A forced failover does not end while the map's leader is in the primary, and only the standby is cut off from it | Not done after 80 s; no stale read | Open. By reading, that leader cannot inspect the standby, and reopens the primary. |
 | A leader that becomes slow within 8 s of succeeding a slow one keeps leading, by design for 5 minutes | Seen for 100 s | [Intended](slow-nodes.md) |
 | `status` called the only loaded gateway slow: 25 ms against 4 ms | Once | The ratio was raised from 5 to 8; not tried again |
 
@@ -30,21 +31,22 @@ Each case ran once, on the commit of its time, unless noted.
 | | Events queued in both homes across those three; a download of 150 s across a move | All arrived, in sequencer order; it finished |
 | | Failovers under a checked load with events, and versions or expiry, each with a killed or paused coordinator, leader of either home or of the map, a partition, or a second command | 0 violations in 24 failovers and 3,737 operations |
 | | Plaintext of 0.3.0 and an upload that spans the upgrade, with a master key, through four failovers with awaited bytes, copies and two moves | Right bytes; `fsck --verify` was clean |
-| Forced failover | There and back, after an outage of the standby that exceeded the change log | The former primary's last answer preceded the new one's first by 16 s or more. All 293 promised writes were right once it had returned. |
+| Forced failover | There and back, after an outage of the standby that exceeded the change log; run with both designs of the lease | The former primary's last answer preceded the new one's first by 16 s or more. All 547 promised writes were right once it had returned. |
 | | `recover` of 5 former by 5 later actions, in unversioned, versioned and suspended buckets | No later write or marker was undone, and no destroyed version returned |
 | Resume | All disks of the primary, or of the standby, restored from copies; then a move | The standby froze, or was seeded again; right keys and bytes |
 | Standby's repair | All its replica files deleted and its nodes restarted; then a move | It copied them again; right bytes in two runs |
 | Detours | Cut, flapping and one-way links, killed forwarders and leader, a restart and a removed node during a cut | 0 violations in 2,649 operations. A backlog drained under both one-way cuts. |
 | Pushed reads | Cold distant reads of 49 KiB to 6 MiB, with a killed pusher, a paused cache or home node, and a one-way partition | All 1,008 were right |
 | Reused files | SIGKILL of all nodes while short replicas held files of 120 MB under their open names | All 93 objects; `fsck --verify` was clean |
-| Journals | SIGKILL of the nearby region, or of all nodes, under 64 writers, once with full disks | All 1,833 acknowledged objects; `fsck --verify` was clean |
+| Journals | SIGKILL of the nearby region, or of all nodes, under 64 writers, once with full disks | All 3,717 acknowledged objects of two runs, before and after the queue was bounded; `fsck --verify` was clean |
 | Slow leaders | A leader stopped for 300 ms of every 600; a restart beside four such nodes | It handed over in 5 s; no failure or violation in 2,598 operations |
 | Throttled repair | A second loss during it, under reads, and two more after it, of ten nodes | All 160 objects |
 
 ## Changed tests
 
 The tester read every change of an existing test that removed a line, except in benchmarks and the simulation's shared fixtures. None became weaker. Four tests of page lookups
-during a download were deleted with that behaviour. `FilePoolTest` follows the pool's age limit from 20 to 30 s.
+during a download were deleted with that behaviour. `FilePoolTest` follows the pool's age limit from 20 to 30 s. `EncryptionSimulationTest` was wrong: it demanded
+that every upload completes, with an expiry of 60 s and clocks minutes apart. It now has the default expiry, and the same faults.
 
 ## Wrong guesses
 
