@@ -104,12 +104,20 @@ final class LengthOnlyStore {
   private CompletableFuture<Envelope<AppendResponse>> handleAppend(
       AppendRequest request, int byteCount) {
     ReplicaKey key = Placements.createKey(request.getExtentId(), request.getReplicaId());
+    if (request.getOffset() > 0 && !lengthsByKey.containsKey(key)) {
+      // As in ReplicaStore: a worker appends to a retired target until it learns of its lease's
+      // end.
+      return completedFuture(createResponse(AppendStatus.APPEND_STATUS_CLOSED));
+    }
     if (request.getOffset() != getLength(key)) {
       throw new AssertionError("length=%d, but request=%s".formatted(getLength(key), request));
     }
     addBytes(key, byteCount);
-    var response = AppendResponse.newBuilder().setStatus(AppendStatus.APPEND_STATUS_OK).build();
-    return waitForDisk(byteCount).thenApply(_ -> Envelope.of(response));
+    return waitForDisk(byteCount).thenApply(_ -> createResponse(AppendStatus.APPEND_STATUS_OK));
+  }
+
+  private static Envelope<AppendResponse> createResponse(AppendStatus status) {
+    return Envelope.of(AppendResponse.newBuilder().setStatus(status).build());
   }
 
   private CompletableFuture<Envelope<ReadResponse>> handleRead(ReadRequest request) {
