@@ -67,5 +67,40 @@ We expected the first rule to split evenly. But a worker has only a few reads at
 them in bursts, so most found nothing to compare with. A slow detour would also have held half of a
 window, and a copy proceeds in order. `OverflowModelTest` covers that case.
 
+At 50 Mbps the second rule held 168 to 190% after about 13 s, and fell once few extents were left, so the middle
+four fifths of two drains had 166 and 140%. In the second, uploads in `fra` had a p99 of 329 ms, and 310 ms after the
+drain. The machine's noise was larger than that difference.
+
 Each hop is paced by the coordinator of its own link. Forwarded copies are a third class there, with the
 remainder and at least 5%. Strict priority would stop the copy home whenever a link is cut and the transit region is busy.
+
+## Measurements
+
+`PROFILE=dev benchmarks/detours.sh --size 20KB` with all 15 nodes, the links and the load on four cores of a machine with a
+load average of 50 to 180. Single runs. No request failed. Nothing was measured at 6,000 uploads/s or on a quiet machine.
+
+| Fault | Uploads/s | Longest wait of an upload, ms |
+|---|---|---|
+| Both directions | 200; 400 | 1,098; 1,143 |
+| From home only | 200 | 1,064 |
+| Towards home only | 100 to 400, six runs | 1,453 to 1,629 |
+| The same, if repeated responses do not count as bytes from the link | 100, two runs | 921, 1,262 |
+| Three flaps | 200 | 1,031 |
+| Both directions, and then a killed forwarder | 200 | 1,016 |
+
+On the detour the p50 was 322 ms for uploads and 317 ms for reads at 200 uploads/s.
+
+We first blamed the cut towards home on the detector's interval of 500 ms. Removing that changed nothing. The cause is that
+home gets no acknowledgement of its last datagrams and repeats them over TCP, which looks like a working link. The seeded
+simulation has no QUIC, and so stays below 1.2 s.
+
+The cost without a fault, of all 15 nodes in one run each, against the same build with the selectors disabled:
+
+| | With | Without |
+|---|---|---|
+| Idle: CPU, ms/s; voluntary context switches/s | 566; 1,272 | 579; 1,310 |
+| 200 uploads/s for 15 s: CPU, s; switches | 49.3; 164,889 | 48.0; 158,491 |
+| Sockets when idle | 2,607 | 1,329 |
+
+`DetourIT` with 20 faults found no violation in 7,545 operations. 16 uploads got a 503 within 3 s, seven seconds after the first
+switch and before the next fault, at a load average above 300. The cause was not found; a stall of the shared disk would fit.
