@@ -73,6 +73,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private long lastReadNanos = System.nanoTime();
   private boolean isClosed;
   private boolean isResponseDue;
+  private boolean hasSentDatagrams;
+  private boolean hasReadRepeatedResponse;
   private int silentCheckCount;
   private long announcedHistoryId;
 
@@ -329,6 +331,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     int methodId = call.method.id();
     QuicSession session = call.isRedundant ? node.getQuic().findSession(peer.nodeId()) : null;
     if (session != null && bypass != null && DatagramBypass.fitsDatagram(request)) {
+      hasSentDatagrams = true;
       bypass.sendFrame(
           session, output, Frame.Type.REQUEST, methodId, call.connectionCallId, request);
     } else {
@@ -344,6 +347,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     } else if (size >= MIN_MEDIUM_RESPONSE_BYTES && size <= MAX_MEDIUM_RESPONSE_BYTES) {
       mediumResponseCount++;
     }
+    // A peer repeats over TCP the datagrams whose acknowledgement is lost, as in a one-way cut.
+    hasReadRepeatedResponse |=
+        hasSentDatagrams
+            && frame.type() == Frame.Type.RESPONSE
+            && !calls.containsKey(frame.callId());
     receiveFrame(frame);
   }
 
@@ -373,9 +381,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     lastReadNanos = System.nanoTime();
     isResponseDue = false;
     // The forwarder's handshake says nothing about the second hop.
-    if (writer != null || path.isDirect()) {
+    if ((writer != null || path.isDirect()) && !hasReadRepeatedResponse) {
       listener.onRead(path, lastReadNanos);
     }
+    hasReadRepeatedResponse = false;
   }
 
   @Override
